@@ -1,0 +1,57 @@
+// Package config defines the files that describe a cluster and a node.
+package config
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/placement"
+)
+
+// Duration is a time.Duration that JSON holds as a string such as "168h".
+type Duration time.Duration
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d).String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	*d = Duration(parsed)
+	return err
+}
+
+// Cluster is what every node knows from the cluster's creation.
+type Cluster struct {
+	// ID is random; nodes of different clusters refuse each other.
+	ID        string          `json:"id"`
+	Nodes     []Peer          `json:"nodes"`
+	Placement placement.Table `json:"placement"`
+	// PartitionReplicas lists the nodes of each partition; the first is its preferred leader.
+	PartitionReplicas [][]group.NodeID `json:"partition_replicas"`
+	ControlReplicas   []group.NodeID   `json:"control_replicas"`
+	DedupRetention    Duration         `json:"dedup_retention"`
+	Gateways          []Gateway        `json:"gateways"`
+}
+
+// Peer is a node's address. One port serves clients and peers.
+type Peer struct {
+	ID  group.NodeID `json:"id"`
+	URL string       `json:"url"`
+}
+
+// Gateway configures the delivery of effects to one external service.
+type Gateway struct {
+	Name string `json:"name"`
+	// URL receives each intent as a POST.
+	URL string `json:"url"`
+	// LookupURL finds an intent by its idempotency_key parameter; empty if the gateway has no look-up.
+	LookupURL string `json:"lookup_url,omitempty"`
+	// KeyRetention is how long the gateway remembers an idempotency key.
+	KeyRetention Duration `json:"key_retention"`
+	// RequestTimeout bounds one call, and sets its Not-After header.
+	RequestTimeout Duration `json:"request_timeout"`
+	// RequestsPerSecond and MaxConcurrency are limits for the whole cluster.
+	RequestsPerSecond int `json:"requests_per_second"`
+	MaxConcurrency    int `json:"max_concurrency"`
+}

@@ -1,0 +1,62 @@
+package execution
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Size limits of an artifact.
+const (
+	MaxArtifactBytes           = 64 << 20
+	MaxCompressedArtifactBytes = 16 << 20
+)
+
+// CodeHash identifies everything that can change a handler's result.
+type CodeHash [sha256.Size]byte
+
+// ComputeCodeHash hashes every field of artifact.
+func ComputeCodeHash(artifact *wire.Artifact) CodeHash {
+	wasmHash, manifestHash := sha256.Sum256(artifact.Wasm), sha256.Sum256(artifact.Manifest)
+	input := []byte("quorate code v1\x00")
+	input = append(append(input, wasmHash[:]...), manifestHash[:]...)
+	input = binary.BigEndian.AppendUint64(input, artifact.FuelLimit)
+	input = binary.BigEndian.AppendUint32(input, artifact.MemoryLimitPages)
+	input = binary.BigEndian.AppendUint32(input, artifact.SandboxVersion)
+	return sha256.Sum256(input)
+}
+
+// The constructors fail only on invalid options.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxArtifactBytes))
+		return decoder
+	})
+)
+
+// CompressArtifact returns the form in which an artifact is stored and sent.
+func CompressArtifact(artifact *wire.Artifact) []byte {
+	return getEncoder().EncodeAll(wire.Marshal(artifact), nil)
+}
+
+// DecompressArtifact reverses CompressArtifact.
+func DecompressArtifact(compressed []byte) (*wire.Artifact, error) {
+	encoded, err := getDecoder().DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, fmt.Errorf("decompress artifact: %w", err)
+	}
+	artifact := &wire.Artifact{}
+	if err := artifact.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode artifact: %w", err)
+	}
+	return artifact, nil
+}

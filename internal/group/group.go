@@ -1,0 +1,97 @@
+// Package group names nodes and Raft groups, and is the contract between a
+// replica and the application that it replicates.
+package group
+
+import (
+	"strconv"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// NodeID identifies a machine across restarts and disk replacement. 0 is no node.
+type NodeID uint16
+
+// String returns the node's public name, such as "n1".
+func (id NodeID) String() string { return "n" + strconv.Itoa(int(id)) }
+
+// ID identifies a Raft group: a partition number, or ControlID.
+type ID uint16
+
+// ControlID is the ID of the control group.
+const ControlID ID = 0xFFFF
+
+// Epoch is one period of a group's history. Each cold start begins a new one.
+type Epoch struct {
+	// ID is unique, and greater than the ID of every ancestor.
+	ID uint64
+	// FirstIndex is the log index of the entry that began the epoch.
+	FirstIndex uint64
+	// UnixNanos is the latest wall clock among the nodes that began it.
+	UnixNanos int64
+	// Genesis marks the epoch of a newly created group, before which nothing can have been lost.
+	Genesis bool
+}
+
+// Entry is one committed log entry.
+type Entry struct {
+	Index uint64
+	Term  uint64
+	// Data is what was proposed; nil for the replica's own entries. It is never modified.
+	Data []byte
+	// Epoch is set on the entry that begins an epoch.
+	Epoch *Epoch
+}
+
+// Status is a replica's role.
+type Status struct {
+	// Leader is the node that leads, or 0 if none is known.
+	Leader NodeID
+	Term   uint64
+	// Leading is true if this replica leads and has applied an entry of Term.
+	Leading bool
+	// CaughtUp is true once this replica has rejoined and applied everything
+	// that was committed before it did. Until then it must not answer.
+	CaughtUp bool
+	// HandingOver is true while a leader waits to transfer leadership; it should propose no new work.
+	HandingOver bool
+	// Voters are the machines that hold a vote, in ascending order.
+	Voters []NodeID
+	// CurrentNodes are the voters whose replica is running and current. Only the leader knows them.
+	CurrentNodes []NodeID
+}
+
+// Application is a replicated state machine with the code that serves it.
+// Its methods run on the group's apply loop.
+type Application interface {
+	// Restore discards all memory of the state and reads it from the store,
+	// which holds the entries up to appliedIndex. It precedes the first Apply,
+	// and follows each installation of a snapshot.
+	Restore(appliedIndex uint64) error
+	// Apply is called for every entry, in order. When it returns, the store
+	// must hold the entry's whole effect. An error is a fault of the host.
+	Apply(entry Entry) error
+	// UpdateStatus reports each change of Status, in order with Apply.
+	UpdateStatus(status Status)
+}
+
+// Replica is what an Application may ask of its replica, from the apply loop.
+type Replica interface {
+	// Propose appends data to the log if this replica still leads in term.
+	// Proposals are applied in order and none is skipped, unless UpdateStatus
+	// reports that leadership of term has ended; their fate is then unknown.
+	Propose(term uint64, data []byte)
+	// ConfirmRead calls done(true) once the application has applied every
+	// entry that was committed before this call, or done(false) if this replica
+	// cannot confirm that it leads. Concurrent calls share one round trip.
+	ConfirmRead(done func(confirmed bool))
+	// Rebuild discards this replica's state and log, and fetches them from the leader.
+	Rebuild(reason string)
+}
+
+// Service answers the requests of one group.
+type Service interface {
+	// Handle is safe for concurrent use and never blocks. It calls respond
+	// exactly once, from any goroutine, unless the process stops; respond must
+	// not block. A replica that cannot answer responds with CODE_NOT_LEADER.
+	Handle(request *wire.Request, respond func(*wire.Response))
+}
