@@ -1,0 +1,162 @@
+// Package catalog converts requests and results with the manifests of the
+// deployed modules. Nodes and clients share it, so both accept the same requests.
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Error refuses a request before it is sent anywhere.
+type Error struct {
+	Code    wire.Code
+	Message string
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func newError(code wire.Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Catalog is a compiled wire.Catalog. It is immutable and safe for concurrent use.
+type Catalog struct {
+	source *wire.Catalog
+	// modules lists each module's versions, the active one first and the rest
+	// newest first. The list is empty until a version is active.
+	modules map[string][]*schema.Module
+	// versions is indexed by code hash.
+	versions map[string]*schema.Module
+}
+
+// Compile validates source, which must not change afterwards.
+func Compile(source *wire.Catalog) (*Catalog, error) {
+	catalog := &Catalog{source: source, modules: map[string][]*schema.Module{}, versions: map[string]*schema.Module{}}
+	for _, module := range source.GetModules() {
+		var versions []*schema.Module
+		for _, version := range slices.Backward(module.Versions) {
+			compiled, err := schema.Compile(version.Manifest)
+			if err != nil {
+				return nil, fmt.Errorf("version %x of module %s: %w", version.CodeHash, module.Name, err)
+			}
+			catalog.versions[string(version.CodeHash)] = compiled
+			versions = append(versions, compiled)
+		}
+		catalog.modules[module.Name] = nil
+		if index := slices.Index(versions, catalog.GetVersion(module.ActiveCodeHash)); index >= 0 {
+			catalog.modules[module.Name] = slices.Concat(versions[index:index+1], versions[:index], versions[index+1:])
+		}
+	}
+	return catalog, nil
+}
+
+// Wire returns the catalog's source, which the caller must not change.
+func (c *Catalog) Wire() *wire.Catalog { return c.source }
+
+// IsNewer reports whether candidate is a later catalog than c. Any catalog is later than a nil one.
+func (c *Catalog) IsNewer(candidate *wire.Catalog) bool {
+	if c == nil || candidate == nil {
+		return candidate != nil
+	}
+	if candidate.Epoch != c.source.GetEpoch() {
+		return candidate.Epoch > c.source.GetEpoch()
+	}
+	return candidate.LogIndex > c.source.GetLogIndex()
+}
+
+// GetVersion returns the version with codeHash, or nil. c may be nil.
+func (c *Catalog) GetVersion(codeHash []byte) *schema.Module {
+	if c == nil {
+		return nil
+	}
+	return c.versions[string(codeHash)]
+}
+
+// BuildCommand converts a JSON request. Its error is an *Error; c may be nil.
+//
+// A retry must reach its dedup record after a deployment or rollback, so a
+// request that the active version refuses is tried with the others. The
+// partition looks up dedup first, then validates against its active version.
+func (c *Catalog) BuildCommand(id []byte, module, handler string, json []byte) (*wire.Command, error) {
+	versions, err := c.getVersions(module)
+	if err != nil {
+		return nil, err
+	}
+	var firstError *Error
+	for _, version := range versions {
+		payload, home, err := encodeRequest(version, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
+		if err == nil {
+			return &wire.Command{Id: id, Module: module, Handler: handler, Payload: payload, Home: home}, nil
+		}
+		if firstError == nil {
+			firstError = err
+		}
+	}
+	return nil, firstError
+}
+
+// BuildQuery converts a JSON request with the active version. Its error is an *Error; c may be nil.
+func (c *Catalog) BuildQuery(module, handler string, json []byte) (*wire.Query, error) {
+	versions, err := c.getVersions(module)
+	if err != nil {
+		return nil, err
+	}
+	payload, home, err := encodeRequest(versions[0], wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
+	if err != nil {
+		return nil, err
+	}
+	return &wire.Query{Module: module, Handler: handler, Payload: payload, Home: home}, nil
+}
+
+// DecodeResult converts a handler's result to JSON with the version that produced it.
+func (c *Catalog) DecodeResult(codeHash []byte, handler string, result []byte) ([]byte, error) {
+	version := c.GetVersion(codeHash)
+	if version == nil || version.GetHandler(handler) == nil {
+		return nil, fmt.Errorf("catalog has no handler %s with code hash %x", handler, codeHash)
+	}
+	return schema.DecodeToJSON(version.GetHandler(handler).Result, result)
+}
+
+func (c *Catalog) getVersions(module string) ([]*schema.Module, *Error) {
+	if c == nil {
+		return nil, newError(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
+	}
+	versions, found := c.modules[module]
+	if !found {
+		return nil, newError(wire.Code_CODE_NOT_FOUND, "module %.64q is not deployed", module)
+	}
+	if len(versions) == 0 {
+		return nil, newError(wire.Code_CODE_UNAVAILABLE, "the first deployment of module %s is in progress", module)
+	}
+	return versions, nil
+}
+
+var kindNames = map[wire.HandlerKind]string{
+	wire.HandlerKind_HANDLER_KIND_COMMAND: "command",
+	wire.HandlerKind_HANDLER_KIND_QUERY:   "query",
+}
+
+func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, json []byte) (payload []byte, home string, _ *Error) {
+	handler := version.GetHandler(name)
+	if handler == nil || handler.Kind != kind {
+		return nil, "", newError(wire.Code_CODE_NOT_FOUND, "module %s has no %s %.64q", version.Manifest.Module, kindNames[kind], name)
+	}
+	if len(json) > schema.MaxPayloadBytes {
+		return nil, "", newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes, expected at most %d", len(json), schema.MaxPayloadBytes)
+	}
+	payload, err := schema.EncodeJSON(handler.Request, json)
+	if err != nil {
+		return nil, "", newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+	}
+	if len(payload) > schema.MaxPayloadBytes {
+		return nil, "", newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes in binary form, expected at most %d", len(payload), schema.MaxPayloadBytes)
+	}
+	accesses, err := handler.Resolve(payload)
+	if err != nil {
+		return nil, "", newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+	}
+	return payload, accesses[0].Entity, nil
+}

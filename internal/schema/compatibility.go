@@ -1,0 +1,133 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// CheckCompatibility returns an error if candidate is invalid, or if deploying
+// it could break a retry, a stored row or a pending intent of any version in catalog.
+func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
+	module, err := Compile(candidate)
+	if err != nil {
+		return err
+	}
+	for _, deployed := range catalog.GetModules() {
+		check := module.checkOwnership
+		if deployed.Name == candidate.Module {
+			check = module.checkEarlierVersion
+		}
+		for _, version := range deployed.Versions {
+			if err := check(version.Manifest); err != nil {
+				return fmt.Errorf("incompatible with version %.6x of module %s: %w", version.CodeHash, deployed.Name, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Module) checkOwnership(other *wire.Manifest) error {
+	for _, entityType := range other.GetEntityTypes() {
+		if m.HasEntityType(entityType.Name) {
+			return fmt.Errorf("entity type %s belongs to that module", entityType.Name)
+		}
+	}
+	for _, effect := range other.GetEffects() {
+		if m.GetEffect(effect.Name) != nil {
+			return fmt.Errorf("effect %s belongs to that module", effect.Name)
+		}
+	}
+	return nil
+}
+
+func (m *Module) checkEarlierVersion(earlier *wire.Manifest) error {
+	for _, handler := range earlier.GetHandlers() {
+		if current := m.GetHandler(handler.Name); current != nil {
+			if err := checkHandler(handler, current.Handler); err != nil {
+				return fmt.Errorf("handler %s: %w", handler.Name, err)
+			}
+		}
+	}
+	for _, entityType := range earlier.GetEntityTypes() {
+		for _, table := range entityType.Tables {
+			if err := checkFields(table.Row, m.tables[entityType.Name][table.Name].GetRow(), false); err != nil {
+				return fmt.Errorf("table %s of entity type %s: %w", table.Name, entityType.Name, err)
+			}
+		}
+	}
+	for _, effect := range earlier.GetEffects() {
+		if err := checkEffect(effect, m.GetEffect(effect.Name)); err != nil {
+			return fmt.Errorf("effect %s: %w", effect.Name, err)
+		}
+	}
+	return nil
+}
+
+func checkHandler(earlier, current *wire.Handler) error {
+	if earlier.Kind != current.Kind {
+		return fmt.Errorf("kind changes from %v to %v", earlier.Kind, current.Kind)
+	}
+	if earlier.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK {
+		return nil
+	}
+	// Dedup records are scoped to the home, and hash the request's binary form.
+	if earlierHome, home := formatHome(earlier), formatHome(current); earlierHome != home {
+		return fmt.Errorf("home changes from %s to %s", earlierHome, home)
+	}
+	if err := checkFields(earlier.Request, current.Request, true); err != nil {
+		return fmt.Errorf("request: %w", err)
+	}
+	return nil
+}
+
+func formatHome(handler *wire.Handler) string {
+	return handler.Entities[0].EntityType + ":" + handler.Entities[0].IdTemplate
+}
+
+func checkEffect(earlier, current *wire.Effect) error {
+	if current == nil {
+		return errors.New("is dropped, but pending intents may need it")
+	}
+	if earlier.Callback != "" && earlier.Callback != current.Callback {
+		return fmt.Errorf("callback %s is dropped, but pending intents may need it", earlier.Callback)
+	}
+	if err := checkFields(earlier.Payload, current.Payload, false); err != nil {
+		return fmt.Errorf("payload: %w", err)
+	}
+	return nil
+}
+
+// checkFields allows fields to be added and dropped. A number keeps its name and type for good.
+func checkFields(earlierFields, currentFields []*wire.Field, isRequest bool) error {
+	for _, current := range currentFields {
+		wasRequired := false
+		for _, earlier := range earlierFields {
+			if earlier.Number != current.Number && earlier.Name != current.Name {
+				continue
+			}
+			if err := checkField(earlier, current, isRequest); err != nil {
+				return prefixPath(current.Name, err)
+			}
+			wasRequired = !earlier.Optional
+		}
+		if isRequest && !current.Optional && !wasRequired {
+			return prefixPath(current.Name, errors.New("is newly required; declare it optional"))
+		}
+	}
+	return nil
+}
+
+func checkField(earlier, current *wire.Field, isRequest bool) error {
+	switch {
+	case earlier.Name != current.Name:
+		return fmt.Errorf("reuses number %d of field %s", current.Number, earlier.Name)
+	case earlier.Number != current.Number:
+		return fmt.Errorf("number changes from %d to %d", earlier.Number, current.Number)
+	case FormatType(earlier) != FormatType(current):
+		return fmt.Errorf("type changes from %s to %s", FormatType(earlier), FormatType(current))
+	default:
+		return checkFields(earlier.Fields, current.Fields, isRequest)
+	}
+}

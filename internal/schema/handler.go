@@ -1,0 +1,129 @@
+package schema
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// MaxPayloadBytes bounds a request, both as JSON and in binary form.
+	MaxPayloadBytes = 1 << 20
+	// maxHintKeyBytes bounds the row keys that Resolve returns. Declared rows
+	// are hints, so leaving one out changes no result.
+	maxHintKeyBytes = 1024
+)
+
+// Handler is a validated handler.
+type Handler struct {
+	*wire.Handler
+	// Index identifies the handler to the guest.
+	Index int
+
+	request      []compiledField
+	entities     []entityTemplate
+	captureCount int
+	rowCount     int
+}
+
+type entityTemplate struct {
+	// name expands to "type:id".
+	name    template
+	rowKeys []template
+}
+
+// Access is a declared entity, "type:id", with the rows that the handler expects to read.
+type Access struct {
+	Entity string
+	Rows   []RowKey
+}
+
+// RowKey names one row of an entity.
+type RowKey struct{ Table, Key string }
+
+// Resolve validates that payload is a canonical request, and returns one Access
+// for each entity declaration, in order; two of them may name the same entity.
+// The result does not alias payload.
+func (h *Handler) Resolve(payload []byte) ([]Access, error) {
+	if len(payload) > MaxPayloadBytes {
+		return nil, fmt.Errorf("request has %d bytes, expected at most %d", len(payload), MaxPayloadBytes)
+	}
+	var captured captures
+	if err := validateStruct(h.request, payload, &captured); err != nil {
+		return nil, err
+	}
+	var builder strings.Builder
+	builder.Grow(h.getExpandedLength(&captured))
+	accesses, rows := make([]Access, len(h.entities)), make([]RowKey, 0, h.rowCount)
+	for entityIndex, entity := range h.entities {
+		declaration := h.Entities[entityIndex]
+		name := entity.name.expand(&builder, &captured)
+		if err := placement.ValidateEntityID(name[len(declaration.EntityType)+1:]); err != nil {
+			return nil, fmt.Errorf("%s entity %s: %w", declaration.EntityType, declaration.IdTemplate, err)
+		}
+		firstRow := len(rows)
+		for rowIndex, key := range entity.rowKeys {
+			if key.getLength(&captured) <= maxHintKeyBytes {
+				rows = append(rows, RowKey{declaration.Rows[rowIndex].Table, key.expand(&builder, &captured)})
+			}
+		}
+		accesses[entityIndex] = Access{Entity: name, Rows: rows[firstRow:len(rows):len(rows)]}
+	}
+	return accesses, nil
+}
+
+// getExpandedLength bounds the text that a valid request expands to.
+func (h *Handler) getExpandedLength(captured *captures) int {
+	length := 0
+	for _, entity := range h.entities {
+		length += min(entity.name.getLength(captured), MaxNameBytes+1+placement.MaxEntityIDBytes)
+		for _, key := range entity.rowKeys {
+			length += min(key.getLength(captured), maxHintKeyBytes)
+		}
+	}
+	return length
+}
+
+func (h *Handler) compileEntities(module *Module) error {
+	if len(h.Entities) == 0 || len(h.Entities) > MaxEntityDeclarations {
+		return fmt.Errorf("declares %d entities, expected 1 to %d", len(h.Entities), MaxEntityDeclarations)
+	}
+	for _, declaration := range h.Entities {
+		entity, err := h.compileEntity(module, declaration)
+		if err != nil {
+			return fmt.Errorf("entity %.64q: %w", declaration.GetEntityType(), err)
+		}
+		h.entities = append(h.entities, entity)
+		h.rowCount += len(entity.rowKeys)
+	}
+	return nil
+}
+
+func (h *Handler) compileEntity(module *Module, declaration *wire.EntityDeclaration) (entity entityTemplate, err error) {
+	switch {
+	case !module.HasEntityType(declaration.GetEntityType()):
+		return entity, errors.New("entity type is not declared")
+	case declaration.IdTemplate == "":
+		return entity, errors.New("ID template is empty")
+	case len(declaration.Rows) > MaxRowDeclarations:
+		return entity, fmt.Errorf("declares %d rows, expected at most %d", len(declaration.Rows), MaxRowDeclarations)
+	}
+	if entity.name, err = h.compileTemplate(declaration.IdTemplate); err != nil {
+		return entity, err
+	}
+	entity.name[0].literal = placement.FormatEntity(declaration.EntityType, entity.name[0].literal)
+	for _, row := range declaration.Rows {
+		if !module.HasTable(declaration.EntityType, row.GetTable()) {
+			return entity, fmt.Errorf("table %.64q is not declared", row.GetTable())
+		}
+		key, err := h.compileTemplate(row.KeyTemplate)
+		if err != nil {
+			return entity, err
+		}
+		entity.rowKeys = append(entity.rowKeys, key)
+	}
+	return entity, nil
+}
