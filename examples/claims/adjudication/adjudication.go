@@ -1,0 +1,113 @@
+// Package adjudication prices claims, splits their cost between member and plan, and stores the outcome.
+package adjudication
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// MaxLineCount bounds the lines of a claim.
+const MaxLineCount = 999
+
+// Claims holds a member's claims by claim ID. Rows are never deleted, so a claim ID is never accepted twice.
+var Claims = sdk.NewTable[Claim](eligibility.MemberEntity, "claims")
+
+// Claim is the row of an adjudicated claim.
+type Claim struct {
+	sdk.UnknownFields
+	Amounts
+	ProviderID string `quorate:"5,provider_id"`
+	Year       int    `quorate:"6,year"`
+	IsReversed bool   `quorate:"7,is_reversed"`
+}
+
+// Line is one billed procedure.
+type Line struct {
+	ProcedureCode string `quorate:"1,procedure_code"`
+	BilledCents   int64  `quorate:"2,billed_cents"`
+}
+
+// Amounts satisfy 0 <= DeductibleCents + CoinsuranceCents <= AllowedCents <= BilledCents.
+type Amounts struct {
+	BilledCents      int64 `quorate:"1,billed_cents"`
+	AllowedCents     int64 `quorate:"2,allowed_cents"`
+	DeductibleCents  int64 `quorate:"3,deductible_cents"`
+	CoinsuranceCents int64 `quorate:"4,coinsurance_cents"`
+}
+
+// Result explains a claim: the billed amount equals PlanPaidCents plus the Adjustments.
+type Result struct {
+	AllowedCents     int64        `quorate:"1,allowed_cents"`
+	DeductibleCents  int64        `quorate:"2,deductible_cents"`
+	CoinsuranceCents int64        `quorate:"3,coinsurance_cents"`
+	PlanPaidCents    int64        `quorate:"4,plan_paid_cents"`
+	Adjustments      []Adjustment `quorate:"5,adjustments"`
+}
+
+// Adjustment is a part of the billed amount that the plan does not pay.
+type Adjustment struct {
+	Code        string `quorate:"1,code"`
+	AmountCents int64  `quorate:"2,amount_cents"`
+}
+
+// PriceLines returns the billed and allowed amounts. A line is allowed up to
+// its scheduled fee, or as billed if its code has none.
+func PriceLines(lines []Line) (amounts Amounts, err error) {
+	if len(lines) == 0 || len(lines) > MaxLineCount {
+		return amounts, sdk.Reject("invalid_claim", "lines has "+strconv.Itoa(len(lines))+" elements, expected 1 to 999")
+	}
+	for index, line := range lines {
+		switch {
+		case line.ProcedureCode == "":
+			return amounts, rejectLine(index, "procedure_code is empty")
+		case line.BilledCents < 0:
+			return amounts, rejectLine(index, "billed_cents is negative")
+		case line.BilledCents > math.MaxInt64-amounts.BilledCents:
+			return amounts, rejectLine(index, "billed_cents overflows the claim's total")
+		}
+		allowedCents := line.BilledCents
+		if feeCents, found := feeCentsByCode[line.ProcedureCode]; found {
+			allowedCents = min(allowedCents, feeCents)
+		}
+		amounts.BilledCents += line.BilledCents
+		amounts.AllowedCents += allowedCents
+	}
+	return amounts, nil
+}
+
+func rejectLine(index int, fault string) error {
+	return sdk.Reject("invalid_claim", "lines["+strconv.Itoa(index)+"]."+fault)
+}
+
+// ShareCost sets the member's share: the deductible, then coinsurance on the
+// rest, rounded down. The out-of-pocket maximum cuts coinsurance first.
+func (a *Amounts) ShareCost(remaining eligibility.RemainingBenefits) {
+	a.DeductibleCents = min(a.AllowedCents, remaining.DeductibleCents, remaining.OutOfPocketCents)
+	restCents, percent := a.AllowedCents-a.DeductibleCents, remaining.CoinsurancePercent
+	// This equals restCents*percent/100, but cannot overflow.
+	coinsuranceCents := restCents/100*percent + restCents%100*percent/100
+	a.CoinsuranceCents = min(coinsuranceCents, remaining.OutOfPocketCents-a.DeductibleCents)
+}
+
+// GetPlanPaidCents returns the plan's share.
+func (a *Amounts) GetPlanPaidCents() int64 {
+	return a.AllowedCents - a.DeductibleCents - a.CoinsuranceCents
+}
+
+// BuildResult lists the adjustments that are not zero.
+func (a *Amounts) BuildResult() Result {
+	adjustments := make([]Adjustment, 0, 3)
+	for _, adjustment := range [...]Adjustment{
+		{"CO-45", a.BilledCents - a.AllowedCents},
+		{"PR-1", a.DeductibleCents},
+		{"PR-2", a.CoinsuranceCents},
+	} {
+		if adjustment.AmountCents != 0 {
+			adjustments = append(adjustments, adjustment)
+		}
+	}
+	return Result{a.AllowedCents, a.DeductibleCents, a.CoinsuranceCents, a.GetPlanPaidCents(), adjustments}
+}

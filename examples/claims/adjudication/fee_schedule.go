@@ -1,0 +1,35 @@
+package adjudication
+
+import (
+	_ "embed"
+	"strconv"
+	"strings"
+)
+
+// feeScheduleCSV has sample fees. It is deployed with the code, so the code hash covers it.
+//
+//go:embed fee_schedule.csv
+var feeScheduleCSV string
+
+// feeCentsByCode is built during initialization, so no command pays for it.
+var feeCentsByCode = parseFeeSchedule(feeScheduleCSV)
+
+// parseFeeSchedule panics on an invalid line, which fails the module's build.
+// It avoids encoding/csv, which would link fmt into the module.
+func parseFeeSchedule(text string) map[string]int64 {
+	fees := map[string]int64{}
+	for index, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		line = strings.TrimSuffix(line, "\r")
+		if line == "" || line == "procedure_code,fee_cents" {
+			continue
+		}
+		code, feeText, _ := strings.Cut(line, ",")
+		feeCents, err := strconv.ParseInt(feeText, 10, 64)
+		if _, isDuplicate := fees[code]; err != nil || feeCents < 0 || code == "" || strings.ContainsAny(code, `" `) || isDuplicate {
+			panic("fee_schedule.csv line " + strconv.Itoa(index+1) +
+				": expected a unique, unquoted procedure_code and a non-negative integer fee_cents")
+		}
+		fees[code] = feeCents
+	}
+	return fees
+}

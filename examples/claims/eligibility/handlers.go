@@ -1,0 +1,72 @@
+package eligibility
+
+import "github.com/nivara-health/quorate/sdk"
+
+// EnrollMemberRequest is the request of enroll_member.
+type EnrollMemberRequest struct {
+	MemberID string `quorate:"1,member_id"`
+	Plan
+}
+
+// EnrollMember creates a member.
+func EnrollMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, error) {
+	if err := validatePlan(request.Plan); err != nil {
+		return sdk.Empty{}, err
+	}
+	if _, found := Members.Get(ctx, request.MemberID); found {
+		return sdk.Empty{}, sdk.Reject("already_exists", "a member has this member_id")
+	}
+	Members.Put(ctx, request.MemberID, Member{Plan: request.Plan})
+	return sdk.Empty{}, nil
+}
+
+func validatePlan(plan Plan) error {
+	if _, err := ParseYear("coverage_start", plan.CoverageStart); err != nil {
+		return err
+	}
+	if _, err := ParseYear("coverage_end", plan.CoverageEnd); err != nil {
+		return err
+	}
+	switch {
+	case plan.CoverageEnd < plan.CoverageStart:
+		return sdk.Reject("invalid_claim", "coverage_end is before coverage_start")
+	case plan.DeductibleCents < 0:
+		return sdk.Reject("invalid_claim", "deductible_cents is negative")
+	case plan.OutOfPocketMaxCents < 0:
+		return sdk.Reject("invalid_claim", "out_of_pocket_max_cents is negative")
+	case plan.CoinsurancePercent < 0 || plan.CoinsurancePercent > 100:
+		return sdk.Reject("invalid_claim", "coinsurance_percent must be from 0 to 100")
+	}
+	return nil
+}
+
+// CheckEligibilityRequest is the request of check_eligibility.
+type CheckEligibilityRequest struct {
+	MemberID    string `quorate:"1,member_id"`
+	ServiceDate string `quorate:"2,service_date"`
+}
+
+// CheckEligibilityResult is the result of check_eligibility.
+type CheckEligibilityResult struct {
+	Eligible           bool  `quorate:"1,eligible"`
+	DeductibleMetCents int64 `quorate:"2,deductible_met_cents"`
+	OutOfPocketCents   int64 `quorate:"3,out_of_pocket_cents"`
+}
+
+// CheckEligibility reports coverage on a date, and the spending in its calendar year.
+func CheckEligibility(ctx *sdk.Context, request CheckEligibilityRequest) (CheckEligibilityResult, error) {
+	year, err := ParseYear("service_date", request.ServiceDate)
+	if err != nil {
+		return CheckEligibilityResult{}, err
+	}
+	member, found := Members.Get(ctx, request.MemberID)
+	if !found {
+		return CheckEligibilityResult{}, ErrUnknownMember
+	}
+	spent := member.getAccumulator(year)
+	return CheckEligibilityResult{
+		Eligible:           member.IsCovered(request.ServiceDate),
+		DeductibleMetCents: spent.DeductibleMetCents,
+		OutOfPocketCents:   spent.OutOfPocketCents,
+	}, nil
+}

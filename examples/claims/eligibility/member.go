@@ -1,0 +1,85 @@
+// Package eligibility owns members: their plan, their coverage and their yearly spending.
+package eligibility
+
+import "github.com/nivara-health/quorate/sdk"
+
+// The member entity and its rows.
+var (
+	MemberEntity = sdk.NewEntityType("member")
+	Members      = sdk.NewRecord[Member](MemberEntity, "member")
+)
+
+// ErrUnknownMember rejects a request for a member who is not enrolled.
+var ErrUnknownMember = sdk.Reject("unknown_member", "no member has this member_id")
+
+// Plan is a member's cost sharing and coverage. Both dates are inclusive.
+type Plan struct {
+	DeductibleCents     int64  `quorate:"2,deductible_cents"`
+	CoinsurancePercent  int64  `quorate:"3,coinsurance_percent"`
+	OutOfPocketMaxCents int64  `quorate:"4,out_of_pocket_max_cents"`
+	CoverageStart       string `quorate:"5,coverage_start"`
+	CoverageEnd         string `quorate:"6,coverage_end"`
+}
+
+// Member is the row of a member.
+type Member struct {
+	sdk.UnknownFields
+	Plan
+	// Accumulators has one element per year with spending. They are not a table
+	// keyed by year, because reverse_claim has no date from which to declare that row.
+	Accumulators []Accumulator `quorate:"7,accumulators"`
+}
+
+// Accumulator is a member's spending in one calendar year. It never exceeds the Plan's limits.
+type Accumulator struct {
+	sdk.UnknownFields
+	Year               int   `quorate:"1,year"`
+	DeductibleMetCents int64 `quorate:"2,deductible_met_cents"`
+	OutOfPocketCents   int64 `quorate:"3,out_of_pocket_cents"`
+}
+
+// RemainingBenefits is what the member may still have to pay in one year.
+type RemainingBenefits struct {
+	DeductibleCents, OutOfPocketCents, CoinsurancePercent int64
+}
+
+// IsCovered reports whether the valid date serviceDate is within the coverage.
+func (p *Plan) IsCovered(serviceDate string) bool {
+	return p.CoverageStart <= serviceDate && serviceDate <= p.CoverageEnd
+}
+
+// GetRemainingBenefits subtracts the spending of year from the plan's limits.
+func (m *Member) GetRemainingBenefits(year int) RemainingBenefits {
+	spent := m.getAccumulator(year)
+	return RemainingBenefits{
+		DeductibleCents:    m.DeductibleCents - spent.DeductibleMetCents,
+		OutOfPocketCents:   m.OutOfPocketMaxCents - spent.OutOfPocketCents,
+		CoinsurancePercent: m.CoinsurancePercent,
+	}
+}
+
+// AddSpending adds a claim's amounts to year. A reversal passes negative amounts.
+func (m *Member) AddSpending(year int, deductibleCents, coinsuranceCents int64) {
+	index := m.findAccumulator(year)
+	if index == len(m.Accumulators) {
+		m.Accumulators = append(m.Accumulators, Accumulator{Year: year})
+	}
+	m.Accumulators[index].DeductibleMetCents += deductibleCents
+	m.Accumulators[index].OutOfPocketCents += deductibleCents + coinsuranceCents
+}
+
+func (m *Member) getAccumulator(year int) Accumulator {
+	if index := m.findAccumulator(year); index < len(m.Accumulators) {
+		return m.Accumulators[index]
+	}
+	return Accumulator{}
+}
+
+// findAccumulator returns the index of year, or len(m.Accumulators).
+func (m *Member) findAccumulator(year int) int {
+	index := 0
+	for index < len(m.Accumulators) && m.Accumulators[index].Year != year {
+		index++
+	}
+	return index
+}

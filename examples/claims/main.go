@@ -1,0 +1,45 @@
+// Command claims is an example Quorate module that settles health insurance claims.
+//
+// Package eligibility owns members, adjudication prices claims, and payout owns
+// providers. They link into one module, so a claim changes all three atomically.
+package main
+
+import (
+	"github.com/nivara-health/quorate/examples/claims/adjudication"
+	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/examples/claims/payout"
+	"github.com/nivara-health/quorate/sdk"
+)
+
+var (
+	member          = eligibility.MemberEntity.Declare("{member_id}", eligibility.Members.Declare())
+	memberWithClaim = eligibility.MemberEntity.Declare("{member_id}",
+		eligibility.Members.Declare(), adjudication.Claims.Declare("{claim_id}"))
+	provider = payout.ProviderEntity.Declare("{provider_id}", payout.Providers.Declare())
+)
+
+var module = &sdk.Module{
+	Name:        "claims",
+	EntityTypes: []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
+	Handlers: []sdk.Handler{
+		sdk.Command("enroll_member", eligibility.EnrollMember, member),
+		sdk.Query("check_eligibility", eligibility.CheckEligibility, member),
+
+		// The provider is the contended entity, so it comes last and is never locked across a network hop.
+		sdk.Command("submit_claim", SubmitClaim, memberWithClaim, provider),
+		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider),
+		sdk.Query("get_claim", GetClaim, memberWithClaim),
+
+		sdk.Command("register_provider", payout.RegisterProvider, provider),
+		sdk.Command("update_provider", payout.UpdateProvider, provider),
+		sdk.Command("reissue_payouts", payout.ReissuePayouts, provider),
+		sdk.Query("list_claims", payout.ListClaims, provider),
+		sdk.Query("get_ledger", payout.GetLedger, provider),
+		payout.Payouts.Callback("record_payout_result", payout.RecordPayoutResult),
+	},
+}
+
+func init() { sdk.Register(module) }
+
+// main never runs: the sandbox calls the handlers.
+func main() {}

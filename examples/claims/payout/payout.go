@@ -1,0 +1,130 @@
+package payout
+
+import (
+	"math"
+	"strconv"
+
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// ClaimReference identifies a claim. A claim ID is unique only within its member.
+type ClaimReference struct {
+	ClaimID    string `quorate:"1,claim_id"`
+	MemberID   string `quorate:"2,member_id"`
+	ProviderID string `quorate:"3,provider_id"`
+}
+
+// Payout is the body that the bank receives. A reissue has an empty MemberID.
+type Payout struct {
+	ClaimReference
+	BankAccount string `quorate:"4,bank_account"`
+	AmountCents int64  `quorate:"5,amount_cents"`
+}
+
+// formatKey returns the payout's business key. A claim that is lost in a restore
+// and resubmitted gets the same key, so the bank does not pay it again.
+func (r *ClaimReference) formatKey() string { return sdk.EffectKey(r.MemberID, r.ClaimID) }
+
+// PayClaim adds a claim to the ledger of provider, and pays planPaidCents less the overpayment that it recovers.
+func PayClaim(ctx *sdk.Context, provider Provider, claim ClaimReference, planPaidCents int64) error {
+	// An overpayment that a failed payout offsets never reached the provider.
+	recoveredCents := min(planPaidCents, max(provider.OverpaymentCents-provider.PayoutFailedCents, 0))
+	payoutCents := planPaidCents - recoveredCents
+	if payoutCents > math.MaxInt64-provider.PayoutIssuedCents {
+		return sdk.Reject("invalid_claim", "plan_paid_cents overflows the provider's ledger")
+	}
+	provider.ClaimCount++
+	provider.PayableCents += planPaidCents
+	provider.OverpaymentCents -= recoveredCents
+	provider.PayoutIssuedCents += payoutCents
+	Providers.Put(ctx, claim.ProviderID, provider)
+
+	key := claim.formatKey()
+	providerClaims.Put(ctx, claim.ProviderID, key, providerClaim{
+		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents, PayoutCents: payoutCents,
+	})
+	if payoutCents > 0 {
+		Payouts.Emit(ctx, claim.ProviderID, key, Payout{claim, provider.BankAccount, payoutCents})
+	}
+	return nil
+}
+
+// ReverseClaim turns the payment of a claim that PayClaim recorded into an overpayment.
+func ReverseClaim(ctx *sdk.Context, claim ClaimReference, planPaidCents int64) {
+	provider, _ := Providers.Get(ctx, claim.ProviderID)
+	provider.ClaimCount--
+	provider.PayableCents -= planPaidCents
+	provider.OverpaymentCents += planPaidCents
+	Providers.Put(ctx, claim.ProviderID, provider)
+
+	key := claim.formatKey()
+	row, _ := providerClaims.Get(ctx, claim.ProviderID, key)
+	row.IsReversed = true
+	providerClaims.Put(ctx, claim.ProviderID, key, row)
+}
+
+// RecordPayoutResult adds a payout to the settled or the failed total.
+func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error {
+	provider, _ := Providers.Get(ctx, result.EntityID)
+	answer := answerSettled
+	if result.Applied {
+		provider.PayoutSettledCents += result.Payload.AmountCents
+	} else {
+		provider.PayoutFailedCents += result.Payload.AmountCents
+		answer = answerFailed
+	}
+	if result.Payload.MemberID == "" {
+		provider.IsReissuePending = false
+	} else {
+		key := result.Payload.formatKey()
+		row, _ := providerClaims.Get(ctx, result.EntityID, key)
+		row.Answer, row.ReissueCountAtAnswer = answer, provider.ReissueCount
+		providerClaims.Put(ctx, result.EntityID, key, row)
+	}
+	Providers.Put(ctx, result.EntityID, provider)
+	return nil
+}
+
+// ReissueResult is the result of reissue_payouts.
+type ReissueResult struct {
+	NettedCents   int64 `quorate:"1,netted_cents"`
+	ReissuedCents int64 `quorate:"2,reissued_cents"`
+}
+
+// ReissuePayouts nets the failed payouts against the overpayment, and pays the rest in one payout.
+//
+// The key is the payout's sequence number, and a provider has at most one such
+// payout without an answer. If a restore loses reissues, later ones reuse their
+// keys in order: the bank replays one with the same body and refuses any other,
+// which then blocks further reissues until an operator resolves it. A key made
+// from the command ID, the time or the set of failed payouts would pay twice.
+func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, error) {
+	provider, found := Providers.Get(ctx, request.ProviderID)
+	if !found {
+		return ReissueResult{}, ErrUnknownProvider
+	}
+	if provider.PayoutFailedCents == 0 {
+		return ReissueResult{}, nil
+	}
+	nettedCents := min(provider.PayoutFailedCents, provider.OverpaymentCents)
+	reissuedCents := provider.PayoutFailedCents - nettedCents
+	if reissuedCents > 0 {
+		if provider.IsReissuePending {
+			return ReissueResult{}, sdk.Reject("reissue_pending", "the bank has not answered the previous reissue")
+		}
+		provider.IsReissuePending = true
+		provider.ReissuePayoutCount++
+		// No claim has an empty member ID, so the key cannot collide with a claim's.
+		reference := ClaimReference{
+			ClaimID:    "reissue/" + request.ProviderID + "/" + strconv.FormatInt(provider.ReissuePayoutCount, 10),
+			ProviderID: request.ProviderID,
+		}
+		Payouts.Emit(ctx, request.ProviderID, reference.formatKey(), Payout{reference, provider.BankAccount, reissuedCents})
+	}
+	provider.ReissueCount++
+	provider.PayoutFailedCents = 0
+	provider.PayoutIssuedCents -= nettedCents
+	provider.OverpaymentCents -= nettedCents
+	Providers.Put(ctx, request.ProviderID, provider)
+	return ReissueResult{NettedCents: nettedCents, ReissuedCents: reissuedCents}, nil
+}

@@ -1,0 +1,99 @@
+// Package payout owns providers: their bank account, their ledger and the payouts that settle it.
+package payout
+
+import "github.com/nivara-health/quorate/sdk"
+
+const maxBankAccountBytes = 256
+
+// The provider entity, its rows and its effect.
+var (
+	ProviderEntity = sdk.NewEntityType("provider")
+	Providers      = sdk.NewRecord[Provider](ProviderEntity, "provider")
+	// providerClaims is keyed by the business key of the claim's payout.
+	providerClaims = sdk.NewTable[providerClaim](ProviderEntity, "claims")
+	Payouts        = sdk.NewEffect[Payout](ProviderEntity, "payout", "bank")
+)
+
+// ErrUnknownProvider rejects a request for a provider that is not registered.
+var ErrUnknownProvider = sdk.Reject("unknown_provider", "no provider has this provider_id")
+
+// Ledger is a provider's totals. No total is negative, and always:
+//
+//	PayoutIssuedCents - OverpaymentCents == PayableCents
+//	PayoutIssuedCents - PayoutSettledCents - PayoutFailedCents == the payouts without an answer
+//
+// So no total can overflow unless PayoutIssuedCents does.
+type Ledger struct {
+	ClaimCount         int64 `quorate:"1,claim_count"`
+	PayableCents       int64 `quorate:"2,payable_cents"`
+	PayoutIssuedCents  int64 `quorate:"3,payout_issued_cents"`
+	PayoutSettledCents int64 `quorate:"4,payout_settled_cents"`
+	PayoutFailedCents  int64 `quorate:"5,payout_failed_cents"`
+	OverpaymentCents   int64 `quorate:"6,overpayment_cents"`
+}
+
+// Provider is the row of a provider.
+type Provider struct {
+	sdk.UnknownFields
+	Ledger
+	BankAccount string `quorate:"7,bank_account"`
+	// ReissueCount counts the runs of reissue_payouts that cleared failed payouts.
+	ReissueCount int64 `quorate:"8,reissue_count"`
+	// ReissuePayoutCount counts those that emitted a payout, and numbers its key.
+	ReissuePayoutCount int64 `quorate:"9,reissue_payout_count"`
+	// IsReissuePending is true until the bank answers the last such payout.
+	IsReissuePending bool `quorate:"10,is_reissue_pending"`
+}
+
+// ProviderRequest is the request of get_ledger and reissue_payouts.
+type ProviderRequest struct {
+	ProviderID string `quorate:"1,provider_id"`
+}
+
+// AccountRequest is the request of register_provider and update_provider.
+type AccountRequest struct {
+	ProviderID  string `quorate:"1,provider_id"`
+	BankAccount string `quorate:"2,bank_account"`
+}
+
+// RegisterProvider creates a provider with an empty ledger.
+func RegisterProvider(ctx *sdk.Context, request AccountRequest) (sdk.Empty, error) {
+	if err := validateBankAccount(request.BankAccount); err != nil {
+		return sdk.Empty{}, err
+	}
+	if _, found := Providers.Get(ctx, request.ProviderID); found {
+		return sdk.Empty{}, sdk.Reject("already_exists", "a provider has this provider_id")
+	}
+	Providers.Put(ctx, request.ProviderID, Provider{BankAccount: request.BankAccount})
+	return sdk.Empty{}, nil
+}
+
+// UpdateProvider changes the bank account of later payouts.
+func UpdateProvider(ctx *sdk.Context, request AccountRequest) (sdk.Empty, error) {
+	if err := validateBankAccount(request.BankAccount); err != nil {
+		return sdk.Empty{}, err
+	}
+	provider, found := Providers.Get(ctx, request.ProviderID)
+	if !found {
+		return sdk.Empty{}, ErrUnknownProvider
+	}
+	provider.BankAccount = request.BankAccount
+	Providers.Put(ctx, request.ProviderID, provider)
+	return sdk.Empty{}, nil
+}
+
+// GetLedger returns a provider's totals.
+func GetLedger(ctx *sdk.Context, request ProviderRequest) (Ledger, error) {
+	provider, found := Providers.Get(ctx, request.ProviderID)
+	if !found {
+		return Ledger{}, ErrUnknownProvider
+	}
+	return provider.Ledger, nil
+}
+
+func validateBankAccount(bankAccount string) error {
+	if bankAccount == "" || len(bankAccount) > maxBankAccountBytes {
+		return sdk.Reject("invalid_claim", "bank_account must have 1 to 256 bytes")
+	}
+	return nil
+}

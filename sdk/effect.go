@@ -1,0 +1,77 @@
+package sdk
+
+import (
+	"errors"
+	"reflect"
+	"strconv"
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+)
+
+// Effect is a call to an external gateway, with a payload of type Payload.
+type Effect[Payload any] struct{ binding }
+
+// NewEffect declares an effect whose intents belong to entities of entityType.
+// The name is permanent: it is part of every idempotency key. Assign the result
+// to a package-level variable.
+func NewEffect[Payload any](entityType *EntityType, name, gateway string) *Effect[Payload] {
+	return &Effect[Payload]{entityType.addEffect(name, gateway, reflect.TypeFor[Payload]())}
+}
+
+// Emit records an intent, which is sent to the gateway after the command commits.
+//
+// Its idempotency key derives from the effect's name, the entity and
+// businessKey. Build businessKey from business identifiers, so that it is the
+// same if the command is ever resubmitted. Keys are remembered permanently:
+// emitting one twice rejects the command with "handler_error".
+func (e *Effect[Payload]) Emit(ctx *Context, entityID, businessKey string, payload Payload) {
+	ctx.call.Emit(e.entityPrefix, entityID, e.name, businessKey, e.plan, unsafe.Pointer(&payload))
+}
+
+// EffectResult is a gateway's final answer to an intent.
+type EffectResult[Payload any] struct {
+	// EntityID identifies the intent's entity.
+	EntityID string
+	// Key is the idempotency key that the gateway received.
+	Key     string
+	Payload Payload
+	// Applied is true if the gateway applied the intent, and false if it declined it.
+	Applied bool
+	Detail  string
+}
+
+// Callback declares the handler that receives each result of the effect once.
+// It may access only the intent's entity. If it returns an error, the result is
+// kept until an operator runs the callback again.
+func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectResult[Payload]) error) Handler {
+	requestPlan, err := codec.NewPlan(reflect.TypeFor[guest.CallbackRequest]())
+	run := func(call *guest.Call, encoded []byte) ([]byte, error) {
+		var request guest.CallbackRequest
+		var payload Payload
+		if !requestPlan.Decode(encoded, unsafe.Pointer(&request)) || !e.plan.Decode(request.Payload, unsafe.Pointer(&payload)) {
+			return nil, errors.New("the intent's payload does not match the effect's payload type")
+		}
+		return nil, function((*Context)(unsafe.Pointer(call)), EffectResult[Payload]{
+			EntityID: request.EntityID, Key: request.Key, Payload: payload, Applied: request.Applied, Detail: request.Detail,
+		})
+	}
+	return Handler{compiled: guest.Handler{Name: name, Kind: guest.KindCallback, Run: run}, effectName: e.name, err: err}
+}
+
+// EffectKey joins parts into a business key, such as "7:r05/M172:C1" for
+// "r05/M17" and "C1". Different lists of parts give different keys. The format
+// is permanent, so the result can also serve as a row key.
+func EffectKey(parts ...string) string {
+	const maxPrefixBytes = len("999:")
+	capacity := 0
+	for _, part := range parts {
+		capacity += maxPrefixBytes + len(part)
+	}
+	key := make([]byte, 0, capacity)
+	for _, part := range parts {
+		key = append(append(append(key, strconv.Itoa(len(part))...), ':'), part...)
+	}
+	return unsafe.String(unsafe.SliceData(key), len(key))
+}

@@ -1,0 +1,96 @@
+package guest
+
+import (
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+)
+
+// Input is what the log fixes for one invocation. Its layout is the header that read_input writes.
+type Input struct {
+	UnixNanos int64
+	Seed      [32]byte
+	CommandID [16]byte
+}
+
+// Call is the state of one invocation.
+type Call struct {
+	Host  Host
+	Input *Input
+	// Random is the SDK's generator, created on first use.
+	Random any
+
+	// free is the unused part of a bump allocator. Values that are read stay
+	// allocated, since decoded strings alias them. Arguments for the host are
+	// built in it without being allocated, which keeps a command on few pages.
+	free []byte
+}
+
+// Get returns the value of a row. entityPrefix is "type:".
+func (c *Call) Get(entityPrefix, id, table, key string) (value []byte, found bool) {
+	entity, buffer := c.formatEntity(entityPrefix, id)
+	length := c.Host.Get(entity, table, key, buffer)
+	if length < 0 {
+		return nil, false
+	}
+	return c.takeAnswer(buffer, length), true
+}
+
+// Scan returns the encoded rows with keys in [start, end). CutRow splits them.
+func (c *Call) Scan(entityPrefix, id, table, start, end string, limit int) []byte {
+	entity, buffer := c.formatEntity(entityPrefix, id)
+	return c.takeAnswer(buffer, c.Host.Scan(entity, table, start, end, limit, buffer))
+}
+
+// CutRow splits the first row from a non-empty result of Scan.
+func CutRow(rows []byte) (key string, value, remaining []byte) {
+	keyEnd := 8 + readUint32(rows)
+	valueEnd := keyEnd + readUint32(rows[4:])
+	return asString(rows[8:keyEnd]), rows[keyEnd:valueEnd], rows[valueEnd:]
+}
+
+// Put encodes and writes a row.
+func (c *Call) Put(entityPrefix, id, table, key string, plan *codec.Plan, row unsafe.Pointer) {
+	entity, buffer := c.formatEntity(entityPrefix, id)
+	c.Host.Put(entity, table, key, asString(plan.Append(buffer[:0], row)))
+}
+
+// Delete removes a row.
+func (c *Call) Delete(entityPrefix, id, table, key string) {
+	entity, _ := c.formatEntity(entityPrefix, id)
+	c.Host.Delete(entity, table, key)
+}
+
+// Emit encodes payload and adds an intent.
+func (c *Call) Emit(entityPrefix, id, effect, businessKey string, plan *codec.Plan, payload unsafe.Pointer) {
+	entity, buffer := c.formatEntity(entityPrefix, id)
+	c.Host.Emit(entity, effect, businessKey, asString(plan.Append(buffer[:0], payload)))
+}
+
+// EncodeResult encodes result. The bytes are valid until the next use of c.
+func (c *Call) EncodeResult(plan *codec.Plan, result unsafe.Pointer) []byte {
+	return plan.Append(c.free[:0], result)
+}
+
+// formatEntity builds "type:id" in the free space, and returns the space after it.
+func (c *Call) formatEntity(entityPrefix, id string) (entity string, buffer []byte) {
+	encoded := append(append(c.free[:0], entityPrefix...), id...)
+	return asString(encoded), c.free[min(len(encoded), len(c.free)):]
+}
+
+// takeAnswer allocates the answer that the host copied to buffer, or fetches one that did not fit.
+func (c *Call) takeAnswer(buffer []byte, length int) []byte {
+	if length <= len(buffer) {
+		c.free = buffer[length:]
+		return buffer[:length:length]
+	}
+	answer := make([]byte, length)
+	c.Host.ReadPending(answer)
+	return answer
+}
+
+func readUint32(data []byte) int {
+	return int(data[0]) | int(data[1])<<8 | int(data[2])<<16 | int(data[3])<<24
+}
+
+func asString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }

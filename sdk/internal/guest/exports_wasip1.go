@@ -1,0 +1,82 @@
+package guest
+
+import (
+	"errors"
+	"runtime"
+	"unsafe"
+)
+
+const (
+	statusResult    = 0
+	statusRejection = 1
+
+	inputHeaderBytes = int(unsafe.Sizeof(Input{}))
+	arenaBytes       = 64 << 10
+	warmStackBytes   = 16 << 10
+)
+
+var (
+	program           *Program
+	registrationError = errors.New("the main package does not call sdk.Register from an init function")
+
+	// arena needs no clearing: the sandbox restores memory before each invocation.
+	arena struct {
+		call  Call
+		bytes [arenaBytes]byte
+	}
+)
+
+// Register compiles the module that this binary exports.
+func Register(compile func() (*Program, error)) {
+	if program != nil {
+		registrationError = errors.New("sdk.Register is called twice, expected one module per binary")
+		return
+	}
+	program, registrationError = compile()
+}
+
+//go:wasmexport quorate_describe
+func describeModule() {
+	if registrationError != nil {
+		hostFinish(statusRejection, CodeHandlerError, registrationError.Error())
+		return
+	}
+	hostFinish(statusResult, "", asString(program.EncodeManifest()))
+}
+
+//go:wasmexport quorate_warm
+func warmRuntime() {
+	runtime.GC()
+	growStack(0)
+}
+
+// growStack makes the stack large enough that typical handlers never copy it.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [warmStackBytes]byte
+	frame[index] = 1
+	return frame[warmStackBytes-1-index]
+}
+
+//go:wasmexport quorate_invoke
+func invokeHandler(handlerIndex, requestLength uint32) {
+	call := &arena.call
+	inputLength := inputHeaderBytes + int(requestLength)
+	var input []byte
+	if inputLength <= arenaBytes/2 {
+		input, call.free = arena.bytes[:inputLength], arena.bytes[inputLength:]
+	} else {
+		input, call.free = make([]byte, inputLength), arena.bytes[:]
+	}
+	header := unsafe.Pointer(unsafe.SliceData(input))
+	hostReadInput(header)
+	call.Input = (*Input)(header)
+
+	result, rejection := program.Handlers[handlerIndex].Invoke(call, input[inputHeaderBytes:])
+	if rejection != nil {
+		hostFinish(statusRejection, rejection.Code, rejection.Message)
+		return
+	}
+	hostFinish(statusResult, "", asString(result))
+}

@@ -1,0 +1,28 @@
+//go:build !wasip1
+
+package guest
+
+// Host mirrors the sandbox's imports. Arguments are valid only during a call.
+type Host interface {
+	// Get returns -1 if the row is absent, else the value's length. It copies
+	// the value to buffer if it fits, and otherwise keeps it for ReadPending.
+	Get(entity, table, key string, buffer []byte) int
+	// Scan answers like Get, with rows in the format of CutRow.
+	Scan(entity, table, start, end string, limit int, buffer []byte) int
+	ReadPending(destination []byte)
+	Put(entity, table, key, value string)
+	Delete(entity, table, key string)
+	Emit(entity, effect, businessKey, payload string)
+	Log(message string)
+}
+
+// nativeArenaBytes is small so that tests also reach the paths for answers that do not fit.
+const nativeArenaBytes = 512
+
+// NewCall returns the state of one invocation against host.
+func NewCall(host Host, input *Input) *Call {
+	return &Call{Host: host, Input: input, free: make([]byte, nativeArenaBytes)}
+}
+
+// Register does nothing in a native build: sdktest receives its module as an argument.
+func Register(func() (*Program, error)) {}

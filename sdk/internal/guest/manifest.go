@@ -1,0 +1,80 @@
+package guest
+
+import "github.com/nivara-health/quorate/sdk/internal/codec"
+
+// message is an encoded Protocol Buffers message. The field numbers in this
+// file are those of internal/wire/module.proto.
+type message []byte
+
+func (m message) addNumber(fieldNumber, value uint64) message {
+	if value == 0 {
+		return m
+	}
+	return codec.AppendVarint(codec.AppendVarint(m, fieldNumber<<3), value)
+}
+
+func (m message) addBool(fieldNumber uint64, value bool) message {
+	if !value {
+		return m
+	}
+	return m.addNumber(fieldNumber, 1)
+}
+
+func (m message) addString(fieldNumber uint64, value string) message {
+	if value == "" {
+		return m
+	}
+	return m.addMessage(fieldNumber, message(value))
+}
+
+func (m message) addMessage(fieldNumber uint64, value message) message {
+	return append(codec.AppendVarint(codec.AppendVarint(m, fieldNumber<<3|2), uint64(len(value))), value...)
+}
+
+func (m message) addFields(fieldNumber uint64, plan *codec.Plan) message {
+	if plan == nil {
+		return m
+	}
+	for _, field := range plan.Fields {
+		encoded := message{}.addNumber(1, field.Number).addString(2, field.Name).addNumber(3, uint64(field.Kind)).
+			addBool(4, field.Repeated).addBool(5, field.Optional)
+		if field.Kind == codec.KindInt || field.Kind == codec.KindUint || field.Kind == codec.KindFloat {
+			encoded = encoded.addNumber(6, 8*uint64(field.Size))
+		}
+		m = m.addMessage(fieldNumber, encoded.addFields(7, field.Struct))
+	}
+	return m
+}
+
+// EncodeManifest returns the program's encoded Manifest.
+func (p *Program) EncodeManifest() []byte {
+	manifest := message{}.addString(1, p.Name)
+	for index := range p.Handlers {
+		manifest = manifest.addMessage(2, encodeHandler(&p.Handlers[index]))
+	}
+	for _, entityType := range p.EntityTypes {
+		encoded := message{}.addString(1, entityType.Name)
+		for _, table := range entityType.Tables {
+			encoded = encoded.addMessage(2, message{}.addString(1, table.Name).addFields(2, table.Row))
+		}
+		manifest = manifest.addMessage(3, encoded)
+	}
+	for _, effect := range p.Effects {
+		manifest = manifest.addMessage(4, message{}.addString(1, effect.Name).addString(2, effect.Gateway).
+			addFields(3, effect.Payload).addString(4, effect.Callback))
+	}
+	return manifest
+}
+
+func encodeHandler(handler *Handler) message {
+	encoded := message{}.addString(1, handler.Name).addNumber(2, uint64(handler.Kind)).
+		addFields(3, handler.Request).addFields(4, handler.Result)
+	for _, entity := range handler.Entities {
+		declaration := message{}.addString(1, entity.EntityType).addString(2, entity.IDTemplate)
+		for _, row := range entity.Rows {
+			declaration = declaration.addMessage(3, message{}.addString(1, row.Table).addString(2, row.KeyTemplate))
+		}
+		encoded = encoded.addMessage(5, declaration)
+	}
+	return encoded
+}

@@ -1,0 +1,130 @@
+// Package guest is the untyped half of the SDK: a compiled module, its
+// manifest, and the seam to the host. In Wasm the host is the sandbox; in a
+// native build it is an interface that sdktest implements.
+package guest
+
+import (
+	"errors"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+)
+
+// Rejection codes that the SDK produces.
+const (
+	CodeHandlerError = "handler_error"
+	CodeHandlerPanic = "handler_panic"
+)
+
+// HandlerKind has the numbers of the manifest.
+type HandlerKind uint8
+
+// The kinds of handler.
+const (
+	KindCommand HandlerKind = iota + 1
+	KindQuery
+	KindCallback
+)
+
+// Program is a validated module.
+type Program struct {
+	Name        string
+	Handlers    []Handler
+	EntityTypes []EntityType
+	Effects     []Effect
+}
+
+// Handler is a command, query or callback. A callback has no Request, Result or Entities.
+type Handler struct {
+	Name            string
+	Kind            HandlerKind
+	Request, Result *codec.Plan
+	Entities        []EntityDeclaration
+	// Run decodes request, calls the author's function and encodes its result.
+	Run func(call *Call, request []byte) ([]byte, error)
+}
+
+// EntityDeclaration names an entity and its rows by templates over a request.
+type EntityDeclaration struct {
+	EntityType, IDTemplate string
+	Rows                   []RowDeclaration
+}
+
+// RowDeclaration names a row by a template over a request.
+type RowDeclaration struct{ Table, KeyTemplate string }
+
+// EntityType lists the tables of one type of entity.
+type EntityType struct {
+	Name   string
+	Tables []Table
+}
+
+// Table is the schema of one table.
+type Table struct {
+	Name string
+	Row  *codec.Plan
+}
+
+// Effect is the schema of one effect. Callback is a handler's name, or empty.
+type Effect struct {
+	Name, Gateway, Callback string
+	Payload                 *codec.Plan
+}
+
+// CallbackRequest is the request of a callback handler.
+type CallbackRequest struct {
+	Payload  []byte `quorate:"1,payload"`
+	Key      string `quorate:"2,key"`
+	Applied  bool   `quorate:"3,applied"`
+	Detail   string `quorate:"4,detail"`
+	EntityID string `quorate:"5,entity_id"`
+}
+
+// Rejection is an error with a code that clients can act on.
+type Rejection struct {
+	Code    string
+	Message string
+}
+
+func (r *Rejection) Error() string { return r.Code + ": " + r.Message }
+
+// Invoke runs the handler and converts its error or panic to a Rejection.
+func (h *Handler) Invoke(call *Call, request []byte) (result []byte, rejection *Rejection) {
+	hasReturned := false
+	defer func() {
+		if !hasReturned {
+			rejection = convertPanic(recover())
+		}
+	}()
+	result, err := h.Run(call, request)
+	if err != nil {
+		rejection = convertError(err)
+	}
+	hasReturned = true
+	return result, rejection
+}
+
+func convertError(err error) *Rejection {
+	rejection, isRejection := errors.AsType[*Rejection](err)
+	if isRejection && rejection.Code != "" {
+		return rejection
+	}
+	return &Rejection{CodeHandlerError, err.Error()}
+}
+
+// abortSignal is the panic value of Abort.
+type abortSignal struct{ message string }
+
+// Abort ends the running handler with the rejection handler_error.
+func Abort(message string) { panic(abortSignal{message}) }
+
+func convertPanic(value any) *Rejection {
+	switch value := value.(type) {
+	case abortSignal:
+		return &Rejection{CodeHandlerError, value.message}
+	case string:
+		return &Rejection{CodeHandlerPanic, value}
+	case error:
+		return &Rejection{CodeHandlerPanic, value.Error()}
+	}
+	return &Rejection{CodeHandlerPanic, "the panic value is neither a string nor an error"}
+}

@@ -1,0 +1,145 @@
+// Package sdk is what the author of a Quorate module imports.
+//
+// A module is a main package that declares entity types, tables and effects,
+// lists its handlers in a [Module], and calls [Register] from an init function.
+// A handler is a plain function from a request struct to a result struct. Its
+// writes and intents commit atomically, or not at all if it returns an error.
+//
+// Every field of a request, result, row or payload has a tag with a permanent
+// number and a JSON name:
+//
+//	MemberID string `quorate:"1,member_id"`
+//	Cursor   string `quorate:"2,cursor,optional"`
+//
+// A field is a bool, integer, float, string, []byte, tagged struct, or a slice
+// of these. Requests must contain every field that is not optional. The tag
+// "-" skips a field, and an embedded struct without a tag adds its fields to
+// the outer struct. Package sdktest runs handlers in ordinary Go tests.
+package sdk
+
+import (
+	"errors"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+)
+
+// Module is the unit of deployment.
+type Module struct {
+	Name string
+	// EntityTypes lists every entity type that the handlers use. Each brings its tables and effects.
+	EntityTypes []*EntityType
+	// Handlers lists the results of [Command], [Query] and [Effect.Callback].
+	Handlers []Handler
+}
+
+// Register makes module the one that this binary exports. Call it once, from
+// an init function of the main package. The build reports an invalid module.
+func Register(module *Module) { guest.Register(module.Compile) }
+
+// Compile validates the module and returns its executable form. [Register] and sdktest call it.
+func (m *Module) Compile() (*guest.Program, error) {
+	builder := programBuilder{program: guest.Program{Name: m.Name}, usedNames: map[string]bool{}}
+	if err := builder.addModule(m); err != nil {
+		return nil, wrapError("module", m.Name, err)
+	}
+	return &builder.program, nil
+}
+
+type programBuilder struct {
+	program   guest.Program
+	usedNames map[string]bool
+}
+
+func (b *programBuilder) addModule(module *Module) error {
+	if err := codec.ValidateName(module.Name); err != nil {
+		return err
+	}
+	if len(module.Handlers) == 0 {
+		return errors.New("Module.Handlers is empty")
+	}
+	for _, entityType := range module.EntityTypes {
+		if err := b.addEntityType(entityType); err != nil {
+			return wrapError("entity type", entityType.name, err)
+		}
+	}
+	for _, handler := range module.Handlers {
+		if err := b.addHandler(handler); err != nil {
+			return wrapError("handler", handler.compiled.Name, err)
+		}
+	}
+	return nil
+}
+
+// reserveName checks that name is valid and is not yet used in namespace.
+func (b *programBuilder) reserveName(namespace, name string) error {
+	if b.usedNames[namespace+" "+name] {
+		return errors.New("the name is used twice")
+	}
+	b.usedNames[namespace+" "+name] = true
+	return codec.ValidateName(name)
+}
+
+func (b *programBuilder) addEntityType(entityType *EntityType) error {
+	if err := b.reserveName("entity", entityType.name); err != nil {
+		return err
+	}
+	if entityType.err != nil {
+		return entityType.err
+	}
+	for _, table := range entityType.tables {
+		if err := b.reserveName("table "+entityType.name, table.Name); err != nil {
+			return wrapError("table", table.Name, err)
+		}
+	}
+	for _, effect := range entityType.effects {
+		if err := b.reserveName("effect", effect.Name); err != nil {
+			return wrapError("effect", effect.Name, err)
+		}
+		if err := codec.ValidateName(effect.Gateway); err != nil {
+			return wrapError("gateway of effect", effect.Name, err)
+		}
+	}
+	b.program.EntityTypes = append(b.program.EntityTypes, guest.EntityType{Name: entityType.name, Tables: entityType.tables})
+	b.program.Effects = append(b.program.Effects, entityType.effects...)
+	return nil
+}
+
+func (b *programBuilder) addHandler(handler Handler) error {
+	if err := b.reserveName("handler", handler.compiled.Name); err != nil {
+		return err
+	}
+	if handler.err != nil {
+		return handler.err
+	}
+	for _, entity := range handler.compiled.Entities {
+		if !b.usedNames["entity "+entity.EntityType] {
+			return errors.New(`entity type "` + entity.EntityType + `" is missing from Module.EntityTypes`)
+		}
+	}
+	b.program.Handlers = append(b.program.Handlers, handler.compiled)
+	if handler.compiled.Kind == guest.KindCallback {
+		return b.bindCallback(handler.effectName, handler.compiled.Name)
+	}
+	return nil
+}
+
+func (b *programBuilder) bindCallback(effectName, handlerName string) error {
+	for index := range b.program.Effects {
+		effect := &b.program.Effects[index]
+		if effect.Name != effectName {
+			continue
+		}
+		if effect.Callback != "" {
+			return errors.New(`effect "` + effectName + `" already has the callback "` + effect.Callback + `"`)
+		}
+		effect.Callback = handlerName
+		return nil
+	}
+	return errors.New(`the entity type of effect "` + effectName + `" is missing from Module.EntityTypes`)
+}
+
+// wrapError prefixes err with the declaration that caused it. The SDK avoids fmt, which enlarges every module.
+func wrapError(kind, name string, err error) error {
+	return errors.New(kind + ` "` + name + `": ` + err.Error())
+}
