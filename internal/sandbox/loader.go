@@ -1,0 +1,201 @@
+package sandbox
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// DefaultMaxPrograms is the default of Options.MaxPrograms.
+const DefaultMaxPrograms = 32
+
+// Options configures a Loader. The zero value is valid.
+type Options struct {
+	// CacheDirectory keeps native code across restarts. Processes may share it.
+	// If it is empty, every load compiles.
+	CacheDirectory string
+	// Logger receives the messages of modules at the debug level. Nil discards them.
+	Logger *slog.Logger
+	// MaxPrograms bounds the loaded programs; the least recently used is evicted.
+	MaxPrograms int
+
+	useInterpreter bool
+	// useFullReset copies the whole image after each invocation. It is slower and
+	// exists so that tests can check the card table against it (journal/execution-model.md).
+	useFullReset bool
+}
+
+func (o Options) applyDefaults() Options {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.MaxPrograms = cmp.Or(max(o.MaxPrograms, 0), DefaultMaxPrograms)
+	return o
+}
+
+// Loader implements execution.Loader.
+type Loader struct {
+	options Options
+	// ctx is cancelled by Close, while it holds mutex.
+	ctx    context.Context
+	cancel context.CancelFunc
+	loads  sync.WaitGroup
+
+	mutex    sync.Mutex
+	entries  map[execution.CodeHash]*loaderEntry
+	useCount uint64
+}
+
+// loaderEntry is a program that is loading or loaded. A failed load leaves no entry.
+type loaderEntry struct {
+	// done is closed once program or err is set.
+	done    chan struct{}
+	program *program
+	err     error
+	lastUse uint64
+}
+
+var _ execution.Loader = (*Loader)(nil)
+
+// NewLoader returns a Loader, which the caller must Close.
+func NewLoader(options Options) *Loader {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Loader{options: options.applyDefaults(), ctx: ctx, cancel: cancel, entries: map[execution.CodeHash]*loaderEntry{}}
+}
+
+// Close cancels loads, waits for invocations in progress and releases the cached programs.
+func (l *Loader) Close() {
+	l.mutex.Lock()
+	l.cancel()
+	l.mutex.Unlock()
+	l.loads.Wait()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, entry := range l.entries {
+		entry.program.pool.close()
+	}
+	clear(l.entries)
+}
+
+// Verify loads artifact, which checks its code and that its manifest is the code's own.
+func (l *Loader) Verify(artifact *wire.Artifact) error {
+	_, err := l.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
+	return err
+}
+
+// Preload implements execution.Loader.
+func (l *Loader) Preload(codeHash execution.CodeHash, artifact *wire.Artifact) {
+	entry, _, isNew := l.getOrCreateEntry(codeHash)
+	if !isNew {
+		return
+	}
+	go func() {
+		l.loadEntry(entry, codeHash, func() (*wire.Artifact, error) { return artifact, nil })
+		if entry.err != nil && l.ctx.Err() == nil {
+			l.options.Logger.Error("module preload failed", "code_hash", fmt.Sprintf("%x", codeHash), "error", entry.err)
+		}
+	}()
+}
+
+// IsLoaded implements execution.Loader.
+func (l *Loader) IsLoaded(codeHash execution.CodeHash) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	entry := l.entries[codeHash]
+	return entry != nil && entry.program != nil
+}
+
+// Load implements execution.Loader. It calls readArtifact on the calling goroutine.
+func (l *Loader) Load(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (execution.Program, error) {
+	entry, loaded, isNew := l.getOrCreateEntry(codeHash)
+	switch {
+	case loaded != nil:
+		return loaded, nil
+	case entry == nil:
+		return nil, errClosed
+	case isNew:
+		l.loadEntry(entry, codeHash, readArtifact)
+	}
+	if <-entry.done; entry.err != nil {
+		return nil, entry.err
+	}
+	return entry.program, nil
+}
+
+// getOrCreateEntry returns a nil entry after Close. If isNew, the caller must call loadEntry.
+func (l *Loader) getOrCreateEntry(codeHash execution.CodeHash) (entry *loaderEntry, loaded *program, isNew bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if entry = l.entries[codeHash]; entry == nil {
+		if l.ctx.Err() != nil {
+			return nil, nil, false
+		}
+		entry, isNew = &loaderEntry{done: make(chan struct{})}, true
+		l.entries[codeHash] = entry
+		l.loads.Add(1)
+	}
+	l.useCount++
+	entry.lastUse = l.useCount
+	return entry, entry.program, isNew
+}
+
+func (l *Loader) loadEntry(entry *loaderEntry, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) {
+	defer l.loads.Done()
+	loaded, err := l.loadProgram(codeHash, readArtifact)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil {
+		delete(l.entries, codeHash)
+	} else {
+		l.evictPrograms(l.options.MaxPrograms - 1)
+	}
+	entry.program, entry.err = loaded, err
+	close(entry.done)
+}
+
+func (l *Loader) loadProgram(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (*program, error) {
+	start := time.Now()
+	artifact, err := readArtifact()
+	if err != nil {
+		return nil, err
+	}
+	if actual := execution.ComputeCodeHash(artifact); actual != codeHash {
+		return nil, fmt.Errorf("artifact has code hash %x, expected %x", actual, codeHash)
+	}
+	module, err := compileModule(l.ctx, artifact, l.options)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(module.manifest, artifact.Manifest) {
+		module.close()
+		return nil, newModuleError("manifest differs from the one that %s returns", exportDescribe)
+	}
+	l.options.Logger.Info("module loaded", "code_hash", fmt.Sprintf("%x", codeHash), "duration", time.Since(start))
+	return newProgram(module), nil
+}
+
+// evictPrograms drops the least recently used programs until retainedCount remain.
+func (l *Loader) evictPrograms(retainedCount int) {
+	for {
+		var oldestHash execution.CodeHash
+		var oldest *loaderEntry
+		loadedCount := 0
+		for codeHash, entry := range l.entries {
+			if entry.program == nil {
+				continue
+			}
+			if loadedCount++; oldest == nil || entry.lastUse < oldest.lastUse {
+				oldestHash, oldest = codeHash, entry
+			}
+		}
+		if loadedCount <= retainedCount {
+			return
+		}
+		delete(l.entries, oldestHash)
+	}
+}

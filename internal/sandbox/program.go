@@ -1,0 +1,112 @@
+package sandbox
+
+import (
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// spareInstances beyond GOMAXPROCS let commands run while others wait in a
+// Host call or have been preempted.
+const spareInstances = 4
+
+var errClosed = errors.New("sandbox loader is closed")
+
+// program implements execution.Program. Its pool is released once the program
+// is unreachable, so a caller may keep a program that the Loader has evicted.
+type program struct {
+	pool *instancePool
+}
+
+// slot holds at most one instance, which is in the state of the image while the slot is unlocked.
+type slot struct {
+	mutex    sync.Mutex
+	instance *instance
+	isClosed bool
+	// Padding keeps the mutexes of two slots off one cache line.
+	_ [104]byte
+}
+
+type instancePool struct {
+	module *compiledModule
+	slots  []slot
+	// hints holds the slot that each processor used last, whose memory is likely to be in its cache.
+	hints       sync.Pool
+	waiterCount atomic.Uint32
+	closeOnce   sync.Once
+}
+
+func newProgram(module *compiledModule) *program {
+	p := &program{&instancePool{module: module, slots: make([]slot, runtime.GOMAXPROCS(0)+spareInstances)}}
+	runtime.AddCleanup(p, (*instancePool).close, p.pool)
+	return p
+}
+
+// Invoke implements execution.Program.
+func (p *program) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
+	defer runtime.KeepAlive(p)
+	s := p.pool.acquireSlot()
+	defer p.pool.releaseSlot(s)
+	if s.isClosed {
+		return execution.Outcome{}, errClosed
+	}
+	if s.instance == nil {
+		var err error
+		if s.instance, err = p.pool.module.instantiate(); err != nil {
+			return execution.Outcome{}, err
+		}
+	}
+	in := s.instance
+	outcome, err := in.call(in.invokeExport, invocation, host, p.pool.module.fuelLimit)
+	if err == nil && outcome.Rejection == nil && !in.isFinished {
+		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
+	}
+	if !in.reset() {
+		s.closeInstance()
+	}
+	return outcome, err
+}
+
+func (p *instancePool) acquireSlot() *slot {
+	if hint, ok := p.hints.Get().(*slot); ok && hint.mutex.TryLock() {
+		return hint
+	}
+	for index := range p.slots {
+		if s := &p.slots[index]; s.mutex.TryLock() {
+			return s
+		}
+	}
+	s := &p.slots[p.waiterCount.Add(1)%uint32(len(p.slots))]
+	s.mutex.Lock()
+	return s
+}
+
+func (p *instancePool) releaseSlot(s *slot) {
+	s.mutex.Unlock()
+	p.hints.Put(s)
+}
+
+// close waits for the invocations in progress.
+func (p *instancePool) close() {
+	p.closeOnce.Do(func() {
+		for index := range p.slots {
+			s := &p.slots[index]
+			s.mutex.Lock()
+			s.closeInstance()
+			s.isClosed = true
+			s.mutex.Unlock()
+		}
+		p.module.close()
+	})
+}
+
+func (s *slot) closeInstance() {
+	if s.instance != nil {
+		s.instance.close()
+		s.instance = nil
+	}
+}

@@ -1,0 +1,296 @@
+package rewrite
+
+import "slices"
+
+// The Go compiler emits each function as one dispatch loop over its segments
+// (basic blocks, split after each call, where a goroutine can resume):
+//
+//	loop
+//	  block ... block
+//	    local.get 0; br_table ...
+//	  end; segment 0
+//	  end; segment 1 ...
+//	end
+//
+// and each jump as "i32.const counter; local.set 0; br loop". So every jump is
+// an indirect branch and a loop iteration that would have to be metered.
+// restructure turns forward jumps into direct branches and backward jumps into
+// nested loops. Local 0, the counter, is then compared only on entry to the
+// function or to a loop, where zero selects the first segment.
+
+const counterLocal = 0
+
+// maxLoopNesting bounds the recursion of emitRegion.
+const maxLoopNesting = 200
+
+type segment struct {
+	instructions []instruction
+	// firstCounter is the lowest counter that selects this segment.
+	firstCounter int64
+	// loopEnd, if positive, makes this segment the head of a loop that ends before segment loopEnd.
+	loopEnd int
+	// depth is the number of dispatch blocks and loops around the segment in the input.
+	depth int64
+}
+
+// label is an open block or loop. A branch to it continues with segments [first, end).
+type label struct {
+	first, end int
+}
+
+type restructurer struct {
+	segments []segment
+	// segmentByCounter is the br_table; greater counters select its last entry.
+	segmentByCounter []uint32
+	hasLoop          bool
+	labels           []label
+	output           []instruction
+}
+
+// restructure leaves a function unchanged unless it has exactly the Go compiler's form.
+func restructure(f *function) {
+	if len(f.branchTables) != 1 {
+		return
+	}
+	r := &restructurer{segmentByCounter: f.branchTables[0]}
+	start, end, ok := r.splitSegments(f.instructions)
+	if !ok || !r.findLoops() {
+		return
+	}
+	r.output = append(make([]instruction, 0, len(f.instructions)*5/4), f.instructions[:start]...)
+	r.emitRegion(0, len(r.segments), false)
+	f.instructions = append(r.output, f.instructions[end:]...)
+}
+
+// splitSegments returns the range of instructions that the segments replace.
+func (r *restructurer) splitSegments(code []instruction) (start, end int, ok bool) {
+	tableIndex := slices.IndexFunc(code, func(i instruction) bool { return i.opcode == opBrTable })
+	segmentCount := int(r.segmentByCounter[len(r.segmentByCounter)-1]) + 1
+	start = tableIndex - 1 - segmentCount
+	if start < 0 || code[tableIndex-1] != (instruction{opLocalGet, counterLocal}) || code[tableIndex+1].opcode != opEnd ||
+		slices.ContainsFunc(code[start:tableIndex-1], func(i instruction) bool { return i != instruction{opBlock, typeVoid} }) {
+		return 0, 0, false
+	}
+	if r.hasLoop = start > 0 && code[start-1] == (instruction{opLoop, typeVoid}); r.hasLoop {
+		start--
+	}
+	r.segments = make([]segment, segmentCount)
+	end = tableIndex + 1
+	for index := range r.segments {
+		first := end + 1
+		end = first
+		if depth := segmentCount - 1 - index; r.hasLoop {
+			r.segments[index].depth = int64(depth + 1)
+		} else if r.segments[index].depth = int64(depth); depth == 0 {
+			break // Without a loop, the last segment is the rest of the function.
+		}
+		end = findEnd(code, first)
+		r.segments[index].instructions = code[first:end]
+	}
+	if r.hasLoop {
+		end++
+	}
+	return start, end, r.assignCounters() && !readsCounter(code[tableIndex:]) && !slices.ContainsFunc(code[:start], isLoop)
+}
+
+func isLoop(i instruction) bool { return i.opcode == opLoop }
+
+// findEnd returns the index of the end that closes the block containing code[index].
+func findEnd(code []instruction, index int) int {
+	for depth := 0; ; index++ {
+		if code[index].opcode.opensBlock() {
+			depth++
+		} else if code[index].opcode == opEnd {
+			if depth--; depth < 0 {
+				return index
+			}
+		}
+	}
+}
+
+// assignCounters reports whether ascending counters select every segment in order.
+func (r *restructurer) assignCounters() bool {
+	previous := uint32(0)
+	for counter, index := range r.segmentByCounter {
+		if index == previous+1 && counter > 0 && int(index) < len(r.segments) {
+			r.segments[index].firstCounter = int64(counter)
+		} else if index != previous {
+			return false
+		}
+		previous = index
+	}
+	return true
+}
+
+// readsCounter reports whether code reads the counter, except as the scratch register of an indirect call.
+func readsCounter(code []instruction) bool {
+	for index, current := range code {
+		if current == (instruction{opLocalGet, counterLocal}) &&
+			(index < 2 || code[index-2] != instruction{opLocalSet, counterLocal} || code[index-1].opcode != opI32Const) {
+			return true
+		}
+	}
+	return false
+}
+
+// matchJump returns the target segment if code begins with a jump to the dispatch loop at loopLabel.
+func (r *restructurer) matchJump(code []instruction, loopLabel int64) (target int, ok bool) {
+	if !r.hasLoop || len(code) < 3 || code[0].opcode != opI32Const ||
+		code[1] != (instruction{opLocalSet, counterLocal}) || code[2] != (instruction{opBr, loopLabel}) {
+		return 0, false
+	}
+	return int(r.segmentByCounter[min(uint32(code[0].immediate), uint32(len(r.segmentByCounter)-1))]), true
+}
+
+// findLoops sets loopEnd. It fails if a branch other than a jump targets the dispatch.
+func (r *restructurer) findLoops() bool {
+	for source := range r.segments {
+		code, outerDepth, depth := r.segments[source].instructions, r.segments[source].depth, int64(0)
+		for index := 0; index < len(code); index++ {
+			current := code[index]
+			switch target, isJump := r.matchJump(code[index:], depth+outerDepth-1); {
+			case isJump:
+				if target <= source {
+					r.segments[target].loopEnd = source + 1
+				}
+				index += 2
+			case current.opcode.opensBlock():
+				depth++
+			case current.opcode == opEnd:
+				depth--
+			case current.opcode == opBr || current.opcode == opBrIf:
+				if current.immediate >= depth && current.immediate < depth+outerDepth {
+					return false
+				}
+			}
+		}
+	}
+	return r.nestLoops()
+}
+
+// nestLoops extends each loop over the loops that begin inside it.
+func (r *restructurer) nestLoops() bool {
+	var openLoops []*segment
+	for index := range r.segments {
+		for len(openLoops) > 0 && openLoops[len(openLoops)-1].loopEnd <= index {
+			openLoops = openLoops[:len(openLoops)-1]
+		}
+		if head := &r.segments[index]; head.loopEnd > 0 {
+			for _, outer := range openLoops {
+				outer.loopEnd = max(outer.loopEnd, head.loopEnd)
+			}
+			if openLoops = append(openLoops, head); len(openLoops) > maxLoopNesting {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (r *restructurer) emit(op opcode, immediate int64) {
+	r.output = append(r.output, instruction{op, immediate})
+}
+
+func (r *restructurer) emitCounter(counter int64) {
+	r.emit(opI32Const, counter)
+	r.emit(opLocalSet, counterLocal)
+}
+
+// emitRegion emits segments [first, end): one block for each segment or nested loop, and a dispatch to them.
+func (r *restructurer) emitRegion(first, end int, isLoopBody bool) {
+	var children []label
+	for index := first; index < end; index = children[len(children)-1].end {
+		child := label{first: index, end: index + 1}
+		if r.isNestedLoop(index, first, isLoopBody) {
+			child.end = r.segments[index].loopEnd
+		}
+		children = append(children, child)
+	}
+	for _, child := range slices.Backward(children) {
+		r.emit(opBlock, typeVoid)
+		r.labels = append(r.labels, child)
+	}
+	r.emitDispatch(children)
+	for index, child := range children {
+		isNestedLoop := r.isNestedLoop(child.first, first, isLoopBody)
+		if isNestedLoop && index > 0 {
+			r.emitCounter(0)
+		}
+		r.emitEnd()
+		if !isNestedLoop {
+			r.emitSegment(&r.segments[child.first])
+			continue
+		}
+		r.emit(opLoop, typeVoid)
+		r.labels = append(r.labels, label{first: child.first, end: child.first + 1})
+		r.emitRegion(child.first, child.end, true)
+		r.emitEnd()
+	}
+}
+
+func (r *restructurer) isNestedLoop(index, regionFirst int, isLoopBody bool) bool {
+	return r.segments[index].loopEnd > 0 && (index > regionFirst || !isLoopBody)
+}
+
+func (r *restructurer) emitEnd() {
+	r.emit(opEnd, 0)
+	r.labels = r.labels[:len(r.labels)-1]
+}
+
+// emitDispatch is a linear search: all but the first comparison run only when
+// a goroutine resumes or a jump enters a loop past its head.
+func (r *restructurer) emitDispatch(children []label) {
+	last := len(children) - 1
+	for index, child := range children[:last] {
+		r.emit(opLocalGet, counterLocal)
+		r.emit(opI32Const, r.segments[child.end].firstCounter)
+		r.emit(opI32LtU, 0)
+		r.emit(opBrIf, int64(index))
+	}
+	r.emit(opBr, int64(last))
+}
+
+func (r *restructurer) emitSegment(s *segment) {
+	code, depth := s.instructions, int64(0)
+	for index := 0; index < len(code); index++ {
+		current := code[index]
+		if target, isJump := r.matchJump(code[index:], depth+s.depth-1); isJump {
+			r.emitJump(opBr, target, depth)
+			index += 2
+			continue
+		}
+		if current == (instruction{opIf, typeVoid}) {
+			if target, isJump := r.matchJump(code[index+1:], depth+s.depth); isJump && code[index+4].opcode == opEnd {
+				r.emitJump(opBrIf, target, depth)
+				index += 4
+				continue
+			}
+		}
+		switch {
+		case current.opcode.opensBlock():
+			depth++
+		case current.opcode == opEnd:
+			depth--
+		case (current.opcode == opBr || current.opcode == opBrIf) && current.immediate >= depth:
+			current.immediate += int64(len(r.labels)) - s.depth
+		}
+		r.output = append(r.output, current)
+	}
+}
+
+// emitJump sets the counter even if the branch is not taken; every entry to a loop sets it again.
+func (r *restructurer) emitJump(op opcode, target int, depth int64) {
+	for index, open := range slices.Backward(r.labels) {
+		if target < open.first || target >= open.end {
+			continue
+		}
+		if target > open.first {
+			r.emitCounter(r.segments[target].firstCounter)
+		} else if r.segments[target].loopEnd > 0 {
+			r.emitCounter(0)
+		}
+		r.emit(op, depth+int64(len(r.labels)-1-index))
+		return
+	}
+	panic("rewrite: jump target has no open label")
+}
