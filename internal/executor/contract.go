@@ -1,0 +1,79 @@
+// Package executor delivers committed intents to gateways: at least once, and
+// applied at most once.
+//
+// An Executor serves one partition while this node leads it. A Dispatcher holds
+// what the executors of a node share: the client, each gateway's circuit breaker,
+// and the node's lease on each gateway's cluster-wide limits.
+//
+// Safety never depends on there being one executor. A gateway deduplicates a key
+// for its retention, so a send is safe if it takes effect less than one retention
+// after a time at which the key was certainly unused: the intent's creation, or
+// the start of a look-up that found nothing. Every send carries a Not-After
+// within that period.
+package executor
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Outbox is a partition's applied state. Its methods run on the apply loop.
+type Outbox interface {
+	// ListOutboxes returns one summary per gateway, in a deterministic order.
+	ListOutboxes() []*wire.OutboxState
+	// ScanPendingIntents visits pending intents in ascending order from
+	// firstSequence until visit returns false. visit retains no reference to the
+	// intent, and may call EncodePayload.
+	ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool)
+	// GetConfirmedTreeSize returns the greatest tree size at which a majority of
+	// replicas has computed this replica's root.
+	GetConfirmedTreeSize() uint64
+	// EncodePayload returns the JSON body of intent, which the caller then owns.
+	EncodePayload(intent *wire.Intent) ([]byte, error)
+	// ProposeResults takes ownership of results and commits them, unless leadership ends.
+	ProposeResults(results []*wire.EffectResult)
+	// GetReservedSequence returns the greatest committed reservation, or 0.
+	GetReservedSequence(gateway string) uint64
+	// ProposeReservation commits, unless leadership ends, that intents up to
+	// sequence may be sent. It tells later leaders which intents to look up.
+	ProposeReservation(gateway string, sequence uint64)
+}
+
+// Call is one request to a gateway.
+type Call struct {
+	Gateway *config.Gateway
+	// IsLookup selects a GET of Gateway.LookupURL instead of a POST of Body to Gateway.URL.
+	IsLookup bool
+	Key      string
+	Body     []byte
+	// NotAfterUnixNanos is the wall time after which the call must have no effect.
+	NotAfterUnixNanos int64
+	// Timeout bounds the whole call.
+	Timeout time.Duration
+}
+
+// Reply is the result of a Call.
+type Reply struct {
+	// Status is the HTTP status, or 0 if no complete response arrived.
+	Status int
+	// NotSent is true if no byte of the request left this process.
+	NotSent bool
+	// Replayed is true if the gateway marked the response as a stored one.
+	Replayed bool
+	// RetryAfter is the gateway's Retry-After, or 0.
+	RetryAfter time.Duration
+	// Body is the response body of a look-up.
+	Body []byte
+	// Err is the cause of Status 0.
+	Err error
+}
+
+// Client makes calls to gateways.
+type Client interface {
+	// StartCall never blocks and is safe for concurrent use. It transmits call at
+	// most once, and calls done exactly once within call.Timeout, from any
+	// goroutine. done must not block.
+	StartCall(call Call, done func(Reply))
+}

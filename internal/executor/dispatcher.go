@@ -1,0 +1,174 @@
+package executor
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/executor/budgetpb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// reportPeriod is the interval between a node's reports to the coordinator.
+	reportPeriod = 100 * time.Millisecond
+	// reportTimeout is how long a node waits for a grant before it selects the next coordinator.
+	reportTimeout = 300 * time.Millisecond
+	// leaseDuration outlasts one reportTimeout and the next coordinator's first majority.
+	leaseDuration = 800 * time.Millisecond
+	// maxQueuedTasks is the loop's queue length above which budget messages are dropped.
+	maxQueuedTasks = 8192
+)
+
+// DispatcherConfig holds the dependencies of a Dispatcher.
+type DispatcherConfig struct {
+	NodeID  group.NodeID
+	Cluster *config.Cluster
+	// Loop runs the budget protocol. It may be shared with components whose tasks are short.
+	Loop    loop.Loop
+	Network network.Network
+	Client  Client
+	// IsClockTrusted is safe for concurrent use. No call starts while it returns false.
+	IsClockTrusted func() bool
+	Logger         *slog.Logger
+}
+
+// Dispatcher is the part of effect delivery that a node's executors share. Its
+// exported methods are safe for concurrent use.
+//
+// It leases the node's share of each gateway's limits from a coordinator: the
+// first node in Cluster.Nodes that answers.
+type Dispatcher struct {
+	config      DispatcherConfig
+	limiters    []*limiter
+	coordinator *coordinator
+
+	// The remaining fields belong to config.Loop.
+	coordinatorIndex int
+	incarnation      uint64
+	reportSequence   uint64
+	reportTime       time.Duration
+	awaitingGrant    bool
+}
+
+// NewDispatcher starts a Dispatcher, which runs until its loop stops.
+func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
+	cluster := configuration.Cluster
+	d := &Dispatcher{config: configuration, coordinator: newCoordinator(cluster, configuration.Loop)}
+	for index := range cluster.Gateways {
+		d.limiters = append(d.limiters, newLimiter(&cluster.Gateways[index], len(cluster.Nodes), configuration.Loop, configuration.Logger))
+	}
+	if len(d.limiters) > 0 {
+		configuration.Loop.Post(func() {
+			d.incarnation = configuration.Loop.GetRandom().Uint64()
+			d.sendReport()
+			loop.PostEvery(configuration.Loop, reportPeriod, d.runTick)
+		})
+	}
+	return d
+}
+
+// Receive accepts the payload of a network.KindGatewayBudget message.
+func (d *Dispatcher) Receive(from group.NodeID, payload []byte) {
+	message := &budgetpb.BudgetMessage{}
+	if err := message.UnmarshalVT(payload); err != nil {
+		d.config.Logger.Warn("discarding a malformed gateway budget message", "from", from, "error", err)
+		return
+	}
+	if d.config.Loop.GetQueueLength() < maxQueuedTasks {
+		d.config.Loop.Post(func() { d.handleMessage(from, message) })
+	}
+}
+
+// NotifyDisconnect frees the share of peer without waiting for its lease to expire.
+func (d *Dispatcher) NotifyDisconnect(peer group.NodeID) {
+	d.config.Loop.Post(func() { d.coordinator.removeMember(peer) })
+}
+
+func (d *Dispatcher) getLimiter(gateway string) *limiter {
+	for _, candidate := range d.limiters {
+		if candidate.gateway.Name == gateway {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (d *Dispatcher) handleMessage(from group.NodeID, message *budgetpb.BudgetMessage) {
+	switch message.Type {
+	case budgetpb.MessageType_MESSAGE_TYPE_REPORT:
+		if answer := d.coordinator.handleReport(from, message); answer != nil {
+			d.sendMessage(from, answer)
+		}
+	case budgetpb.MessageType_MESSAGE_TYPE_GRANT:
+		d.acceptGrants(message)
+	case budgetpb.MessageType_MESSAGE_TYPE_PING:
+		d.sendMessage(from, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PONG})
+	case budgetpb.MessageType_MESSAGE_TYPE_PONG:
+		for index, peer := range d.config.Cluster.Nodes[:d.coordinatorIndex] {
+			if peer.ID == from {
+				d.coordinatorIndex, d.awaitingGrant = index, false
+			}
+		}
+	}
+}
+
+// acceptGrants ignores answers to all but the latest report, because the
+// coordinator accounts only for that report's holdings and its own answer.
+func (d *Dispatcher) acceptGrants(message *budgetpb.BudgetMessage) {
+	if message.Incarnation != d.incarnation || message.Sequence != d.reportSequence {
+		return
+	}
+	d.awaitingGrant = false
+	for _, grant := range message.Grants {
+		if target := d.getLimiter(grant.Gateway); target != nil {
+			target.setLease(decodeShare(grant.Share), d.reportTime+leaseDuration)
+		}
+	}
+}
+
+func (d *Dispatcher) runTick() {
+	for _, target := range d.limiters {
+		target.runTick()
+	}
+	d.coordinator.updateTargets()
+	for _, peer := range d.config.Cluster.Nodes[:d.coordinatorIndex] {
+		d.sendMessage(peer.ID, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PING})
+	}
+	if d.awaitingGrant {
+		if d.config.Loop.GetElapsed()-d.reportTime < reportTimeout-reportPeriod/2 {
+			return
+		}
+		d.selectNextCoordinator()
+	}
+	d.sendReport()
+}
+
+func (d *Dispatcher) sendReport() {
+	d.reportSequence++
+	d.reportTime, d.awaitingGrant = d.config.Loop.GetElapsed(), true
+	report := &budgetpb.BudgetMessage{
+		Type: budgetpb.MessageType_MESSAGE_TYPE_REPORT, Incarnation: d.incarnation, Sequence: d.reportSequence,
+	}
+	for _, target := range d.limiters {
+		report.Usages = append(report.Usages, target.collectUsage())
+	}
+	for range d.config.Cluster.Nodes {
+		if d.sendMessage(d.config.Cluster.Nodes[d.coordinatorIndex].ID, report) {
+			return
+		}
+		d.selectNextCoordinator()
+	}
+}
+
+func (d *Dispatcher) selectNextCoordinator() {
+	stepCoordinatorChanged.Record()
+	d.coordinatorIndex = (d.coordinatorIndex + 1) % len(d.config.Cluster.Nodes)
+}
+
+func (d *Dispatcher) sendMessage(to group.NodeID, message *budgetpb.BudgetMessage) bool {
+	return d.config.Network.Send(to, network.LaneUrgent, network.Message{Kind: network.KindGatewayBudget, Payload: wire.Marshal(message)})
+}

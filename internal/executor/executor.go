@@ -1,0 +1,182 @@
+package executor
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// tickPeriod is the resolution of retry timers and of stall detection.
+	tickPeriod = 100 * time.Millisecond
+	// stallThreshold is the gap between two runs, on either clock, after which
+	// another node may have led the partition in the meantime.
+	stallThreshold = time.Second
+	// stallRecoveryPeriod is how long after a stall every send needs a look-up. A
+	// deposed leader learns of its successor, or loses its quorum, within it.
+	stallRecoveryPeriod = 3 * time.Second
+	// Results are proposed after resultDelay, or once there are maxResultBatch.
+	resultDelay    = 5 * time.Millisecond
+	maxResultBatch = 256
+)
+
+// Executor delivers the intents of one partition during one term of leadership.
+// Call its methods on the partition's apply loop.
+type Executor struct {
+	dispatcher  *Dispatcher
+	loop        loop.Loop
+	outbox      Outbox
+	scheduleRun func()
+	stopped     bool
+	// windows has a nil value for a gateway that is not configured.
+	windows map[string]*window
+	// orderedWindows holds the non-nil values of windows.
+	orderedWindows []*window
+
+	results        []*wire.EffectResult
+	flushScheduled bool
+
+	// now is read at the start of each run and before each call.
+	now instant
+	// stallTime is the elapsed time at which the latest stall ended.
+	stallTime time.Duration
+
+	mutex sync.Mutex
+	// completions are the replies that the loop has yet to handle; mutex guards it.
+	completions []completion
+}
+
+// instant is a reading of both clocks. The wall clock may step, and the
+// monotonic clock may stop while the machine is suspended, so deadlines use both.
+type instant struct {
+	unixNanos int64
+	elapsed   time.Duration
+}
+
+func (i instant) addDuration(duration time.Duration) instant {
+	return instant{i.unixNanos + int64(duration), i.elapsed + duration}
+}
+
+// getTimeUntil returns the shorter of the two clocks' distances to deadline.
+func (i instant) getTimeUntil(deadline instant) time.Duration {
+	return min(time.Duration(deadline.unixNanos-i.unixNanos), deadline.elapsed-i.elapsed)
+}
+
+type completion struct {
+	window   *window
+	delivery *delivery
+	verdict  verdict
+}
+
+// NewExecutor starts delivering the intents of outbox. Call it on applyLoop,
+// once this node leads and has applied every entry of earlier terms.
+func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
+	e := &Executor{
+		dispatcher: d, loop: applyLoop, outbox: outbox, windows: map[string]*window{},
+		now: instant{applyLoop.GetUnixNanos(), applyLoop.GetElapsed()}, stallTime: -stallRecoveryPeriod,
+	}
+	e.scheduleRun = loop.NewTrigger(applyLoop, e.runWindows)
+	for _, state := range outbox.ListOutboxes() {
+		if w := e.getWindow(state.Gateway); w != nil {
+			w.inheritedSequence = min(state.LastSequence, w.getSendLimit(state))
+			w.initialResolvedCount = getResolvedCount(state)
+		}
+	}
+	applyLoop.Post(e.runTick)
+	return e
+}
+
+// Notify reports that the outbox or the confirmed tree size may have changed.
+func (e *Executor) Notify() { e.scheduleRun() }
+
+// Stop ends delivery. Calls in flight finish, and their replies are discarded.
+func (e *Executor) Stop() {
+	e.stopped = true
+	for _, w := range e.orderedWindows {
+		w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
+	}
+}
+
+func (e *Executor) getWindow(gateway string) *window {
+	w, found := e.windows[gateway]
+	if found {
+		return w
+	}
+	if target := e.dispatcher.getLimiter(gateway); target != nil {
+		w = newWindow(e, target)
+		e.orderedWindows = append(e.orderedWindows, w)
+	} else {
+		e.dispatcher.config.Logger.Error("intents stay pending because their gateway is not configured", "gateway", gateway)
+	}
+	e.windows[gateway] = w
+	return w
+}
+
+func (e *Executor) runTick() {
+	if e.stopped {
+		return
+	}
+	e.runWindows()
+	e.loop.PostAfter(tickPeriod-e.loop.GetElapsed()%tickPeriod, e.runTick)
+}
+
+func (e *Executor) runWindows() {
+	if e.stopped {
+		return
+	}
+	e.readClocks()
+	e.mutex.Lock()
+	completions := e.completions
+	e.completions = nil
+	e.mutex.Unlock()
+	for _, completed := range completions {
+		completed.window.handleVerdict(completed.delivery, completed.verdict)
+	}
+	for _, state := range e.outbox.ListOutboxes() {
+		if w := e.getWindow(state.Gateway); w != nil {
+			w.startCalls(state)
+		}
+	}
+}
+
+func (e *Executor) readClocks() {
+	previous := e.now
+	e.now = instant{e.loop.GetUnixNanos(), e.loop.GetElapsed()}
+	if max(e.now.elapsed-previous.elapsed, time.Duration(e.now.unixNanos-previous.unixNanos).Abs()) > stallThreshold {
+		stepStallDetected.Record()
+		e.stallTime = e.now.elapsed
+	}
+}
+
+// postCompletion is safe for concurrent use.
+func (e *Executor) postCompletion(completed completion) {
+	e.mutex.Lock()
+	e.completions = append(e.completions, completed)
+	isFirst := len(e.completions) == 1
+	e.mutex.Unlock()
+	if isFirst {
+		e.loop.Post(e.runWindows)
+	}
+}
+
+func (e *Executor) addResult(result *wire.EffectResult) {
+	e.results = append(e.results, result)
+	if len(e.results) >= maxResultBatch {
+		e.flushResults()
+	} else if !e.flushScheduled {
+		e.flushScheduled = true
+		e.loop.PostAfter(resultDelay, func() {
+			e.flushScheduled = false
+			e.flushResults()
+		})
+	}
+}
+
+func (e *Executor) flushResults() {
+	if results := e.results; len(results) > 0 && !e.stopped {
+		e.results = nil
+		e.outbox.ProposeResults(results)
+	}
+}

@@ -1,0 +1,180 @@
+package httpgateway
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/executor"
+)
+
+// maxResponseBytes bounds a response, headers included.
+const maxResponseBytes = 4 << 20
+
+// endpoint is a parsed gateway URL.
+type endpoint struct {
+	address string
+	isTLS   bool
+	// lookupTarget is target with an idempotency_key parameter that lacks its value.
+	target, lookupTarget string
+	// commonHeaders ends the request line and holds the headers of every call.
+	commonHeaders string
+	// idle is a stack, so that surplus connections time out. Client.mutex guards it.
+	idle []*worker
+}
+
+func parseEndpoint(rawURL string) (*endpoint, error) {
+	parsed, err := url.Parse(rawURL)
+	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		// The parser's error would quote the URL's password.
+		return nil, errors.New("gateway URL is not an absolute http or https URL")
+	}
+	parsed.RawQuery = parsed.Query().Encode()
+	result := &endpoint{
+		address:       net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
+		isTLS:         parsed.Scheme == "https",
+		target:        parsed.RequestURI(),
+		commonHeaders: " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: quorate\r\n",
+	}
+	parsed.RawQuery = strings.TrimPrefix(parsed.RawQuery+"&idempotency_key=", "&")
+	result.lookupTarget = parsed.RequestURI()
+	if parsed.User != nil {
+		password, _ := parsed.User.Password()
+		credentials := base64.StdEncoding.EncodeToString([]byte(parsed.User.Username() + ":" + password))
+		result.commonHeaders += "Authorization: Basic " + credentials + "\r\n"
+	}
+	return result, nil
+}
+
+func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
+	appendText := func(parts ...string) {
+		for _, part := range parts {
+			request = append(request, part...)
+		}
+	}
+	if call.IsLookup {
+		appendText("GET ", e.lookupTarget, url.QueryEscape(call.Key), e.commonHeaders)
+	} else {
+		appendText("POST ", e.target, e.commonHeaders, "Idempotency-Key: ", call.Key,
+			"\r\nContent-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(call.Body)), "\r\n")
+	}
+	appendText("Not-After: ")
+	request = time.Unix(0, call.NotAfterUnixNanos).UTC().AppendFormat(request, time.RFC3339Nano)
+	appendText("\r\n\r\n")
+	return append(request, call.Body...)
+}
+
+// worker owns at most one connection.
+type worker struct {
+	client   *Client
+	endpoint *endpoint
+	jobs     chan job
+
+	connection net.Conn
+	// stopAbort unregisters the function that closes connection when the client closes.
+	stopAbort     func() bool
+	limitedReader io.LimitedReader
+	reader        *bufio.Reader
+	request       []byte
+}
+
+func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
+	if strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return executor.Reply{NotSent: true, Err: errors.New("idempotency key has a character outside visible ASCII")}
+	}
+	if w.connection == nil {
+		if err := w.openConnection(ctx, next.deadline); err != nil {
+			return executor.Reply{NotSent: true, Err: err}
+		}
+	}
+	w.request = w.endpoint.appendRequest(w.request[:0], &next.call)
+	// A write after the deadline fails, so a call that a pause has delayed is not transmitted.
+	err := w.connection.SetDeadline(next.deadline)
+	if err == nil {
+		_, err = w.connection.Write(w.request)
+	}
+	var reply executor.Reply
+	if err == nil {
+		reply, err = w.readReply(next.call.IsLookup)
+	}
+	if err != nil {
+		w.closeConnection()
+		return executor.Reply{Err: err}
+	}
+	return reply
+}
+
+func (w *worker) openConnection(ctx context.Context, deadline time.Time) error {
+	dialer := &net.Dialer{Deadline: deadline}
+	dial := dialer.DialContext
+	if w.endpoint.isTLS {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: w.client.TLSConfig}).DialContext
+	}
+	connection, err := dial(ctx, "tcp", w.endpoint.address)
+	if err != nil {
+		return err
+	}
+	w.connection, w.limitedReader.R = connection, connection
+	w.reader = bufio.NewReaderSize(&w.limitedReader, 1024)
+	w.stopAbort = context.AfterFunc(ctx, func() { _ = connection.Close() })
+	return nil
+}
+
+func (w *worker) closeConnection() {
+	if w.connection != nil {
+		w.stopAbort()
+		_ = w.connection.Close()
+		w.connection = nil
+	}
+}
+
+func (w *worker) readReply(keepBody bool) (executor.Reply, error) {
+	w.limitedReader.N = maxResponseBytes
+	// Closing a body would drain it. Each is read to its end here, or its connection is closed.
+	response, err := http.ReadResponse(w.reader, nil) //nolint:bodyclose // See above.
+	for err == nil && response.StatusCode < http.StatusOK {
+		response, err = http.ReadResponse(w.reader, nil) //nolint:bodyclose // An interim response has no body.
+	}
+	if err != nil {
+		return executor.Reply{}, fmt.Errorf("read response: %w", err)
+	}
+	reply := executor.Reply{
+		Status:     response.StatusCode,
+		Replayed:   response.Header.Get("Idempotent-Replayed") == "true",
+		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After")),
+	}
+	if keepBody {
+		reply.Body, err = io.ReadAll(response.Body)
+	} else {
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	// Unsolicited bytes would be read as the answer to the next call.
+	if response.Close || w.reader.Buffered() > 0 {
+		w.closeConnection()
+	}
+	return reply, err
+}
+
+func parseRetryAfter(value string) time.Duration {
+	if value == "" {
+		return 0
+	}
+	if seconds, err := strconv.ParseUint(value, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(value); err == nil {
+		return max(time.Until(date), 0)
+	}
+	return 0
+}

@@ -1,0 +1,69 @@
+// Package simgateway connects executors to the gateway stub's bank in a simulation.
+package simgateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/loop/simloop"
+)
+
+const defaultTransitDelay = 500 * time.Microsecond
+
+var errNoResponse = errors.New("no response from the simulated gateway")
+
+// Gateway implements executor.Client for any number of simulated nodes.
+type Gateway struct {
+	// Bank.Settings injects faults, and Log.Calls records every call.
+	Bank *gatewaystub.Bank
+	Log  *gatewaystub.MemoryLog
+	// GetTransitDelay, if set, returns how long call takes to reach the bank.
+	GetTransitDelay func(call executor.Call) time.Duration
+
+	scheduler *simloop.Scheduler
+}
+
+// New returns a Gateway whose clock is the simulation's true time.
+func New(scheduler *simloop.Scheduler) *Gateway {
+	log := &gatewaystub.MemoryLog{}
+	return &Gateway{Bank: gatewaystub.NewBank(log, scheduler.GetRandom()), Log: log, scheduler: scheduler}
+}
+
+// StartCall implements executor.Client. As over HTTP, a call still executes after its timeout.
+func (g *Gateway) StartCall(call executor.Call, done func(executor.Reply)) {
+	deadline := g.scheduler.GetElapsed() + call.Timeout
+	// scheduleTimeout reports whether a step of delay would end after deadline.
+	scheduleTimeout := func(delay time.Duration) bool {
+		remaining := deadline - g.scheduler.GetElapsed()
+		if remaining >= 0 && delay > remaining {
+			g.scheduler.Schedule(remaining, func() { done(executor.Reply{Err: errNoResponse}) })
+		}
+		return delay > remaining
+	}
+	delay := defaultTransitDelay
+	if g.GetTransitDelay != nil {
+		delay = g.GetTransitDelay(call)
+	}
+	scheduleTimeout(delay)
+	g.scheduler.Schedule(delay, func() {
+		pending := gatewaystub.ParseRequest(gatewaystub.Request{
+			IsLookup: call.IsLookup, Key: call.Key, Body: call.Body, NotAfter: time.Unix(0, call.NotAfterUnixNanos),
+		})
+		g.Bank.BeginCall(pending, g.getTime())
+		isTimedOut := scheduleTimeout(pending.Latency)
+		g.scheduler.Schedule(pending.Latency, func() {
+			response, err := g.Bank.FinishCall(pending, g.getTime())
+			switch {
+			case isTimedOut:
+			case err != nil || response.Dropped:
+				done(executor.Reply{Err: errNoResponse})
+			default:
+				done(executor.Reply{Status: response.Status, Replayed: response.Replayed, Body: response.Body})
+			}
+		})
+	})
+}
+
+func (g *Gateway) getTime() time.Time { return time.Unix(0, g.scheduler.GetUnixNanos()) }

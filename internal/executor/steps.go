@@ -1,0 +1,14 @@
+package executor
+
+import "github.com/nivara-health/quorate/internal/probe"
+
+var (
+	stepSent               = probe.NewStep("executor.sent")
+	stepRetried            = probe.NewStep("executor.retried")
+	stepLookupFound        = probe.NewStep("executor.lookup_found")
+	stepLookupNotFound     = probe.NewStep("executor.lookup_not_found")
+	stepInherited          = probe.NewStep("executor.inherited_intent")
+	stepStallDetected      = probe.NewStep("executor.stall_detected")
+	stepBreakerOpened      = probe.NewStep("executor.breaker_opened")
+	stepCoordinatorChanged = probe.NewStep("executor.coordinator_changed")
+)

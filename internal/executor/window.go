@@ -1,0 +1,202 @@
+package executor
+
+import (
+	"container/heap"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// A window holds twice the gateway's MaxConcurrency in intents, within these
+	// bounds. An intent counts until its result is committed.
+	minWindowSize = 4096
+	maxWindowSize = 65536
+	// maxWindowBytes stops loading once a window's bodies reach it.
+	maxWindowBytes = 32 << 20
+	// readAheadCount is how many unsent intents a window loads.
+	readAheadCount = 256
+	// implicitReservation is how far sends may run ahead of the count of resolved
+	// intents without a reservation. It keeps light load free of reservations.
+	implicitReservation = 16
+	// reservationPeriod is how long a reservation should last at the current rate.
+	reservationPeriod = 50 * time.Millisecond
+)
+
+// window holds the intents of one outbox that are in memory. Each delivery is in
+// one of its four queues, or has a call in flight.
+type window struct {
+	executor *Executor
+	limiter  *limiter
+	consumer consumer
+	// hasBacklog is true while consumer is registered with a backlog.
+	hasBacklog bool
+
+	// unsent is in sequence order, and this executor has made no call for them.
+	unsent []*delivery
+	// authorized were not found by a look-up, and must be sent soon.
+	authorized []*delivery
+	// delayed wait for their backoff, and then move to due.
+	delayed deliveryHeap
+	due     []*delivery
+	// preferDue alternates, so that neither due nor unsent can starve the other.
+	preferDue bool
+
+	// inheritedSequence is the last intent that an earlier leader may have sent.
+	inheritedSequence    uint64
+	nextSequence         uint64
+	loadedCount          uint64
+	initialResolvedCount uint64
+	byteCount            int
+
+	proposedReservation uint64
+	// These count first calls in the current and the previous reservationPeriod.
+	currentStartCount, previousStartCount uint64
+	periodIndex                           time.Duration
+}
+
+func newWindow(e *Executor, target *limiter) *window {
+	w := &window{executor: e, limiter: target, nextSequence: 1}
+	w.consumer.notifyGrant = func() { e.loop.Post(e.runWindows) }
+	return w
+}
+
+// getResolvedCount counts the intents that are no longer pending. It never decreases.
+func getResolvedCount(state *wire.OutboxState) uint64 { return state.LastSequence - state.PendingCount }
+
+// getSendLimit returns the last sequence that any leader may send. It depends
+// only on committed state and never decreases.
+func (w *window) getSendLimit(state *wire.OutboxState) uint64 {
+	return max(w.executor.outbox.GetReservedSequence(state.Gateway), getResolvedCount(state)+implicitReservation)
+}
+
+func (w *window) startCalls(state *wire.OutboxState) {
+	e := w.executor
+	if state.Paused || state.PendingCount == 0 || !e.dispatcher.config.IsClockTrusted() {
+		if w.hasBacklog {
+			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
+		}
+		w.hasBacklog = false
+		return
+	}
+	w.hasBacklog = true
+	w.loadIntents(state)
+	for len(w.delayed) > 0 && w.delayed[0].retryTime <= e.now.elapsed {
+		next, _ := heap.Pop(&w.delayed).(*delivery)
+		w.due = append(w.due, next)
+	}
+	sendLimit := w.getSendLimit(state)
+	unsentCount := w.countSendable(sendLimit)
+	requestedCount := len(w.authorized) + len(w.due) + unsentCount
+	permitCount := w.limiter.acquirePermits(&w.consumer, requestedCount, len(w.authorized), state.PendingCount)
+	for range permitCount {
+		w.startCall(w.popDelivery(&unsentCount), state.ReconcileSinceUnixNanos)
+	}
+	w.extendReservation(state, sendLimit)
+	if permitCount > 0 && len(w.unsent) < readAheadCount/2 && w.nextSequence <= state.LastSequence {
+		e.scheduleRun()
+	}
+}
+
+func (w *window) loadIntents(state *wire.OutboxState) {
+	size := uint64(min(max(2*w.limiter.gateway.MaxConcurrency, minWindowSize), maxWindowSize))
+	committedCount := getResolvedCount(state) - w.initialResolvedCount
+	hasCapacity := func() bool {
+		return len(w.unsent) < readAheadCount && w.loadedCount < committedCount+size && w.byteCount < maxWindowBytes
+	}
+	if w.nextSequence > state.LastSequence || len(w.unsent) >= readAheadCount/2 || !hasCapacity() {
+		return
+	}
+	w.executor.outbox.ScanPendingIntents(state.Gateway, w.nextSequence, func(intent *wire.Intent) bool {
+		w.loadIntent(intent)
+		return hasCapacity()
+	})
+}
+
+func (w *window) loadIntent(intent *wire.Intent) {
+	now := w.executor.now
+	loaded := &delivery{
+		sequence: intent.Sequence, leafIndex: intent.LeafIndex, key: strings.Clone(intent.Key),
+		createdTime: now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
+	}
+	if intent.Sequence <= w.inheritedSequence {
+		stepInherited.Record()
+		loaded.mayBeApplied = true
+	}
+	body, err := w.executor.outbox.EncodePayload(intent)
+	loaded.body, loaded.isMalformed = body, err != nil
+	if err != nil {
+		w.limiter.logger.Error("cannot encode an intent's payload as JSON", "sequence", intent.Sequence, "error", err)
+	}
+	w.nextSequence = intent.Sequence + 1
+	w.loadedCount++
+	w.byteCount += len(loaded.body)
+	w.unsent = append(w.unsent, loaded)
+}
+
+// countSendable returns the length of the prefix of unsent that is confirmed and reserved.
+func (w *window) countSendable(sendLimit uint64) int {
+	treeSize := w.executor.outbox.GetConfirmedTreeSize()
+	return sort.Search(len(w.unsent), func(index int) bool {
+		return w.unsent[index].sequence > sendLimit || w.unsent[index].leafIndex >= treeSize
+	})
+}
+
+func (w *window) popDelivery(unsentCount *int) *delivery {
+	queue := &w.authorized
+	if len(w.authorized) == 0 {
+		w.preferDue = !w.preferDue
+		queue = &w.due
+		if *unsentCount > 0 && (len(w.due) == 0 || !w.preferDue) {
+			queue = &w.unsent
+			*unsentCount--
+			w.currentStartCount++
+		}
+	}
+	next := (*queue)[0]
+	(*queue)[0] = nil
+	*queue = (*queue)[1:]
+	return next
+}
+
+// extendReservation keeps the send limit about one reservationPeriod ahead of the
+// sends. A longer lead would cost the next leader as many useless look-ups.
+func (w *window) extendReservation(state *wire.OutboxState, sendLimit uint64) {
+	if periodIndex := w.executor.now.elapsed / reservationPeriod; periodIndex != w.periodIndex {
+		w.previousStartCount = 0
+		if periodIndex == w.periodIndex+1 {
+			w.previousStartCount = w.currentStartCount
+		}
+		w.periodIndex, w.currentStartCount = periodIndex, 0
+	}
+	nextUnsent := w.nextSequence
+	if len(w.unsent) > 0 {
+		nextUnsent = w.unsent[0].sequence
+	}
+	lead := max(w.currentStartCount, w.previousStartCount, implicitReservation/2)
+	if nextUnsent+lead/2 > max(sendLimit, w.proposedReservation) {
+		w.proposedReservation = nextUnsent + lead
+		w.executor.outbox.ProposeReservation(state.Gateway, w.proposedReservation)
+	}
+}
+
+// deliveryHeap orders deliveries by retryTime.
+type deliveryHeap []*delivery
+
+func (h deliveryHeap) Len() int           { return len(h) }
+func (h deliveryHeap) Less(i, j int) bool { return h[i].retryTime < h[j].retryTime }
+func (h deliveryHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+
+func (h *deliveryHeap) Push(value any) {
+	pushed, _ := value.(*delivery)
+	*h = append(*h, pushed)
+}
+
+func (h *deliveryHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}
