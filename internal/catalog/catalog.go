@@ -58,7 +58,7 @@ func (c *Catalog) Wire() *wire.Catalog { return c.source }
 
 // IsNewer reports whether candidate is a later catalog than c. Any catalog is later than a nil one.
 func (c *Catalog) IsNewer(candidate *wire.Catalog) bool {
-	if c == nil || candidate == nil {
+	if c == nil || c.source == nil || candidate == nil {
 		return candidate != nil
 	}
 	if candidate.Epoch != c.source.GetEpoch() {
@@ -121,7 +121,7 @@ func (c *Catalog) DecodeResult(codeHash []byte, handler string, result []byte) (
 }
 
 func (c *Catalog) getVersions(module string) ([]*schema.Module, *Error) {
-	if c == nil {
+	if c == nil || c.source == nil {
 		return nil, newError(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
 	versions, found := c.modules[module]

@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	initialBackoff = 10 * time.Millisecond
+	// maxBackoff is short because it adds to the gap after a failover.
+	maxBackoff = 160 * time.Millisecond
+	// maxOverloadBackoff lets retries shed load from an overloaded partition.
+	maxOverloadBackoff = time.Second
+)
+
+// call is one command or query with its retries. It has at most one attempt
+// at a time, and no goroutine: responses and timers advance it.
+type call struct {
+	client    *Client
+	handler   string
+	partition int
+	session   *Session
+	done      func(*Result, error)
+	// request is copied for each attempt, since a stream may still be encoding an earlier one.
+	request *wire.Request
+
+	// These two belong to the owner of the current attempt.
+	target       *node
+	attemptStart time.Time
+
+	mutex      sync.Mutex
+	history    attemptHistory
+	isSent     bool
+	isFinished bool
+	timeout    *time.Timer
+	// stopCancellation is nil if the context cannot be cancelled.
+	stopCancellation func() bool
+}
+
+// start requires a slot, which the call releases.
+func (c *call) start(ctx context.Context, timeout time.Duration) {
+	c.mutex.Lock()
+	c.timeout = time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) })
+	if ctx.Done() != nil {
+		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })
+	}
+	c.mutex.Unlock()
+	c.startAttempt(nil)
+}
+
+func (c *call) startAttempt(avoided *node) {
+	c.attemptStart = time.Now()
+	if c.target = c.client.route(c.partition, avoided); c.target != nil {
+		c.target.enqueue(c)
+		return
+	}
+	failure := newError(CodeUnavailable, "no node is reachable")
+	if nodeFailure := c.client.seeds[0].failure.Load(); nodeFailure != nil {
+		failure = newError(nodeFailure.Code, "no node is reachable: %s", nodeFailure.Message)
+	}
+	c.failAttempt(failure)
+}
+
+// markSent returns the message of the current attempt, or nil if the call has finished.
+func (c *call) markSent() *wire.Request {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isFinished {
+		return nil
+	}
+	c.isSent = true
+	if c.history.attemptCount == 0 {
+		return c.request
+	}
+	return &wire.Request{SessionToken: c.request.SessionToken, BatchPriority: c.request.BatchPriority, Operation: c.request.Operation}
+}
+
+func (c *call) handleResponse(response *wire.Response) {
+	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
+		c.client.topology.Load().setLeader(c.partition, response.LeaderNode)
+	}
+	if response.Code != wire.Code_CODE_OK {
+		c.failAttempt(&Error{Code: Code(protocol.FormatCode(response.Code)), Message: response.Message})
+		return
+	}
+	if c.session != nil {
+		if err := c.session.merge(response.SessionToken); err != nil {
+			c.failAttempt(newError(CodeOutcomeUnknown, "node %s returned a malformed session token: %v", c.target.url, err))
+			return
+		}
+	}
+	c.mutex.Lock()
+	c.history.attemptCount++
+	attemptCount, isLast := c.history.attemptCount, c.markFinished()
+	c.mutex.Unlock()
+	c.observeAttempt(attemptCount, "")
+	if isLast {
+		c.done(newResult(c.client, c.handler, response), nil)
+	}
+}
+
+func (c *call) failAttempt(failure *Error) {
+	cause := c.client.getClosedError()
+	c.mutex.Lock()
+	c.isSent = false
+	c.history.attemptCount++
+	c.history.recordFailure(failure)
+	history := c.history
+	isLast := (c.client.config.DisableRetries || !failure.Code.IsRetryable() || cause != nil) && c.markFinished()
+	shouldRetry := !c.isFinished
+	c.mutex.Unlock()
+	c.observeAttempt(history.attemptCount, failure.Code)
+	if isLast {
+		c.done(nil, history.getFinalError(cause))
+	} else if shouldRetry {
+		var avoided *node
+		if failure.Code == CodeUnavailable || failure.Code == CodeOutcomeUnknown {
+			avoided = c.target
+		}
+		time.AfterFunc(getBackoff(history.attemptCount, failure.Code), func() { c.startAttempt(avoided) })
+	}
+}
+
+func (c *call) cancel(cause error) {
+	c.mutex.Lock()
+	history := c.history
+	history.mayHaveExecuted = history.mayHaveExecuted || c.isSent
+	isLast := c.markFinished()
+	c.mutex.Unlock()
+	if isLast {
+		c.done(nil, history.getFinalError(cause))
+	}
+}
+
+// markFinished requires the mutex. It returns true once; that caller must call done.
+func (c *call) markFinished() bool {
+	if c.isFinished {
+		return false
+	}
+	c.isFinished = true
+	c.timeout.Stop()
+	if c.stopCancellation != nil {
+		c.stopCancellation()
+	}
+	<-c.client.slots
+	return true
+}
+
+func (c *call) observeAttempt(number int, code Code) {
+	if c.client.config.ObserveAttempt == nil {
+		return
+	}
+	attempt := Attempt{
+		CommandID: c.history.id, IsQuery: c.history.id.IsZero(), Number: number,
+		Partition: c.partition, Code: code, Latency: time.Since(c.attemptStart),
+	}
+	if c.target != nil {
+		attempt.Node = c.target.url
+	}
+	c.client.config.ObserveAttempt(attempt)
+}
+
+func (c *Client) getClosedError() error {
+	if c.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+// getBackoff doubles with each failed attempt, and is random in its upper half.
+func getBackoff(attemptCount int, code Code) time.Duration {
+	limit := maxBackoff
+	if code == CodeOverloaded {
+		limit = maxOverloadBackoff
+	}
+	backoff := min(initialBackoff<<min(attemptCount-1, 10), limit)
+	return backoff/2 + rand.N(backoff/2)
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}

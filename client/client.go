@@ -1,0 +1,153 @@
+// Package client is the Go client of Quorate.
+//
+// A Client keeps one stream to each node that it uses, batches whatever is
+// waiting, sends each request to its partition's leader, and retries under the
+// same command ID. It is safe for concurrent use; share one per process.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Defaults of Config.
+const (
+	DefaultMaxInFlight    = 16384
+	DefaultRequestTimeout = 30 * time.Second
+)
+
+// Config configures a Client.
+type Config struct {
+	// URLs lists one or more nodes. The client learns the others from them.
+	URLs  []string
+	Token string
+	// MaxInFlight bounds the unfinished commands and queries; further calls block.
+	MaxInFlight int
+	// RequestTimeout bounds a request with all its retries.
+	RequestTimeout time.Duration
+	// DisableRetries makes every request a single attempt.
+	DisableRetries bool
+	// DisableDirectRouting sends requests only to URLs, which forward them. It
+	// adds a hop; set it if the nodes' own addresses are unreachable.
+	DisableDirectRouting bool
+	// ObserveAttempt, if set, is called concurrently as each attempt of a
+	// command or query ends. It must not block.
+	ObserveAttempt func(Attempt)
+}
+
+// Attempt describes one try of a command or query.
+type Attempt struct {
+	// CommandID is zero for a query.
+	CommandID CommandID
+	IsQuery   bool
+	// Number counts a request's attempts from 1.
+	Number int
+	// Node is the URL that the attempt was routed to; empty if none was reachable.
+	Node      string
+	Partition int
+	// Code is empty if the attempt succeeded.
+	Code    Code
+	Latency time.Duration
+}
+
+// Client is a connection to one cluster.
+type Client struct {
+	config     Config
+	httpClient *http.Client
+	// lifetime ends with Close.
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// slots holds one element for each unfinished call.
+	slots chan struct{}
+	clock serverClock
+
+	seeds    []*node
+	topology atomic.Pointer[topology]
+	// rotation spreads the requests that have no preferred node.
+	rotation atomic.Uint32
+
+	mutex sync.Mutex
+	// nodes is indexed by URL.
+	nodes map[string]*node
+	// nextRefresh is the refresh that new callers join; it has not begun.
+	nextRefresh *refresh
+	// refreshMutex is held while a refresh runs.
+	refreshMutex sync.Mutex
+}
+
+// New validates config and returns a Client. It connects on first use.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 || config.Token == "" {
+		return nil, errors.New("client.Config: URLs and Token are required")
+	}
+	if config.MaxInFlight < 0 || config.RequestTimeout < 0 {
+		return nil, errors.New("client.Config: MaxInFlight and RequestTimeout must not be negative")
+	}
+	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
+	c := &Client{
+		config:     config,
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}},
+		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
+		nodes:      map[string]*node{},
+	}
+	for index, nodeURL := range config.URLs {
+		parsed, err := url.Parse(nodeURL)
+		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+			return nil, fmt.Errorf("client.Config: URLs[%d] is not an http or https URL", index)
+		}
+		c.seeds = append(c.seeds, c.getNode(nodeURL))
+	}
+	c.clock.initialize()
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.startGoroutine(c.runMonitor)
+	return c, nil
+}
+
+// Connect loads the cluster's description and clock, unless it is loaded.
+// The first request does so too.
+func (c *Client) Connect(ctx context.Context) error {
+	_, err := c.getTopology(ctx)
+	return err
+}
+
+// Close ends all unfinished requests with an error and releases the
+// connections. It must not be called from a callback.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel()
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+	c.httpClient.CloseIdleConnections()
+}
+
+// startGoroutine runs function unless the client is closed.
+func (c *Client) startGoroutine(function func()) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lifetime.Err() != nil {
+		return false
+	}
+	c.goroutines.Go(function)
+	return true
+}
+
+func (c *Client) getNode(nodeURL string) *node {
+	nodeURL = strings.TrimRight(nodeURL, "/")
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.nodes[nodeURL] == nil {
+		c.nodes[nodeURL] = &node{client: c, url: nodeURL, wakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
+	}
+	return c.nodes[nodeURL]
+}
+
+func (c *Client) authorize(header http.Header) { header.Set("Authorization", "Bearer "+c.config.Token) }

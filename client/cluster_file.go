@@ -1,0 +1,57 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+)
+
+// ClusterFile is the cluster.json that "quorate dev" writes.
+type ClusterFile struct {
+	Token     string         `json:"token"`
+	TrustRoot string         `json:"trust_root"`
+	Gateway   ClusterGateway `json:"gateway"`
+	Nodes     []ClusterNode  `json:"nodes"`
+}
+
+// ClusterGateway locates the gateway stub.
+type ClusterGateway struct {
+	URL     string `json:"url"`
+	CallLog string `json:"call_log"`
+}
+
+// ClusterNode locates one node's process.
+type ClusterNode struct {
+	ID            string `json:"id"`
+	URL           string `json:"url"`
+	PID           int    `json:"pid"`
+	DataDirectory string `json:"data_dir"`
+	// Command starts the node again.
+	Command []string `json:"command"`
+}
+
+// LoadClusterFile reads a cluster.json.
+func LoadClusterFile(path string) (*ClusterFile, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	file := &ClusterFile{}
+	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\uFEFF")), file); err != nil {
+		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
+	}
+	if file.Token == "" || len(file.Nodes) == 0 {
+		return nil, fmt.Errorf(`cluster file %s: "token" and "nodes" are required`, path)
+	}
+	return file, nil
+}
+
+// GetConfig returns a Config for every node of the cluster.
+func (f *ClusterFile) GetConfig() Config {
+	config := Config{Token: f.Token}
+	for _, node := range f.Nodes {
+		config.URLs = append(config.URLs, node.URL)
+	}
+	return config
+}

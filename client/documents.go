@@ -1,0 +1,224 @@
+package client
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
+)
+
+// The types in this file are also the JSON documents of the HTTP API.
+
+// CommandID is a UUIDv7. It identifies a command across retries.
+type CommandID [16]byte
+
+// ParseCommandID parses the 36-character form of a UUIDv7.
+func ParseCommandID(text string) (CommandID, error) {
+	id, err := uuid.Parse(text)
+	if err != nil || len(text) != 36 || !protocol.IsUUIDv7(id[:]) {
+		return CommandID{}, errors.New("expected a UUIDv7 of the form xxxxxxxx-xxxx-7xxx-yxxx-xxxxxxxxxxxx, where y is 8, 9, a or b")
+	}
+	return CommandID(id), nil
+}
+
+// String returns the 36-character form.
+func (id CommandID) String() string { return uuid.UUID(id).String() }
+
+// IsZero reports whether id is unset.
+func (id CommandID) IsZero() bool { return id == CommandID{} }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id CommandID) MarshalText() ([]byte, error) { return uuid.UUID(id).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *CommandID) UnmarshalText(text []byte) error { return (*uuid.UUID)(id).UnmarshalText(text) }
+
+// Hash is a SHA-256 hash, written in hexadecimal.
+type Hash [32]byte
+
+// String returns the hash in hexadecimal.
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != 2*len(h) {
+		return fmt.Errorf("hash has %d characters, expected %d", len(text), 2*len(h))
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// Receipt proves that a command is committed. Every retry returns an equal one.
+type Receipt struct {
+	CommandID CommandID `json:"command_id"`
+	Partition int       `json:"partition"`
+	Epoch     uint64    `json:"epoch,string"`
+	LogIndex  uint64    `json:"log_index"`
+	LeafIndex uint64    `json:"leaf_index"`
+	TreeSize  uint64    `json:"tree_size"`
+	AuditRoot Hash      `json:"audit_root"`
+	CodeHash  Hash      `json:"code_hash"`
+}
+
+// Rejection is a handler's refusal. A rejected command is committed and changes no rows.
+type Rejection struct {
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+// Proof ties one leaf to the root of a partition's audit tree.
+type Proof struct {
+	Partition int    `json:"partition"`
+	LeafIndex uint64 `json:"leaf_index"`
+	TreeSize  uint64 `json:"tree_size"`
+	// Leaf holds the exact bytes hashed.
+	Leaf     []byte `json:"leaf"`
+	CodeHash Hash   `json:"code_hash"`
+	// InclusionPath runs from the leaf upward, as in RFC 6962.
+	InclusionPath []Hash `json:"inclusion_path"`
+	AuditRoot     Hash   `json:"audit_root"`
+}
+
+// Root is the root of an audit tree at one size.
+type Root struct {
+	TreeSize  uint64 `json:"tree_size"`
+	AuditRoot Hash   `json:"audit_root"`
+}
+
+// Status is one node's view of the cluster.
+type Status struct {
+	// Node is the node that answered, such as "n1".
+	Node       string            `json:"node"`
+	Ready      bool              `json:"ready"`
+	Nodes      []NodeStatus      `json:"nodes"`
+	Control    GroupStatus       `json:"control"`
+	Partitions []PartitionStatus `json:"partitions"`
+}
+
+// NodeStatus is a node's address.
+type NodeStatus struct {
+	ID  string `json:"id"`
+	URL string `json:"url"`
+}
+
+// GroupStatus lists the nodes of a Raft group.
+type GroupStatus struct {
+	// Leader is empty if none is known.
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+}
+
+// PartitionStatus describes one partition.
+type PartitionStatus struct {
+	ID int `json:"id"`
+	// Leader is empty if none is known.
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	// Serving is true if the replica that answered leads and admits commands.
+	Serving bool `json:"serving"`
+	// Error is set if no replica answered. The remaining fields are then zero.
+	Error string `json:"error,omitempty"`
+	// HaltReason is set if the partition has stopped serving.
+	HaltReason          string    `json:"halt_reason,omitempty"`
+	Epoch               uint64    `json:"epoch,string"`
+	AppliedIndex        uint64    `json:"applied_index"`
+	TreeSize            uint64    `json:"tree_size"`
+	AuditRoot           Hash      `json:"audit_root,omitzero"`
+	LogTime             time.Time `json:"log_time,omitzero"`
+	DedupFloor          time.Time `json:"dedup_floor,omitzero"`
+	Fence               time.Time `json:"fence,omitzero"`
+	DedupRecordCount    uint64    `json:"dedup_record_count"`
+	LockCount           uint64    `json:"lock_count"`
+	LockedEntityTypes   []string  `json:"locked_entity_types,omitempty"`
+	PendingAttemptCount uint64    `json:"pending_attempt_count"`
+	// CurrentReplicas are running and up to date, as the leader sees them.
+	CurrentReplicas []string `json:"current_replicas"`
+	// ActiveCodeHashes is indexed by module name.
+	ActiveCodeHashes map[string]Hash `json:"active_code_hashes"`
+	Outboxes         []Outbox        `json:"outboxes"`
+}
+
+// Outbox counts one partition's intents for one gateway.
+type Outbox struct {
+	Gateway              string `json:"gateway"`
+	LastSequence         uint64 `json:"last_sequence"`
+	PendingCount         uint64 `json:"pending_count"`
+	NeedsReviewCount     uint64 `json:"needs_review_count"`
+	CallbackPendingCount uint64 `json:"callback_pending_count"`
+	CallbackFailedCount  uint64 `json:"callback_failed_count"`
+	AppliedCount         uint64 `json:"applied_count"`
+	DeclinedCount        uint64 `json:"declined_count"`
+	Paused               bool   `json:"paused"`
+	// ReconcileSince is set while commands that were lost after this time may have paid.
+	ReconcileSince time.Time `json:"reconcile_since,omitzero"`
+}
+
+// Module is a deployed module.
+type Module struct {
+	Name string `json:"name"`
+	// ActiveCodeHash is zero during the first deployment.
+	ActiveCodeHash Hash `json:"active_code_hash,omitzero"`
+	// Versions are ordered oldest first.
+	Versions []ModuleVersion `json:"versions"`
+}
+
+// ModuleVersion is one accepted version of a module.
+type ModuleVersion struct {
+	CodeHash   Hash      `json:"code_hash"`
+	DeployedAt time.Time `json:"deployed_at"`
+	Commands   []string  `json:"commands"`
+	Queries    []string  `json:"queries"`
+}
+
+// Intent is one row of a partition's outbox, without its payload.
+type Intent struct {
+	Partition int    `json:"partition"`
+	Gateway   string `json:"gateway"`
+	Sequence  uint64 `json:"sequence"`
+	// Key is the idempotency key that the gateway receives.
+	Key       string    `json:"key"`
+	Effect    string    `json:"effect"`
+	Entity    string    `json:"entity"`
+	CodeHash  Hash      `json:"code_hash"`
+	CreatedAt time.Time `json:"created_at"`
+	LeafIndex uint64    `json:"leaf_index"`
+	// State is pending, needs_review, callback_pending or callback_failed.
+	State string `json:"state"`
+	// Outcome is applied or declined in the two callback states.
+	Outcome       string `json:"outcome,omitempty"`
+	Detail        string `json:"detail,omitempty"`
+	CallbackError string `json:"callback_error,omitempty"`
+}
+
+// EffectAction is an operator's action on an outbox or on one of its intents.
+type EffectAction string
+
+// The first three actions address an outbox; the others address one intent that is not pending.
+const (
+	EffectPause             EffectAction = "pause"
+	EffectResume            EffectAction = "resume"
+	EffectEndReconciliation EffectAction = "end_reconciliation"
+	EffectResolveApplied    EffectAction = "resolve_applied"
+	EffectResolveDeclined   EffectAction = "resolve_declined"
+	EffectRetryCallback     EffectAction = "retry_callback"
+)
+
+// EffectOperation is deduplicated and audited like a command.
+type EffectOperation struct {
+	// ID is stamped by the client if it is zero.
+	ID        CommandID    `json:"-"`
+	Partition int          `json:"-"`
+	Gateway   string       `json:"gateway"`
+	Action    EffectAction `json:"action"`
+	// Sequence and Key identify an intent.
+	Sequence uint64 `json:"sequence,omitempty"`
+	Key      string `json:"key,omitempty"`
+	Note     string `json:"note,omitempty"`
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code classifies an Error. The values are those of the HTTP API.
+type Code string
+
+// With every code except the last three, the command was not executed by the call that returned it.
+const (
+	CodeInvalidRequest  Code = "invalid_request"
+	CodeNotFound        Code = "not_found"
+	CodeTooLarge        Code = "too_large"
+	CodeUnauthenticated Code = "unauthenticated"
+	CodeForbidden       Code = "forbidden"
+	// CodeSessionLost means that the session names history that a restore discarded.
+	CodeSessionLost Code = "session_lost"
+	CodeClockSkew   Code = "clock_skew"
+	CodeOverloaded  Code = "overloaded"
+	CodeUnavailable Code = "unavailable"
+	// CodeTooOld means that the command will never run now, and may have run before.
+	CodeTooOld Code = "too_old"
+	// CodeIDConflict means that the ID was used with a different request.
+	CodeIDConflict Code = "id_conflict"
+	// CodeOutcomeUnknown means that the command may commit. Retry it with the same ID.
+	CodeOutcomeUnknown Code = "outcome_unknown"
+)
+
+// IsRetryable reports whether the same request, with the same ID, may succeed later.
+func (c Code) IsRetryable() bool {
+	return c == CodeClockSkew || c == CodeOverloaded || c == CodeUnavailable || c == CodeOutcomeUnknown
+}
+
+// Error is the failure of a request.
+type Error struct {
+	Code    Code
+	Message string
+	// CommandID is the ID to retry with; zero for a read, or if none was stamped.
+	CommandID CommandID
+
+	cause error
+}
+
+// Error implements error.
+func (e *Error) Error() string {
+	if e.cause != nil {
+		return fmt.Sprintf("%s: %s (%v)", e.Code, e.Message, e.cause)
+	}
+	return fmt.Sprintf("%s: %s", e.Code, e.Message)
+}
+
+// Unwrap returns the context's error, or ErrClosed, if one ended the request.
+func (e *Error) Unwrap() error { return e.cause }
+
+// ErrClosed is the cause of an Error that Close produced.
+var ErrClosed = errors.New("client is closed")
+
+// GetCode returns the code of err, or "" if it is not an *Error.
+func GetCode(err error) Code {
+	if failure, ok := errors.AsType[*Error](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+func newError(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// attemptHistory is what the attempts of one request have established.
+type attemptHistory struct {
+	// id is zero for a read.
+	id              CommandID
+	attemptCount    int
+	mayHaveExecuted bool
+	lastFailure     *Error
+}
+
+func (h *attemptHistory) recordFailure(failure *Error) {
+	h.lastFailure = failure
+	h.mayHaveExecuted = h.mayHaveExecuted || failure.Code == CodeOutcomeUnknown
+}
+
+// getFinalError never reports a write as not executed if any attempt may have been.
+func (h *attemptHistory) getFinalError(cause error) *Error {
+	final := Error{Code: CodeUnavailable, Message: "no response"}
+	if h.lastFailure != nil {
+		final = *h.lastFailure
+	}
+	final.CommandID, final.cause = h.id, cause
+	switch {
+	case final.Code == CodeTooOld || final.Code == CodeIDConflict:
+	case h.id.IsZero() && final.Code == CodeOutcomeUnknown:
+		final.Code = CodeUnavailable
+	case !h.id.IsZero() && h.mayHaveExecuted && final.Code != CodeOutcomeUnknown:
+		final.Message = fmt.Sprintf("an attempt may have been executed; last failure: %s: %s", final.Code, final.Message)
+		final.Code = CodeOutcomeUnknown
+	}
+	return &final
+}

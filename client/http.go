@@ -1,0 +1,116 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
+)
+
+// readAttemptTimeout bounds a read that can be repeated at another node. It doubles with each attempt.
+const readAttemptTimeout = time.Second
+
+// httpCall is a request to the HTTP API.
+type httpCall struct {
+	method string
+	path   string
+	// nodeURL is empty if any node may answer.
+	nodeURL string
+	// id is zero for a read.
+	id   CommandID
+	body []byte
+	// timeout replaces Config.RequestTimeout and attemptTimeout if it is set.
+	timeout time.Duration
+}
+
+// retry repeats attempt until it succeeds or fails for good. id is zero for a read.
+func (c *Client) retry(ctx context.Context, id CommandID, timeout time.Duration, attempt func(context.Context) *Error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	history := attemptHistory{id: id}
+	for c.lifetime.Err() == nil && ctx.Err() == nil {
+		failure := attempt(ctx)
+		if failure == nil {
+			return nil
+		}
+		history.attemptCount++
+		// An attempt that the timeout interrupted says less than the one before it.
+		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable {
+			history.recordFailure(failure)
+		}
+		if c.config.DisableRetries || !failure.Code.IsRetryable() || !sleep(ctx, getBackoff(history.attemptCount, failure.Code)) {
+			break
+		}
+	}
+	return history.getFinalError(cmp.Or(c.getClosedError(), ctx.Err()))
+}
+
+// callHTTP sends call, with retries, and decodes the answer into target.
+func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error {
+	var previous *node
+	readTimeout := readAttemptTimeout
+	return c.retry(ctx, call.id, cmp.Or(call.timeout, c.config.RequestTimeout), func(ctx context.Context) *Error {
+		timeout := cmp.Or(call.timeout, attemptTimeout)
+		if call.nodeURL != "" {
+			previous = c.getNode(call.nodeURL)
+		} else if previous = cmp.Or(c.selectNode(previous), c.seeds[0]); call.id.IsZero() && !c.config.DisableRetries {
+			timeout, readTimeout = readTimeout, min(2*readTimeout, attemptTimeout)
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return c.sendHTTP(ctx, previous, call, target)
+	})
+}
+
+func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall, target any) *Error {
+	request, err := http.NewRequestWithContext(ctx, call.method, destination.url+call.path, bytes.NewReader(call.body))
+	if err != nil {
+		return newError(CodeInvalidRequest, "%v", err)
+	}
+	c.authorize(request.Header)
+	if !call.id.IsZero() {
+		request.Header.Set(protocol.HeaderIdempotencyKey, call.id.String())
+		// Otherwise net/http would repeat the request itself, and hide an attempt with an unknown outcome.
+		request.GetBody = nil
+	}
+	response, err := c.httpClient.Do(request)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return newError(CodeUnavailable, "node %s: %v", destination.url, failure)
+	} else if err != nil {
+		return newError(CodeOutcomeUnknown, "%v", err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err == nil && response.StatusCode == http.StatusOK {
+		if err = json.Unmarshal(body, target); err == nil {
+			return nil
+		}
+	}
+	if err != nil {
+		return newError(CodeOutcomeUnknown, "read the response of node %s: %v", destination.url, err)
+	}
+	var problem struct {
+		Code   Code   `json:"code"`
+		Detail string `json:"detail"`
+	}
+	if json.Unmarshal(body, &problem) != nil || problem.Code == "" {
+		return newError(CodeOutcomeUnknown, "node %s answered %s without a problem document", destination.url, response.Status)
+	}
+	return &Error{Code: problem.Code, Message: problem.Detail}
+}
+
+func fetchDocument[T any](ctx context.Context, c *Client, nodeURL, path string) (*T, error) {
+	document := new(T)
+	if err := c.callHTTP(ctx, httpCall{method: http.MethodGet, nodeURL: nodeURL, path: path}, document); err != nil {
+		return nil, err
+	}
+	return document, nil
+}

@@ -1,0 +1,250 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	monitorInterval = 100 * time.Millisecond
+	// silenceTimeout ends a stream that has received no byte. It is counted in
+	// monitor ticks, so that a pause of this process does not count against a node.
+	silenceTimeout = 4 * protocol.HeartbeatInterval
+	// attemptTimeout ends an attempt on a node that is running but does not answer it.
+	attemptTimeout = 5 * time.Second
+	reconnectDelay = 100 * time.Millisecond
+)
+
+var errSilent = errors.New("no data received for " + silenceTimeout.String())
+
+type batchStream = connect.BidiStreamForClient[wire.RequestBatch, wire.ResponseBatch]
+
+// node is the stream to one node. A call's attempt is in queue, then in sent;
+// whoever removes it from sent, or fails it from queue, ends that attempt.
+type node struct {
+	client *Client
+	url    string
+	// wakeup tells the sender that queue is not empty.
+	wakeup    chan struct{}
+	startOnce sync.Once
+	// failure is set, under mutex, from the end of a stream until the next one is established.
+	failure atomic.Pointer[Error]
+	// silentTicks counts monitor ticks since the last byte was received.
+	silentTicks atomic.Int32
+
+	mutex   sync.Mutex
+	queue   []*call
+	sent    map[uint64]*call
+	lastTag uint64
+	// abort ends the current stream; nil if there is none.
+	abort context.CancelCauseFunc
+}
+
+func (n *node) isDown() bool { return n.failure.Load() != nil }
+
+func (n *node) enqueue(pending *call) {
+	n.startOnce.Do(func() {
+		if !n.client.startGoroutine(n.run) {
+			n.failAttempts(ErrClosed)
+		}
+	})
+	n.mutex.Lock()
+	failure := n.failure.Load()
+	if failure == nil {
+		n.queue = append(n.queue, pending)
+	}
+	n.mutex.Unlock()
+	if failure != nil {
+		pending.failAttempt(failure)
+		return
+	}
+	select {
+	case n.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// run keeps a stream open until the client is closed.
+func (n *node) run() {
+	for {
+		n.failAttempts(n.runStream())
+		if !sleep(n.client.lifetime, reconnectDelay) {
+			return
+		}
+	}
+}
+
+// runStream uses a connection of its own, and returns once its goroutines have ended.
+func (n *node) runStream() error {
+	ctx, abort := context.WithCancelCause(n.client.lifetime)
+	defer abort(nil)
+	n.silentTicks.Store(0)
+	n.mutex.Lock()
+	n.abort = abort
+	n.mutex.Unlock()
+
+	stream := newServiceClient(&http.Client{Transport: n.newTransport(ctx)}, n.url).Stream(ctx)
+	n.client.authorize(stream.RequestHeader())
+	// A nil message sends the headers. Receive reports any failure.
+	_ = stream.Send(nil)
+	// Nothing is sent before the node's first batch, so an attempt on a dead node is known not to have run.
+	var sender sync.WaitGroup
+	err := n.receiveBatch(stream)
+	if err == nil {
+		n.failure.Store(nil)
+		sender.Go(func() { n.sendBatches(ctx, stream, abort) })
+	}
+	for err == nil {
+		err = n.receiveBatch(stream)
+	}
+	abort(err)
+	_ = stream.CloseResponse()
+	sender.Wait()
+	_ = stream.CloseRequest()
+	return context.Cause(ctx)
+}
+
+// monitoredConnection reports progress, so that a large batch on a slow link is not mistaken for silence.
+type monitoredConnection struct {
+	net.Conn
+	silentTicks *atomic.Int32
+}
+
+func (m monitoredConnection) Read(buffer []byte) (int, error) {
+	count, err := m.Conn.Read(buffer)
+	if count > 0 {
+		m.silentTicks.Store(0)
+	}
+	return count, err
+}
+
+// newTransport returns an HTTP/2 transport whose connections are closed when streamContext ends.
+func (n *node) newTransport(streamContext context.Context) *http.Transport {
+	transport := &http.Transport{Protocols: &http.Protocols{}, DisableCompression: true}
+	transport.Protocols.SetHTTP2(true)
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(streamContext, network, address)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(streamContext, func() { _ = connection.Close() })
+		return monitoredConnection{connection, &n.silentTicks}, nil
+	}
+	return transport
+}
+
+func (n *node) sendBatches(ctx context.Context, stream *batchStream, abort context.CancelCauseFunc) {
+	batch := &wire.RequestBatch{}
+	for ctx.Err() == nil {
+		if batch.Requests = n.takeRequests(batch.Requests[:0]); len(batch.Requests) == 0 {
+			select {
+			case <-n.wakeup:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		if err := stream.Send(batch); err != nil {
+			// After io.EOF the receiver still reads the remaining responses, and the reason.
+			if !errors.Is(err, io.EOF) {
+				abort(err)
+			}
+			return
+		}
+		clear(batch.Requests)
+	}
+}
+
+// takeRequests moves one batch of attempts from queue to sent.
+func (n *node) takeRequests(requests []*wire.Request) []*wire.Request {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	takenCount, byteCount := 0, 0
+	for ; takenCount < len(n.queue) && byteCount < protocol.TargetBatchBytes; takenCount++ {
+		if request := n.queue[takenCount].markSent(); request != nil {
+			n.lastTag++
+			request.Tag = n.lastTag
+			n.sent[request.Tag] = n.queue[takenCount]
+			requests, byteCount = append(requests, request), byteCount+request.SizeVT()
+		}
+	}
+	n.queue = slices.Delete(n.queue, 0, takenCount)
+	return requests
+}
+
+func (n *node) receiveBatch(stream *batchStream) error {
+	batch, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	n.client.clock.addSample(n, batch.ServerUnixNanos)
+	protocol.RestoreSessionTokens(batch.Responses)
+	calls := make([]*call, len(batch.Responses))
+	n.mutex.Lock()
+	for index, response := range batch.Responses {
+		calls[index] = n.sent[response.Tag]
+		delete(n.sent, response.Tag)
+	}
+	n.mutex.Unlock()
+	for index, answered := range calls {
+		if answered != nil {
+			answered.handleResponse(batch.Responses[index])
+		}
+	}
+	return nil
+}
+
+// failAttempts marks the node down and ends every attempt on it.
+func (n *node) failAttempts(cause error) {
+	failure := convertTransportError(n, cause)
+	n.mutex.Lock()
+	n.failure.Store(failure)
+	queued, sent := n.queue, n.sent
+	n.queue, n.sent, n.abort = nil, map[uint64]*call{}, nil
+	n.mutex.Unlock()
+	for _, pending := range queued {
+		pending.failAttempt(failure)
+	}
+	unknown := &Error{Code: CodeOutcomeUnknown, Message: failure.Message}
+	for _, pending := range sent {
+		pending.failAttempt(unknown)
+	}
+}
+
+func (n *node) checkSilence() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.abort != nil && n.silentTicks.Add(1) > int32(silenceTimeout/monitorInterval) {
+		n.abort(errSilent)
+	}
+}
+
+func (n *node) expireAttempts() {
+	var expired []*call
+	cutoff := time.Now().Add(-attemptTimeout)
+	n.mutex.Lock()
+	maps.DeleteFunc(n.sent, func(_ uint64, pending *call) bool {
+		isExpired := pending.attemptStart.Before(cutoff)
+		if isExpired {
+			expired = append(expired, pending)
+		}
+		return isExpired
+	})
+	n.mutex.Unlock()
+	for _, pending := range expired {
+		pending.failAttempt(newError(CodeOutcomeUnknown, "node %s did not answer within %v", n.url, attemptTimeout))
+	}
+}

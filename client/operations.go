@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// deployTimeout covers staging and compiling a module on every partition.
+const deployTimeout = 6 * time.Minute
+
+// GetStatus returns any node's view of the cluster, with each leader's report.
+func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
+	return fetchDocument[Status](ctx, c, "", "/v1/status")
+}
+
+// GetLocalStatus returns the view of the node at nodeURL, with its own replicas' reports.
+func (c *Client) GetLocalStatus(ctx context.Context, nodeURL string) (*Status, error) {
+	return fetchDocument[Status](ctx, c, nodeURL, "/v1/status?local=true")
+}
+
+// GetRoot returns a partition's audit root as the replica at nodeURL computed it.
+// A treeSize of 0 selects that replica's current size.
+func (c *Client) GetRoot(ctx context.Context, nodeURL string, partition int, treeSize uint64) (Root, error) {
+	path := fmt.Sprintf("/v1/partitions/%d/root", partition)
+	if treeSize != 0 {
+		path += fmt.Sprintf("?tree_size=%d", treeSize)
+	}
+	var root Root
+	err := c.callHTTP(ctx, httpCall{method: http.MethodGet, nodeURL: nodeURL, path: path}, &root)
+	return root, err
+}
+
+// Deploy activates a built module on every partition, and returns its code hash.
+func (c *Client) Deploy(ctx context.Context, compressedArtifact []byte) (Hash, error) {
+	if err := c.Connect(ctx); err != nil {
+		return Hash{}, err
+	}
+	var deployed struct {
+		CodeHash Hash `json:"code_hash"`
+	}
+	call := httpCall{method: http.MethodPost, path: "/v1/modules", id: c.NewCommandID(), body: compressedArtifact, timeout: deployTimeout}
+	if err := c.callHTTP(ctx, call, &deployed); err != nil {
+		return Hash{}, err
+	}
+	// If this fails, the first request that needs the new version loads it.
+	_ = c.refreshTopology(ctx)
+	return deployed.CodeHash, nil
+}
+
+// ListModules returns the deployed modules.
+func (c *Client) ListModules(ctx context.Context) ([]Module, error) {
+	var list struct{ Modules []Module }
+	err := c.callHTTP(ctx, httpCall{method: http.MethodGet, path: "/v1/modules"}, &list)
+	return list.Modules, err
+}
+
+// EffectFilter selects a page of one outbox.
+type EffectFilter struct {
+	Partition int
+	Gateway   string
+	// Pending selects the pending intents instead of those in any other state.
+	Pending       bool
+	FirstSequence uint64
+	// Limit is at most 1,000; 0 selects 100.
+	Limit int
+}
+
+// ListEffects returns intents in the order of their sequence numbers.
+func (c *Client) ListEffects(ctx context.Context, filter EffectFilter) ([]Intent, error) {
+	path := fmt.Sprintf("/v1/partitions/%d/effects?gateway=%s&pending=%t&first_sequence=%d&limit=%d",
+		filter.Partition, url.QueryEscape(filter.Gateway), filter.Pending, filter.FirstSequence, filter.Limit)
+	var list struct{ Intents []Intent }
+	err := c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path}, &list)
+	return list.Intents, err
+}
+
+// OperateEffects commits an operator's action on an outbox. Retries run it once.
+func (c *Client) OperateEffects(ctx context.Context, operation EffectOperation) error {
+	if err := c.Connect(ctx); err != nil {
+		return err
+	}
+	if operation.ID.IsZero() {
+		operation.ID = c.NewCommandID()
+	}
+	body, err := json.Marshal(operation)
+	if err != nil {
+		return err
+	}
+	var answer struct{ Rejection *Rejection }
+	path := fmt.Sprintf("/v1/partitions/%d/effects", operation.Partition)
+	if err := c.callHTTP(ctx, httpCall{method: http.MethodPost, path: path, id: operation.ID, body: body}, &answer); err != nil {
+		return err
+	}
+	if answer.Rejection != nil {
+		return newError(CodeInvalidRequest, "%s: %s", answer.Rejection.Code, answer.Rejection.Message)
+	}
+	return nil
+}
+
+// ForceRecovery tells the node at nodeURL to recover a group, "control" or a
+// partition number, from a bare majority of its replicas. Acknowledged commands
+// are lost if one of those has an old disk. It returns once recovery has begun.
+func (c *Client) ForceRecovery(ctx context.Context, nodeURL, group string) error {
+	return c.operateNode(ctx, nodeURL, "/v1/groups/"+url.PathEscape(group)+"/force-recovery")
+}
+
+// ConfirmClock tells the node at nodeURL that its clock is correct after a step.
+func (c *Client) ConfirmClock(ctx context.Context, nodeURL string) error {
+	return c.operateNode(ctx, nodeURL, "/v1/clock/confirm")
+}
+
+// operateNode makes one attempt: these actions are not deduplicated, and an operator decides on a repeat.
+func (c *Client) operateNode(ctx context.Context, nodeURL, path string) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if failure := c.sendHTTP(ctx, c.getNode(nodeURL), httpCall{method: http.MethodPost, path: path}, &struct{}{}); failure != nil {
+		return failure
+	}
+	return nil
+}

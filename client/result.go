@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Result is the answer of a handler.
+type Result struct {
+	// Rejection is set if the handler refused the request. There is then no value.
+	Rejection *Rejection
+	// Receipt is zero for a query.
+	Receipt Receipt
+	// Replayed is true if an earlier attempt ran the command.
+	Replayed bool
+
+	client       *Client
+	handler      string
+	codeHash     []byte
+	value        []byte
+	sessionToken []byte
+}
+
+func newResult(client *Client, handler string, response *wire.Response) *Result {
+	result := &Result{
+		Replayed: response.Replayed, client: client, handler: handler,
+		codeHash: response.CodeHash, value: response.Result, sessionToken: response.SessionToken,
+	}
+	if rejection := response.Rejection; rejection != nil {
+		result.Rejection = &Rejection{Code: rejection.Code, Message: rejection.Message}
+	}
+	if source, receipt := response.Receipt, &result.Receipt; source != nil {
+		receipt.Partition, receipt.Epoch, receipt.LogIndex = int(source.Partition), source.Epoch, source.LogIndex
+		receipt.LeafIndex, receipt.TreeSize = source.LeafIndex, source.TreeSize
+		copy(receipt.CommandID[:], source.CommandId)
+		copy(receipt.AuditRoot[:], source.AuditRoot)
+		copy(receipt.CodeHash[:], source.CodeHash)
+		result.codeHash = source.CodeHash
+	}
+	return result
+}
+
+// GetJSON returns the handler's value, or an error if it rejected the request.
+// The first result of a newly deployed version waits for that version's
+// manifest. An error here says nothing against the receipt.
+func (r *Result) GetJSON() ([]byte, error) {
+	if r.Rejection != nil {
+		return nil, fmt.Errorf("%s was rejected: %s: %s", r.handler, r.Rejection.Code, r.Rejection.Message)
+	}
+	if !r.hasManifest() {
+		err := r.client.retry(context.Background(), CommandID{}, r.client.config.RequestTimeout, r.loadManifest)
+		if err != nil {
+			//nolint:errorlint // A wrapped code would claim that the command was not executed.
+			return nil, fmt.Errorf("decode the result of %s: %v", r.handler, err)
+		}
+	}
+	return r.client.topology.Load().catalog.DecodeResult(r.codeHash, r.handler, r.value)
+}
+
+func (r *Result) hasManifest() bool {
+	return r.client.topology.Load().catalog.GetVersion(r.codeHash) != nil
+}
+
+func (r *Result) loadManifest(ctx context.Context) *Error {
+	if failure := r.client.refreshTopology(ctx); failure != nil || r.hasManifest() {
+		return failure
+	}
+	return newError(CodeUnavailable, "the module catalog lacks code hash %x", r.codeHash)
+}
+
+// Decode stores the handler's value in target, a pointer to a Go value with json tags.
+func (r *Result) Decode(target any) error {
+	text, err := r.GetJSON()
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, target, json.MatchCaseInsensitiveNames(true))
+}
+
+// GetSessionToken returns the response's token in the form of the Session-Token header.
+func (r *Result) GetSessionToken() string { return base64.RawURLEncoding.EncodeToString(r.sessionToken) }
+
+// MarshalJSON returns the document that the HTTP API would.
+func (r *Result) MarshalJSON() ([]byte, error) {
+	document := struct {
+		Result       jsontext.Value `json:"result,omitzero"`
+		Rejection    *Rejection     `json:"rejection,omitzero"`
+		SessionToken string         `json:"session_token"`
+		Receipt      Receipt        `json:"receipt,omitzero"`
+	}{Rejection: r.Rejection, SessionToken: r.GetSessionToken(), Receipt: r.Receipt}
+	if r.Rejection == nil {
+		var err error
+		if document.Result, err = r.GetJSON(); err != nil {
+			return nil, err
+		}
+	}
+	return json.Marshal(document, jsontext.AllowInvalidUTF8(true))
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	stdjson "encoding/json"
+	"errors"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Command is a request that may change state.
+type Command struct {
+	// ID is stamped from the cluster's clock if it is zero. Retries keep it.
+	ID     CommandID
+	Module string
+	Name   string
+	// Request is JSON text (a string, []byte or json.RawMessage), or a Go value with json tags.
+	Request any
+	// Session, if set, advances past this command.
+	Session *Session
+	// BatchPriority marks work that is refused first under overload.
+	BatchPriority bool
+}
+
+// Consistency selects what a query must see.
+type Consistency int
+
+const (
+	// ConsistencyStrong sees every acknowledged command.
+	ConsistencyStrong Consistency = iota
+	// ConsistencySession sees at least what the query's Session has seen.
+	ConsistencySession
+)
+
+// Query is a read.
+type Query struct {
+	Module string
+	Name   string
+	// Request has the same forms as in Command.
+	Request     any
+	Session     *Session
+	Consistency Consistency
+}
+
+// Submit runs command exactly once, retrying under one ID, and returns its
+// result and receipt. A handler's rejection is a Result. The error is an *Error.
+func (c *Client) Submit(ctx context.Context, command Command) (*Result, error) {
+	return waitForResult(func(done func(*Result, error)) { c.SubmitAsync(ctx, command, done) })
+}
+
+// Query runs query, with retries. The error is an *Error.
+func (c *Client) Query(ctx context.Context, query Query) (*Result, error) {
+	return waitForResult(func(done func(*Result, error)) { c.QueryAsync(ctx, query, done) })
+}
+
+// SubmitAsync is Submit without waiting for the result. It blocks only while
+// MaxInFlight calls are unfinished or the cluster's description is loading, and
+// does not retain command.Request.
+//
+// done is called exactly once, from any goroutine, possibly before SubmitAsync
+// returns. It must not block, so it must not wait for another request.
+func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Result, error)) {
+	pending := &call{client: c, handler: command.Name, session: command.Session, done: done}
+	pending.history.id = command.ID
+	if !command.ID.IsZero() && !protocol.IsUUIDv7(pending.history.id[:]) {
+		done(nil, newError(CodeInvalidRequest, "Command.ID is not a UUIDv7"))
+		return
+	}
+	c.startCall(ctx, pending, command.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
+		built, err := modules.BuildCommand(pending.history.id[:], command.Module, command.Name, text)
+		pending.request = &wire.Request{BatchPriority: command.BatchPriority, Operation: &wire.Request_Command{Command: built}}
+		return built.GetHome(), err
+	})
+}
+
+// QueryAsync is to Query what SubmitAsync is to Submit.
+func (c *Client) QueryAsync(ctx context.Context, query Query, done func(*Result, error)) {
+	pending := &call{client: c, handler: query.Name, session: query.Session, done: done}
+	c.startCall(ctx, pending, query.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
+		built, err := modules.BuildQuery(query.Module, query.Name, text)
+		if err != nil {
+			return "", err
+		}
+		built.SessionConsistency = query.Consistency == ConsistencySession
+		pending.request = &wire.Request{Operation: &wire.Request_Query{Query: built}}
+		return built.Home, nil
+	})
+}
+
+// requestBuilder sets a call's request, and returns its home entity.
+type requestBuilder func(modules *catalog.Catalog, text []byte) (home string, err error)
+
+func (c *Client) startCall(ctx context.Context, pending *call, request any, build requestBuilder) {
+	start := time.Now()
+	home, failure := c.buildRequest(ctx, request, build)
+	if failure == nil {
+		failure = c.acquireSlot(ctx, start)
+	}
+	if failure != nil {
+		failure.CommandID = pending.history.id
+		pending.done(nil, failure)
+		return
+	}
+	// The request's ID aliases this array. It is stamped last, so that waiting does not age it.
+	if pending.request.GetCommand() != nil && pending.history.id.IsZero() {
+		pending.history.id = c.NewCommandID()
+	}
+	pending.partition = int(c.topology.Load().placement.GetPartition(home))
+	if pending.session != nil {
+		pending.request.SessionToken = pending.session.getEncoded()
+	}
+	pending.start(ctx, c.config.RequestTimeout-time.Since(start))
+}
+
+// buildRequest reloads the catalog before it refuses a request, since a deployment may have made it valid.
+func (c *Client) buildRequest(ctx context.Context, request any, build requestBuilder) (home string, failure *Error) {
+	text, err := encodeRequest(request)
+	if err != nil {
+		return "", newError(CodeInvalidRequest, "encode %T as JSON: %v", request, err)
+	}
+	if current := c.topology.Load(); current != nil {
+		if home, err := build(current.catalog, text); err == nil {
+			return home, nil
+		}
+	}
+	return c.buildWithRefresh(ctx, text, build)
+}
+
+func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build requestBuilder) (home string, failure *Error) {
+	_, err := c.getTopology(ctx)
+	if err == nil {
+		if home, err = build(c.topology.Load().catalog, text); err == nil {
+			return home, nil
+		}
+		err = c.retry(ctx, CommandID{}, c.config.RequestTimeout, func(ctx context.Context) *Error {
+			if failure := c.refreshTopology(ctx); failure != nil {
+				return failure
+			}
+			home, err = build(c.topology.Load().catalog, text)
+			if refusal, ok := errors.AsType[*catalog.Error](err); ok {
+				return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
+			}
+			return nil
+		})
+	}
+	failure, _ = errors.AsType[*Error](err)
+	return home, failure
+}
+
+func encodeRequest(request any) ([]byte, error) {
+	switch text := request.(type) {
+	case nil:
+		return []byte("{}"), nil
+	case string:
+		return []byte(text), nil
+	case []byte:
+		return text, nil
+	case stdjson.RawMessage:
+		return text, nil
+	default:
+		// Unlike encoding/json, this writes a nil slice as [] and refuses invalid UTF-8.
+		return json.Marshal(request)
+	}
+}
+
+func (c *Client) acquireSlot(ctx context.Context, start time.Time) *Error {
+	if err := ctx.Err(); err != nil {
+		return &Error{Code: CodeUnavailable, Message: "request was not sent", cause: err}
+	}
+	select {
+	case c.slots <- struct{}{}:
+		return nil
+	default:
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(c.config.RequestTimeout))
+	defer cancel()
+	select {
+	case c.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return &Error{Code: CodeOverloaded, Message: "the client has Config.MaxInFlight unfinished requests", cause: ctx.Err()}
+	}
+}
+
+func waitForResult(start func(done func(*Result, error))) (result *Result, err error) {
+	finished := make(chan struct{})
+	start(func(asyncResult *Result, asyncError error) {
+		result, err = asyncResult, asyncError
+		close(finished)
+	})
+	<-finished
+	return result, err
+}

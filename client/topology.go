@@ -1,0 +1,266 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/wire/wireconnect"
+)
+
+const (
+	// describeFanout nodes are asked at once, so that a silent one costs nothing.
+	describeFanout  = 5
+	describeTimeout = 3 * time.Second
+	// A node's clock that is this close to the local one needs no second opinion.
+	clockAgreement   = 500 * time.Millisecond
+	maxResponseBytes = 128 << 20
+)
+
+// topology is the cluster's description. Only leaders changes after it is published.
+type topology struct {
+	catalog   *catalog.Catalog
+	placement placement.Table
+	// routable lists the nodes that may receive requests, and nodesByID those of them with a known ID.
+	routable  []*node
+	nodesByID map[uint32]*node
+	// leaders holds each partition's leader; 0 if unknown.
+	leaders []atomic.Uint32
+}
+
+// refresh is one reload of the topology, shared by the callers that asked before it began.
+type refresh struct {
+	done    chan struct{}
+	failure *Error
+}
+
+type describeReply struct {
+	description *wire.ClusterDescription
+	failure     *Error
+}
+
+// GetPartition returns the partition that holds the entities with entityID.
+func (c *Client) GetPartition(ctx context.Context, entityID string) (int, error) {
+	current, err := c.getTopology(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return int(current.placement.GetPartition(placement.FormatEntity("", entityID))), nil
+}
+
+func (c *Client) getTopology(ctx context.Context) (*topology, error) {
+	if current := c.topology.Load(); current != nil {
+		return current, nil
+	}
+	err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, c.refreshTopology)
+	return c.topology.Load(), err
+}
+
+// refreshTopology returns once a description that was requested after this call is loaded.
+func (c *Client) refreshTopology(ctx context.Context) *Error {
+	c.mutex.Lock()
+	if c.nextRefresh == nil && c.lifetime.Err() == nil {
+		c.nextRefresh = &refresh{done: make(chan struct{})}
+		c.goroutines.Go(c.runRefresh)
+	}
+	joined := c.nextRefresh
+	c.mutex.Unlock()
+	if joined == nil {
+		return newError(CodeUnavailable, "%v", ErrClosed)
+	}
+	select {
+	case <-joined.done:
+		return joined.failure
+	case <-ctx.Done():
+		return newError(CodeUnavailable, "no node described the cluster in time")
+	}
+}
+
+func (c *Client) runRefresh() {
+	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
+	c.mutex.Lock()
+	current := c.nextRefresh
+	c.nextRefresh = nil
+	c.mutex.Unlock()
+	current.failure = c.loadTopology()
+	close(current.done)
+}
+
+func (c *Client) loadTopology() (failure *Error) {
+	ctx, cancel := context.WithTimeout(c.lifetime, describeTimeout)
+	defer cancel()
+	candidates, first := c.getRoutableNodes(), int(c.rotation.Add(describeFanout)%math.MaxInt16)
+	replies := make(chan describeReply, min(len(candidates), describeFanout))
+	for index := range cap(replies) {
+		go func() { replies <- c.fetchDescription(ctx, candidates[(first+index)%len(candidates)]) }()
+	}
+	var description *wire.ClusterDescription
+	for range cap(replies) {
+		reply := <-replies
+		if reply.failure != nil {
+			if failure == nil || failure.Code.IsRetryable() {
+				failure = reply.failure
+			}
+			continue
+		}
+		if description == nil {
+			defer time.AfterFunc(silenceTimeout, cancel).Stop()
+		}
+		if description.GetCatalog() == nil {
+			description = reply.description
+		}
+		if description.Catalog != nil && time.Since(time.Unix(0, reply.description.ServerUnixNanos)).Abs() < clockAgreement {
+			break
+		}
+	}
+	if description == nil {
+		return failure
+	}
+	c.clock.updateOffset()
+	return c.publishTopology(description)
+}
+
+func (c *Client) fetchDescription(ctx context.Context, source *node) describeReply {
+	request := connect.NewRequest(&wire.DescribeRequest{})
+	c.authorize(request.Header())
+	if c.topology.Load() != nil {
+		request.Header().Set(protocol.HeaderRefreshCatalog, "true")
+	}
+	response, err := newServiceClient(c.httpClient, source.url).Describe(ctx, request)
+	if err != nil {
+		return describeReply{failure: convertTransportError(source, err)}
+	}
+	if count := response.Msg.PartitionCount; count == 0 || count >= uint32(group.ControlID) {
+		return describeReply{failure: newError(CodeUnavailable, "node %s reports %d partitions", source.url, count)}
+	}
+	c.clock.addSample(source, response.Msg.ServerUnixNanos)
+	return describeReply{description: response.Msg}
+}
+
+func newServiceClient(httpClient connect.HTTPClient, nodeURL string) wireconnect.QuorateServiceClient {
+	return wireconnect.NewQuorateServiceClient(httpClient, nodeURL, connect.WithCodec(protocol.Codec{}),
+		connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes))
+}
+
+// convertTransportError describes err for a request that was not sent.
+func convertTransportError(source *node, err error) *Error {
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		return newError(CodeUnauthenticated, "node %s refused the token", source.url)
+	}
+	if connectError, ok := errors.AsType[*connect.Error](err); ok {
+		return newError(CodeUnavailable, "node %s: %s", source.url, connectError.Message())
+	}
+	return newError(CodeUnavailable, "node %s: %v", source.url, err)
+}
+
+func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
+	next := &topology{
+		placement: placement.Table{PartitionCount: int(description.PartitionCount), NamedGroups: map[string]group.ID{}},
+		routable:  slices.Clone(c.seeds),
+		nodesByID: map[uint32]*node{},
+		leaders:   make([]atomic.Uint32, description.PartitionCount),
+	}
+	if previous := c.topology.Load(); previous != nil {
+		next.catalog = previous.catalog
+	}
+	if next.catalog.IsNewer(description.Catalog) {
+		var err error
+		if next.catalog, err = catalog.Compile(description.Catalog); err != nil {
+			return newError(CodeUnavailable, "compile the module catalog: %v", err)
+		}
+	}
+	for name, partition := range description.PlacementGroups {
+		next.placement.NamedGroups[name] = group.ID(partition)
+	}
+	for _, described := range description.Nodes {
+		target := c.getNode(described.Url)
+		if !slices.Contains(c.seeds, target) {
+			if c.config.DisableDirectRouting {
+				continue
+			}
+			next.routable = append(next.routable, target)
+		}
+		next.nodesByID[described.Id] = target
+	}
+	for _, partition := range description.Partitions {
+		next.setLeader(int(partition.Id), partition.LeaderNode)
+	}
+	c.topology.Store(next)
+	return nil
+}
+
+func (t *topology) setLeader(partition int, leader uint32) {
+	if partition < len(t.leaders) && t.leaders[partition].Load() != leader {
+		t.leaders[partition].Store(leader)
+	}
+}
+
+func (c *Client) getRoutableNodes() []*node {
+	if current := c.topology.Load(); current != nil {
+		return current.routable
+	}
+	return c.seeds
+}
+
+// route returns the partition's leader or, failing that, another node, which
+// forwards. It returns avoided only as a last resort, and nil if every node is down.
+func (c *Client) route(partition int, avoided *node) *node {
+	current := c.topology.Load()
+	if partition < len(current.leaders) {
+		if leader := current.nodesByID[current.leaders[partition].Load()]; leader != nil && leader != avoided && !leader.isDown() {
+			return leader
+		}
+	}
+	return c.selectNode(avoided)
+}
+
+func (c *Client) selectNode(avoided *node) *node {
+	candidates, first := c.getRoutableNodes(), int(c.rotation.Add(1)%math.MaxInt16)
+	var fallback *node
+	for index := range candidates {
+		candidate := candidates[(first+index)%len(candidates)]
+		if candidate.isDown() {
+			continue
+		}
+		if candidate != avoided {
+			return candidate
+		}
+		fallback = candidate
+	}
+	return fallback
+}
+
+// runMonitor detects silent nodes and overdue attempts, and follows the servers' clock.
+func (c *Client) runMonitor() {
+	ticker := time.NewTicker(monitorInterval)
+	defer ticker.Stop()
+	for tickCount := 1; ; tickCount++ {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-ticker.C:
+		}
+		c.mutex.Lock()
+		nodes := slices.Collect(maps.Values(c.nodes))
+		c.mutex.Unlock()
+		for _, monitored := range nodes {
+			monitored.checkSilence()
+			if tickCount%int(time.Second/monitorInterval) == 0 {
+				monitored.expireAttempts()
+			}
+		}
+		c.clock.updateOffset()
+	}
+}

@@ -1,0 +1,162 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"math"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	deployTimeout           = 5*time.Minute + requestTimeout
+	maxEffectListLimit      = 1000
+	maxEffectOperationBytes = 4 << 10
+)
+
+func (s *Server) getModules(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	modules := s.refreshCatalog(r.Context())
+	if modules == nil || modules.Wire() == nil {
+		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
+	}
+	return map[string]any{"modules": convertSlice(modules.Wire().Modules, func(module *wire.CatalogModule) client.Module {
+		return client.Module{Name: module.Name, ActiveCodeHash: convertHash(module.ActiveCodeHash), Versions: convertSlice(module.Versions, convertVersion)}
+	})}, nil
+}
+
+func convertVersion(source *wire.ModuleVersion) client.ModuleVersion {
+	version := client.ModuleVersion{
+		CodeHash: convertHash(source.CodeHash), DeployedAt: convertTime(source.DeployedUnixNanos),
+		Commands: []string{}, Queries: []string{},
+	}
+	for _, handler := range source.Manifest.Handlers {
+		switch handler.Kind {
+		case wire.HandlerKind_HANDLER_KIND_COMMAND:
+			version.Commands = append(version.Commands, handler.Name)
+		case wire.HandlerKind_HANDLER_KIND_QUERY:
+			version.Queries = append(version.Queries, handler.Name)
+		}
+	}
+	return version
+}
+
+func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	artifact, failure := readBody(w, r, execution.MaxCompressedArtifactBytes)
+	if failure != nil {
+		return nil, failure
+	}
+	input := parameters{request: r}
+	deploy := &wire.DeployRequest{OperationId: input.getIdempotencyKey(), CompressedArtifact: artifact}
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
+	response, failure := s.execute(r.Context(), request, deployTimeout)
+	if failure != nil {
+		return nil, failure
+	}
+	s.refreshCatalog(r.Context())
+	return map[string]any{"code_hash": convertHash(response.CodeHash)}, nil
+}
+
+func (s *Server) getEffects(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input := parameters{request: r}
+	list := &wire.ListEffectsRequest{
+		Gateway:       r.URL.Query().Get("gateway"),
+		Pending:       input.getChoice("pending", "false", "true"),
+		FirstSequence: input.getNumber("first_sequence", 0, math.MaxInt64),
+		Limit:         uint32(input.getNumber("limit", 0, maxEffectListLimit)),
+	}
+	if list.Gateway == "" || len(list.Gateway) > schema.MaxNameBytes {
+		input.fail("parameter gateway must have 1 to %d bytes", schema.MaxNameBytes)
+	}
+	request := &wire.Request{Operation: &wire.Request_ListEffects{ListEffects: list}}
+	response, failure := s.executeOnPartition(&input, request)
+	if failure != nil {
+		return nil, failure
+	}
+	return map[string]any{"intents": convertSlice(response.GetEffects().GetIntents(), func(intent *wire.Intent) client.Intent {
+		return convertIntent(int(request.Group), intent)
+	})}, nil
+}
+
+func convertIntent(partition int, source *wire.Intent) client.Intent {
+	intent := client.Intent{
+		Partition: partition, Gateway: source.Gateway, Sequence: source.Sequence, Key: source.Key,
+		Effect: source.Effect, Entity: source.Entity, CodeHash: convertHash(source.CodeHash),
+		CreatedAt: convertTime(source.CreatedUnixNanos), LeafIndex: source.LeafIndex,
+		State:  strings.ToLower(strings.TrimPrefix(source.State.String(), "INTENT_STATE_")),
+		Detail: source.Detail, CallbackError: source.CallbackError,
+	}
+	if source.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
+		intent.Outcome = strings.ToLower(strings.TrimPrefix(source.Outcome.String(), "EFFECT_OUTCOME_"))
+	}
+	return intent
+}
+
+// effectOperationFields validates a client.EffectOperation as strictly as a command.
+var effectOperationFields = []*wire.Field{
+	{Number: 1, Name: "action", Kind: wire.FieldKind_FIELD_KIND_STRING},
+	{Number: 2, Name: "gateway", Kind: wire.FieldKind_FIELD_KIND_STRING},
+	{Number: 3, Name: "sequence", Kind: wire.FieldKind_FIELD_KIND_UINT, BitSize: 64, Optional: true},
+	{Number: 4, Name: "key", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+	{Number: 5, Name: "note", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+}
+
+func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	body, failure := readBody(w, r, maxEffectOperationBytes)
+	if failure != nil {
+		return nil, failure
+	}
+	var document client.EffectOperation
+	if _, err := schema.EncodeJSON(effectOperationFields, body); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &document); err != nil {
+		return nil, newInvalidRequest("body is not an effect operation")
+	}
+	input := parameters{request: r}
+	operation := &wire.EffectOperation{
+		OperationId: input.getIdempotencyKey(),
+		Action:      wire.EffectAction(wire.EffectAction_value["EFFECT_ACTION_"+strings.ToUpper(string(document.Action))]),
+		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note,
+	}
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED {
+		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined or retry_callback")
+	}
+	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
+	if failure != nil {
+		return nil, failure
+	}
+	return formatResponse(w, response, []byte("{}")), nil
+}
+
+func (s *Server) postForceRecovery(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input, id := parameters{request: r}, group.ControlID
+	if r.PathValue("partition") != "control" {
+		id = group.ID(input.getPartition(s.backend))
+	}
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	if err := s.backend.ForceRecovery(id); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	s.logger.Warn("operator forced recovery", "group", id)
+	return struct{}{}, nil
+}
+
+func (s *Server) postConfirmClock(http.ResponseWriter, *http.Request) (any, *problem) {
+	if err := s.backend.ConfirmClock(); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	s.logger.Warn("operator confirmed the clock")
+	return struct{}{}, nil
+}

@@ -1,0 +1,92 @@
+package server
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+var statusByCode = map[wire.Code]int{
+	wire.Code_CODE_INVALID_REQUEST: http.StatusBadRequest,
+	wire.Code_CODE_NOT_FOUND:       http.StatusNotFound,
+	wire.Code_CODE_TOO_LARGE:       http.StatusRequestEntityTooLarge,
+	wire.Code_CODE_UNAUTHENTICATED: http.StatusUnauthorized,
+	wire.Code_CODE_FORBIDDEN:       http.StatusForbidden,
+	wire.Code_CODE_SESSION_LOST:    http.StatusConflict,
+	wire.Code_CODE_TOO_OLD:         http.StatusGone,
+	wire.Code_CODE_ID_CONFLICT:     http.StatusUnprocessableEntity,
+	wire.Code_CODE_CLOCK_SKEW:      http.StatusTooEarly,
+	wire.Code_CODE_OVERLOADED:      http.StatusTooManyRequests,
+	wire.Code_CODE_UNAVAILABLE:     http.StatusServiceUnavailable,
+	wire.Code_CODE_OUTCOME_UNKNOWN: http.StatusGatewayTimeout,
+}
+
+// problem is a failure, written as an RFC 9457 document.
+type problem struct {
+	code   wire.Code
+	status int
+	detail string
+}
+
+func newProblem(code wire.Code, format string, arguments ...any) *problem {
+	code = getPublicCode(code)
+	return &problem{code: code, status: statusByCode[code], detail: fmt.Sprintf(format, arguments...)}
+}
+
+func newInvalidRequest(format string, arguments ...any) *problem {
+	return newProblem(wire.Code_CODE_INVALID_REQUEST, format, arguments...)
+}
+
+// getPublicCode maps a code to one that clients know, never claiming more than it does.
+func getPublicCode(code wire.Code) wire.Code {
+	if code == wire.Code_CODE_NOT_LEADER {
+		return wire.Code_CODE_UNAVAILABLE
+	}
+	if code != wire.Code_CODE_OK && statusByCode[code] == 0 {
+		return wire.Code_CODE_OUTCOME_UNKNOWN
+	}
+	return code
+}
+
+func (p *problem) write(w http.ResponseWriter) {
+	switch p.status {
+	case http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		w.Header().Set("Retry-After", "1")
+	}
+	code := protocol.FormatCode(p.code)
+	writeJSON(w, p.status, "application/problem+json", struct {
+		Type   string `json:"type"`
+		Title  string `json:"title"`
+		Status int    `json:"status"`
+		Code   string `json:"code"`
+		Detail string `json:"detail"`
+	}{"about:blank", http.StatusText(p.status), p.status, code, cmp.Or(p.detail, code)})
+}
+
+// writeJSON writes document, which is either encoded JSON or a Go value.
+func writeJSON(w http.ResponseWriter, status int, contentType string, document any) {
+	body, isEncoded := document.([]byte)
+	if !isEncoded {
+		body = mustMarshal(document)
+	}
+	body = append(body, '\n')
+	header := w.Header()
+	header.Set("Content-Type", contentType)
+	header.Set("Content-Length", strconv.Itoa(len(body)))
+	header.Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // It fails only if the client is gone.
+}
+
+func mustMarshal(document any) []byte {
+	encoded, err := json.Marshal(document)
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", document, err))
+	}
+	return encoded
+}

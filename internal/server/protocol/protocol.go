@@ -1,0 +1,103 @@
+// Package protocol holds what both ends of the client protocol must agree on.
+package protocol
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// HTTP headers.
+const (
+	HeaderIdempotencyKey = "Idempotency-Key"
+	HeaderReplayed       = "Idempotent-Replayed"
+	HeaderSessionToken   = "Session-Token"
+	HeaderPriority       = "Quorate-Priority"
+	// HeaderRefreshCatalog asks Describe to consult the control group first.
+	HeaderRefreshCatalog = "Quorate-Refresh-Catalog"
+)
+
+const (
+	// HeartbeatInterval is the longest that a running node leaves a stream without a batch.
+	HeartbeatInterval = 200 * time.Millisecond
+	// TargetBatchBytes ends a batch; its last message may exceed it.
+	TargetBatchBytes = 256 << 10
+	// MaxRequestBatchBytes holds TargetBatchBytes and one request of the largest size.
+	MaxRequestBatchBytes = 2 << 20
+)
+
+// FormatCode returns the public name of code, such as "too_old".
+func FormatCode(code wire.Code) string {
+	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
+}
+
+// IsUUIDv7 reports whether id has the length, version and variant of a UUIDv7.
+func IsUUIDv7(id []byte) bool { return len(id) == 16 && id[6]>>4 == 7 && id[8]>>6 == 2 }
+
+// ElideSessionTokens removes each session token that equals the one before it.
+func ElideSessionTokens(responses []*wire.Response) {
+	var previous []byte
+	for _, response := range responses {
+		if response.Code != wire.Code_CODE_OK {
+			continue
+		}
+		if string(response.SessionToken) == string(previous) {
+			response.SessionToken = nil
+		} else {
+			previous = response.SessionToken
+		}
+	}
+}
+
+// RestoreSessionTokens reverses ElideSessionTokens. Equal tokens share their memory.
+func RestoreSessionTokens(responses []*wire.Response) {
+	var previous []byte
+	for _, response := range responses {
+		if response.Code != wire.Code_CODE_OK {
+			continue
+		}
+		if len(response.SessionToken) == 0 {
+			response.SessionToken = previous
+		}
+		previous = response.SessionToken
+	}
+}
+
+// Codec is Connect's "proto" codec with generated marshalling instead of reflection.
+type Codec struct{}
+
+// Name implements connect.Codec.
+func (Codec) Name() string { return "proto" }
+
+// Marshal implements connect.Codec.
+func (Codec) Marshal(message any) ([]byte, error) {
+	generated, ok := message.(wire.Message)
+	if !ok {
+		return nil, fmt.Errorf("%T has no generated marshalling", message)
+	}
+	return wire.Marshal(generated), nil
+}
+
+// Unmarshal implements connect.Codec. It copies what it keeps, since Connect reuses encoded.
+func (Codec) Unmarshal(encoded []byte, message any) error {
+	generated, ok := message.(interface{ UnmarshalVT([]byte) error })
+	if !ok {
+		return fmt.Errorf("%T has no generated unmarshalling", message)
+	}
+	return generated.UnmarshalVT(encoded)
+}
+
+// ParseSessionToken validates the text form of a session token, unpadded base64url, and returns its bytes.
+func ParseSessionToken(text string) ([]byte, error) {
+	token, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return nil, errors.New("session token is not unpadded base64url")
+	}
+	_, err = session.Decode(token)
+	return token, err
+}
