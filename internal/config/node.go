@@ -1,0 +1,133 @@
+package config
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+// NodeFormatVersion is the version of the node config files that this build writes.
+const NodeFormatVersion = 1
+
+// MinClusterSecretBytes is the least length of Node.ClusterSecret.
+const MinClusterSecretBytes = 32
+
+// Node is a node's config file. It holds secrets, and lives outside the data
+// directory so that the node keeps its identity when its disk is replaced.
+type Node struct {
+	FormatVersion int          `json:"format_version"`
+	ID            group.NodeID `json:"id"`
+	// DataDirectory is absolute, or relative to the directory of the config file.
+	DataDirectory string `json:"data_directory"`
+	// TokenHash is the hexadecimal SHA-256 of the clients' bearer token.
+	TokenHash string `json:"token_hash"`
+	// ClusterSecret authenticates peer connections.
+	ClusterSecret []byte `json:"cluster_secret"`
+	// SigningKey is this node's Ed25519 key in the format of sumdb/note.
+	SigningKey string `json:"signing_key"`
+	// DialAddresses overrides the host:port that this node dials for a peer.
+	DialAddresses map[group.NodeID]string `json:"dial_addresses,omitempty"`
+	// CacheDirectory holds compiled modules. Nodes may share it. Empty selects a subdirectory of DataDirectory.
+	CacheDirectory string `json:"cache_directory,omitempty"`
+	// EnableProfiling serves /debug/pprof/ to holders of the token. It is off by
+	// default because profiles cost CPU; enable it to investigate performance.
+	EnableProfiling bool `json:"enable_profiling,omitempty"`
+	// WallOffsetFile names a file with a duration, such as "72h", that the node
+	// adds to its wall clock. The node reads it at start and every 20 ms. It is
+	// empty by default; set it only in fault tests (journal/clock-guard.md).
+	WallOffsetFile string  `json:"wall_offset_file,omitempty"`
+	Cluster        Cluster `json:"cluster"`
+}
+
+// HashToken returns the value of Node.TokenHash for token.
+func HashToken(token string) string {
+	hash := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(hash[:])
+}
+
+// LoadNode reads and validates the config file at path, and makes its paths absolute.
+func LoadNode(path string) (*Node, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, fmt.Errorf("resolve node config path: %w", err)
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read node config: %w", err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\uFEFF"))))
+	decoder.DisallowUnknownFields()
+	node := &Node{}
+	if err := decoder.Decode(node); err != nil {
+		return nil, fmt.Errorf("parse node config %s: %w", path, err)
+	}
+	if err := node.Validate(); err != nil {
+		return nil, fmt.Errorf("node config %s: %w", path, err)
+	}
+	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile} {
+		if *field != "" && !filepath.IsAbs(*field) {
+			*field = filepath.Join(filepath.Dir(path), *field)
+		}
+	}
+	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
+		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
+	}
+	return node, nil
+}
+
+// Save writes the config to path atomically, with mode 0600.
+func (n *Node) Save(path string) error {
+	content, err := json.MarshalIndent(n, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode node config: %w", err)
+	}
+	return WriteFileAtomically(path, append(content, '\n'))
+}
+
+// Validate returns an error that names the first invalid field.
+func (n *Node) Validate() error {
+	if n.FormatVersion != NodeFormatVersion {
+		return fmt.Errorf("format_version is %d, expected %d", n.FormatVersion, NodeFormatVersion)
+	}
+	if err := n.Cluster.Validate(); err != nil {
+		return fmt.Errorf("cluster: %w", err)
+	}
+	if _, found := n.Cluster.GetPeer(n.ID); !found {
+		return fmt.Errorf("id %d is not in cluster.nodes", n.ID)
+	}
+	if n.DataDirectory == "" {
+		return errors.New("data_directory is empty")
+	}
+	if hash, err := hex.DecodeString(n.TokenHash); err != nil || len(hash) != sha256.Size {
+		return fmt.Errorf("token_hash is not %d hexadecimal digits", 2*sha256.Size)
+	}
+	if len(n.ClusterSecret) < MinClusterSecretBytes {
+		return fmt.Errorf("cluster_secret has %d bytes, expected at least %d", len(n.ClusterSecret), MinClusterSecretBytes)
+	}
+	for peerID, address := range n.DialAddresses {
+		if _, found := n.Cluster.GetPeer(peerID); !found {
+			return fmt.Errorf("dial_addresses: node %d is not in cluster.nodes", peerID)
+		}
+		if err := validateLoopbackAddress(address); err != nil {
+			return fmt.Errorf("dial_addresses: node %d: %w", peerID, err)
+		}
+	}
+	return nil
+}
+
+// GetAddress returns the host:port of a validated peer.
+func (p Peer) GetAddress() string {
+	parsed, err := url.Parse(p.URL)
+	if err != nil {
+		return ""
+	}
+	return parsed.Host
+}

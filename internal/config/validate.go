@@ -1,0 +1,154 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+// Limits of a cluster.
+const (
+	MaxNodeCount      = 1000
+	MaxPartitionCount = 1024
+	MaxReplicaCount   = 7
+	MinDedupRetention = time.Second
+)
+
+// GetPeer returns the node with the given ID.
+func (c *Cluster) GetPeer(id group.NodeID) (Peer, bool) {
+	index := slices.IndexFunc(c.Nodes, func(peer Peer) bool { return peer.ID == id })
+	if index < 0 {
+		return Peer{}, false
+	}
+	return c.Nodes[index], true
+}
+
+// GetReplicas returns the nodes that host a group, or nil if there is no such group.
+func (c *Cluster) GetReplicas(id group.ID) []group.NodeID {
+	if id == group.ControlID {
+		return c.ControlReplicas
+	}
+	if int(id) >= len(c.PartitionReplicas) {
+		return nil
+	}
+	return c.PartitionReplicas[id]
+}
+
+// Validate returns an error that names the first invalid field.
+func (c *Cluster) Validate() error {
+	if c.ID == "" {
+		return errors.New("id is empty")
+	}
+	if retention := time.Duration(c.DedupRetention); retention < MinDedupRetention {
+		return fmt.Errorf("dedup_retention is %s, expected at least %s", retention, MinDedupRetention)
+	}
+	for _, validate := range []func() error{c.validateNodes, c.validatePlacement, c.validateGateways} {
+		if err := validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) validateNodes() error {
+	if len(c.Nodes) < 1 || len(c.Nodes) > MaxNodeCount {
+		return fmt.Errorf("nodes has %d entries, expected 1 to %d", len(c.Nodes), MaxNodeCount)
+	}
+	for index, peer := range c.Nodes {
+		isDuplicate := func(other Peer) bool { return other.ID == peer.ID || other.URL == peer.URL }
+		if peer.ID == 0 || slices.ContainsFunc(c.Nodes[:index], isDuplicate) {
+			return fmt.Errorf("nodes[%d] has id %d and url %q, expected both unique and id above 0", index, peer.ID, peer.URL)
+		}
+		if peer.URL != "http://"+peer.GetAddress() {
+			return fmt.Errorf("nodes[%d].url is %q, expected http://HOST:PORT", index, peer.URL)
+		}
+		if err := validateLoopbackAddress(peer.GetAddress()); err != nil {
+			return fmt.Errorf("nodes[%d].url: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// validateLoopbackAddress enforces that unencrypted traffic stays on the machine.
+func validateLoopbackAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("expected HOST:PORT: %w", err)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("port is %q, expected 1 to 65535", port)
+	}
+	if ip, err := netip.ParseAddr(host); err != nil || !ip.IsLoopback() {
+		return fmt.Errorf("host is %q, expected a loopback IP address such as 127.0.0.1, because connections are not encrypted", host)
+	}
+	return nil
+}
+
+func (c *Cluster) validatePlacement() error {
+	partitionCount := c.Placement.PartitionCount
+	if partitionCount < 1 || partitionCount > MaxPartitionCount {
+		return fmt.Errorf("partition_count is %d, expected 1 to %d", partitionCount, MaxPartitionCount)
+	}
+	if len(c.PartitionReplicas) != partitionCount {
+		return fmt.Errorf("partition_replicas has %d entries, expected %d", len(c.PartitionReplicas), partitionCount)
+	}
+	for name, partition := range c.Placement.NamedGroups {
+		if int(partition) >= partitionCount {
+			return fmt.Errorf("named_groups[%q] is %d, expected below %d", name, partition, partitionCount)
+		}
+	}
+	for partition, replicas := range c.PartitionReplicas {
+		if err := c.validateReplicas(replicas); err != nil {
+			return fmt.Errorf("partition_replicas[%d] %w", partition, err)
+		}
+	}
+	if err := c.validateReplicas(c.ControlReplicas); err != nil {
+		return fmt.Errorf("control_replicas %w", err)
+	}
+	return nil
+}
+
+func (c *Cluster) validateReplicas(replicas []group.NodeID) error {
+	if len(replicas) < 1 || len(replicas) > MaxReplicaCount {
+		return fmt.Errorf("has %d entries, expected 1 to %d", len(replicas), MaxReplicaCount)
+	}
+	for index, id := range replicas {
+		if _, found := c.GetPeer(id); !found || slices.Contains(replicas[:index], id) {
+			return fmt.Errorf("has node %d, which is repeated or not in nodes", id)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) validateGateways() error {
+	for index, gateway := range c.Gateways {
+		isDuplicate := func(other Gateway) bool { return other.Name == gateway.Name }
+		switch {
+		case gateway.Name == "" || slices.ContainsFunc(c.Gateways[:index], isDuplicate):
+			return fmt.Errorf("gateways[%d].name is %q, expected a unique non-empty name", index, gateway.Name)
+		case !isHTTPURL(gateway.URL):
+			return fmt.Errorf("gateways[%d].url is not an http or https URL", index)
+		case gateway.LookupURL != "" && !isHTTPURL(gateway.LookupURL):
+			return fmt.Errorf("gateways[%d].lookup_url is not an http or https URL", index)
+		case gateway.KeyRetention <= 0 || gateway.RequestTimeout <= 0:
+			return fmt.Errorf("gateways[%d] has key_retention %s and request_timeout %s, expected both above 0",
+				index, time.Duration(gateway.KeyRetention), time.Duration(gateway.RequestTimeout))
+		case gateway.RequestsPerSecond <= 0 || gateway.MaxConcurrency <= 0:
+			return fmt.Errorf("gateways[%d] has requests_per_second %d and max_concurrency %d, expected both above 0",
+				index, gateway.RequestsPerSecond, gateway.MaxConcurrency)
+		}
+	}
+	return nil
+}
+
+func isHTTPURL(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")
+}

@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+)
+
+// The handshake is an HTTP Upgrade in which each side proves, over both sides'
+// nonces, that it knows the cluster secret. The secret is never sent:
+//
+//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=
+//	acceptor: 101 with its nonce and proof
+//	dialer:   its proof, then frames
+const (
+	upgradeProtocol = "quorate-peer/1"
+	nonceHeader     = "Quorate-Nonce"
+	proofHeader     = "Quorate-Proof"
+	dialerRole      = "dialer"
+	acceptorRole    = "acceptor"
+	// maxHandshakeResponseBytes bounds what a dialer reads from an unauthenticated acceptor.
+	maxHandshakeResponseBytes = 4 << 10
+)
+
+var errHandshakeRefused = errors.New("handshake refused")
+
+// handshake holds everything that a proof covers.
+type handshake struct {
+	clusterID                  string
+	from, to                   group.NodeID
+	lane                       network.Lane
+	dialerNonce, acceptorNonce string
+}
+
+func (h *handshake) computeProof(secret []byte, role string) []byte {
+	mac := hmac.New(sha256.New, secret)
+	_, _ = fmt.Fprintf(mac, "%s %s %q %d %d %d %q %q",
+		upgradeProtocol, role, h.clusterID, h.from, h.to, h.lane, h.dialerNonce, h.acceptorNonce)
+	return mac.Sum(nil)
+}
+
+// dialPeer returns an authenticated connection on which to send frames.
+func (t *Transport) dialPeer(peer *peer, lane network.Lane) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	connection, err := t.config.Dial(ctx, peer.address)
+	if err != nil {
+		return nil, err
+	}
+	cancelInterrupt := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })
+	err = t.requestUpgrade(connection, peer, lane)
+	if !cancelInterrupt() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, lane network.Lane) error {
+	exchange := handshake{clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text()}
+	query := url.Values{
+		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce},
+		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))}, "lane": {strconv.Itoa(int(lane))},
+	}
+	request := &http.Request{
+		Method: http.MethodGet,
+		URL:    &url.URL{Host: peer.address, Path: Path, RawQuery: query.Encode()},
+		Header: http.Header{"Connection": {"Upgrade"}, "Upgrade": {upgradeProtocol}},
+	}
+	if err := request.Write(connection); err != nil {
+		return err
+	}
+	// The acceptor sends nothing more until it has the dialer's proof, so the reader cannot consume later bytes.
+	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(connection, maxHandshakeResponseBytes)), request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		reason, _ := io.ReadAll(response.Body)
+		return fmt.Errorf("%w with status %d: %s", errHandshakeRefused, response.StatusCode, strings.TrimSpace(string(reason)))
+	}
+	exchange.acceptorNonce = response.Header.Get(nonceHeader)
+	proof, _ := hex.DecodeString(response.Header.Get(proofHeader))
+	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, acceptorRole)) {
+		return fmt.Errorf("%w: the peer has a different cluster_secret", errHandshakeRefused)
+	}
+	_, err = connection.Write(exchange.computeProof(t.config.Secret, dialerRole))
+	return err
+}
+
+func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, error) {
+	query := request.URL.Query()
+	from, fromErr := strconv.ParseUint(query.Get("from"), 10, 16)
+	lane, laneErr := strconv.ParseUint(query.Get("lane"), 10, 8)
+	switch {
+	case request.Header.Get("Upgrade") != upgradeProtocol:
+		return nil, fmt.Errorf("header Upgrade is not %s", upgradeProtocol)
+	case query.Get("cluster") != t.config.ClusterID:
+		return nil, errors.New("this node belongs to a different cluster")
+	case query.Get("to") != strconv.Itoa(int(t.config.NodeID)):
+		return nil, fmt.Errorf("this node is %s, not the one in parameter to", t.config.NodeID)
+	case fromErr != nil || t.peers[group.NodeID(from)] == nil:
+		return nil, errors.New("parameter from is not a peer's node ID")
+	case laneErr != nil || lane >= network.LaneCount:
+		return nil, fmt.Errorf("parameter lane is not below %d", network.LaneCount)
+	}
+	return &handshake{
+		clusterID: t.config.ClusterID, from: group.NodeID(from), to: t.config.NodeID, lane: network.Lane(lane),
+		dialerNonce: query.Get("nonce"), acceptorNonce: rand.Text(),
+	}, nil
+}
+
+// acceptUpgrade completes the handshake on a hijacked connection.
+func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) error {
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
+		upgradeProtocol, nonceHeader, exchange.acceptorNonce, proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
+	if err != nil {
+		return err
+	}
+	proof := make([]byte, sha256.Size)
+	if _, err := io.ReadFull(connection, proof); err != nil {
+		return err
+	}
+	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, dialerRole)) {
+		return errHandshakeRefused
+	}
+	return connection.SetDeadline(time.Time{})
+}

@@ -1,0 +1,203 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/network"
+)
+
+// maxQueuedBytes bounds each lane's queue to one peer. An empty queue accepts one message of any legal size.
+var maxQueuedBytes = [network.LaneCount]int{
+	network.LaneUrgent: 4 << 20,
+	network.LaneNormal: 64 << 20,
+	network.LaneBulk:   64 << 20,
+}
+
+// queueEntryBytes is the memory that a queued message needs besides its payload.
+const queueEntryBytes = 48
+
+// sender owns the queue and the connection of one lane to one peer.
+type sender struct {
+	transport *Transport
+	peer      *peer
+	lane      network.Lane
+	// wake holds a token after a Send that the goroutine may not have seen.
+	wake chan struct{}
+
+	mutex sync.Mutex
+	queue []network.Message
+	// queuedBytes includes the batch that is being written.
+	queuedBytes int
+	isStarted   bool
+	// isRefusing is true from a failure until a dial succeeds or the peer dials this node.
+	isRefusing bool
+}
+
+func newSender(transport *Transport, peer *peer, lane network.Lane) *sender {
+	return &sender{transport: transport, peer: peer, lane: lane, wake: make(chan struct{}, 1)}
+}
+
+func (s *sender) enqueue(message network.Message) bool {
+	size := len(message.Payload) + queueEntryBytes
+	s.mutex.Lock()
+	if !s.isStarted {
+		s.isStarted = true
+		s.isRefusing = !s.transport.startGoroutine(s.run)
+	}
+	wasEmpty := len(s.queue) == 0
+	isAccepted := !s.isRefusing && (s.queuedBytes == 0 || s.queuedBytes+size <= maxQueuedBytes[s.lane])
+	if isAccepted {
+		s.queue = append(s.queue, message)
+		s.queuedBytes += size
+	}
+	s.mutex.Unlock()
+	if wasEmpty {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+	return isAccepted
+}
+
+// resumeAccepting lets messages wait for the next dial, because the peer is known to be up.
+func (s *sender) resumeAccepting() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRefusing = s.transport.ctx.Err() != nil
+}
+
+func (s *sender) discardAndRefuse() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue, s.queuedBytes, s.isRefusing = nil, 0, true
+}
+
+// run dials until the transport closes: at once after a connection ends, and
+// after a failed dial only when there is something to send.
+func (s *sender) run() {
+	defer s.discardAndRefuse()
+	ctx := s.transport.ctx
+	for {
+		nextDial := time.After(redialInterval)
+		connection, err := s.transport.dialPeer(s.peer, s.lane)
+		if err == nil {
+			s.recordConnection()
+			s.sendFrames(connection)
+		} else {
+			s.discardAndRefuse()
+			s.recordDialFailure(err)
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+			}
+		}
+		select {
+		case <-nextDial:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *sender) recordConnection() {
+	s.resumeAccepting()
+	s.peer.isRefusalLogged.Store(false)
+	if !s.peer.isReachable.Swap(true) {
+		s.transport.config.Logger.Info("peer is reachable", "peer", s.peer.id.String())
+	}
+}
+
+// recordDialFailure reports a disconnect only if the peer's host refused or
+// closed the dial. One closed connection or a timeout does not show that the process has ended.
+func (s *sender) recordDialFailure(err error) {
+	if s.transport.ctx.Err() != nil {
+		return
+	}
+	logger := s.transport.config.Logger
+	if errors.Is(err, errHandshakeRefused) && !s.peer.isRefusalLogged.Swap(true) {
+		logger.Error("cannot authenticate with peer", "peer", s.peer.id.String(), "address", s.peer.address, "error", err)
+	}
+	if !s.peer.isReachable.Swap(false) {
+		return
+	}
+	logger.Warn("peer is unreachable", "peer", s.peer.id.String(), "error", err)
+	if networkError, found := errors.AsType[net.Error](err); !found || !networkError.Timeout() {
+		s.transport.receiver.NotifyDisconnect(s.peer.id)
+	}
+}
+
+// sendFrames returns when the connection has failed.
+func (s *sender) sendFrames(connection net.Conn) {
+	defer context.AfterFunc(s.transport.ctx, func() { _ = connection.Close() })()
+	failed := make(chan struct{})
+	go func() {
+		defer close(failed)
+		readAcknowledgements(connection)
+	}()
+	defer func() {
+		_ = connection.Close()
+		<-failed
+	}()
+	pingTicker := time.NewTicker(pingInterval)
+	defer pingTicker.Stop()
+	writer := bufio.NewWriterSize(connection, bufferBytes)
+	var batch []network.Message
+	for {
+		batch = s.swapQueue(batch)
+		if s.writeBatch(writer, batch) != nil {
+			return
+		}
+		select {
+		case <-s.wake:
+		case <-pingTicker.C:
+			writeFrame(writer, network.Message{Kind: kindPing})
+		case <-failed:
+			return
+		}
+	}
+}
+
+// readAcknowledgements closes connection, which interrupts a blocked write, once the peer stops acknowledging.
+func readAcknowledgements(connection net.Conn) {
+	defer connection.Close()
+	buffer := make([]byte, 64)
+	for connection.SetReadDeadline(time.Now().Add(acknowledgementTimeout)) == nil {
+		if _, err := connection.Read(buffer); err != nil {
+			return
+		}
+	}
+}
+
+func (s *sender) swapQueue(spare []network.Message) []network.Message {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	batch := s.queue
+	s.queue = spare[:0]
+	return batch
+}
+
+func (s *sender) writeBatch(writer *bufio.Writer, batch []network.Message) error {
+	payloadBytes := 0
+	for _, message := range batch {
+		writeFrame(writer, message)
+		payloadBytes += len(message.Payload)
+	}
+	err := writer.Flush()
+	if len(batch) == 0 {
+		return err
+	}
+	clear(batch)
+	s.mutex.Lock()
+	s.queuedBytes -= payloadBytes + len(batch)*queueEntryBytes
+	s.mutex.Unlock()
+	s.transport.sentMessageCount.Add(uint64(len(batch)))
+	s.transport.sentBytes.Add(uint64(payloadBytes + len(batch)*frameHeaderBytes))
+	s.transport.flushCount.Add(1)
+	return err
+}

@@ -1,0 +1,204 @@
+// Package transport implements network.Network over TCP.
+//
+// A connection carries the frames of one lane in one direction, from the node
+// that dialled it; the acceptor returns only acknowledgement bytes. A frame is
+// written at most once, so messages are never duplicated.
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+)
+
+// Path is the HTTP path at which a node must serve its Transport.
+const Path = "/v1/peer"
+
+const (
+	handshakeTimeout = 2 * time.Second
+	redialInterval   = 50 * time.Millisecond
+	// A dialer sends a frame at least every pingInterval, and closes a
+	// connection on which nothing was acknowledged for acknowledgementTimeout.
+	pingInterval            = 500 * time.Millisecond
+	acknowledgementInterval = 400 * time.Millisecond
+	acknowledgementTimeout  = 3 * time.Second
+	bufferBytes             = 64 << 10
+)
+
+// Config configures a Transport.
+type Config struct {
+	ClusterID string
+	NodeID    group.NodeID
+	Secret    []byte
+	// Addresses gives the host:port to dial for each peer.
+	Addresses map[group.NodeID]string
+	// Dial opens a connection; nil selects plain TCP. The handshake and the
+	// frames work on any net.Conn, a *tls.Conn included.
+	Dial   func(ctx context.Context, address string) (net.Conn, error)
+	Logger *slog.Logger
+}
+
+// Statistics counts a Transport's traffic since its creation.
+type Statistics struct {
+	SentMessageCount, SentBytes, FlushCount, RefusedMessageCount uint64
+}
+
+// Transport implements network.Network, and http.Handler for Path.
+type Transport struct {
+	config   Config
+	peers    map[group.NodeID]*peer
+	receiver network.Receiver
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// closeMutex orders additions to running before Close waits for it.
+	closeMutex sync.Mutex
+	running    sync.WaitGroup
+
+	sentMessageCount, sentBytes, flushCount, refusedMessageCount atomic.Uint64
+}
+
+type peer struct {
+	id      group.NodeID
+	address string
+	senders [network.LaneCount]*sender
+	// isReachable suppresses repeated logs and disconnect notifications.
+	isReachable     atomic.Bool
+	isRefusalLogged atomic.Bool
+	// inbound holds the newest accepted connection of each lane.
+	inbound [network.LaneCount]atomic.Pointer[net.Conn]
+}
+
+// New returns a Transport. Call SetReceiver before any other method.
+func New(config Config) *Transport {
+	if config.Dial == nil {
+		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		}
+	}
+	t := &Transport{config: config, peers: map[group.NodeID]*peer{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	for id, address := range config.Addresses {
+		if id == config.NodeID {
+			continue
+		}
+		destination := &peer{id: id, address: address}
+		for lane := range network.Lane(network.LaneCount) {
+			destination.senders[lane] = newSender(t, destination, lane)
+		}
+		t.peers[id] = destination
+	}
+	return t
+}
+
+// SetReceiver sets the destination of incoming messages.
+func (t *Transport) SetReceiver(receiver network.Receiver) { t.receiver = receiver }
+
+// Send implements network.Network.
+func (t *Transport) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
+	if to == t.config.NodeID {
+		t.receiver.Receive(to, message)
+		return true
+	}
+	destination := t.peers[to]
+	if destination == nil || len(message.Payload) > network.MaxPayloadBytes || !destination.senders[lane].enqueue(message) {
+		t.refusedMessageCount.Add(1)
+		return false
+	}
+	return true
+}
+
+// GetStatistics is safe for concurrent use.
+func (t *Transport) GetStatistics() Statistics {
+	return Statistics{t.sentMessageCount.Load(), t.sentBytes.Load(), t.flushCount.Load(), t.refusedMessageCount.Load()}
+}
+
+// Close discards queued messages, closes every connection and waits for their goroutines.
+func (t *Transport) Close() {
+	t.closeMutex.Lock()
+	t.cancel()
+	t.closeMutex.Unlock()
+	t.running.Wait()
+}
+
+// startGoroutine runs task unless the Transport is closed, and reports whether it does.
+func (t *Transport) startGoroutine(task func()) bool {
+	t.closeMutex.Lock()
+	defer t.closeMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Go(task)
+	return true
+}
+
+// ServeHTTP accepts a peer's connection.
+func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	exchange, err := t.parseUpgradeRequest(request)
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusForbidden)
+		return
+	}
+	// A dialer sends nothing before the response, so the hijacked buffer is empty.
+	connection, _, err := http.NewResponseController(writer).Hijack()
+	if err != nil {
+		http.Error(writer, "peer connections require HTTP/1.1", http.StatusBadRequest)
+		return
+	}
+	if !t.startGoroutine(func() { t.serveConnection(connection, exchange) }) {
+		_ = connection.Close()
+	}
+}
+
+func (t *Transport) serveConnection(connection net.Conn, exchange *handshake) {
+	defer connection.Close()
+	defer context.AfterFunc(t.ctx, func() { _ = connection.Close() })()
+	if t.acceptUpgrade(connection, exchange) != nil {
+		return
+	}
+	source := t.peers[exchange.from]
+	if previous := source.inbound[exchange.lane].Swap(&connection); previous != nil {
+		_ = (*previous).Close()
+	}
+	for _, sender := range source.senders {
+		sender.resumeAccepting()
+	}
+	frames := frameReader{reader: bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes)}
+	for {
+		message, err := frames.readFrame()
+		if err != nil {
+			if errors.Is(err, errInvalidFrame) {
+				t.config.Logger.Error("closing a peer connection", "peer", source.id.String(), "error", err)
+			}
+			return
+		}
+		if message.Kind != kindPing {
+			t.receiver.Receive(source.id, message)
+		}
+	}
+}
+
+// acknowledgingReader acknowledges bytes, not frames, so that a large frame on a slow link is not a timeout.
+type acknowledgingReader struct {
+	connection          net.Conn
+	lastAcknowledgement time.Time
+}
+
+func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
+	count, err := r.connection.Read(buffer)
+	if err == nil && time.Since(r.lastAcknowledgement) >= acknowledgementInterval {
+		r.lastAcknowledgement = time.Now()
+		// A failed write surfaces in a later read, after the bytes that have arrived.
+		_, _ = r.connection.Write([]byte{0})
+	}
+	return count, err
+}
