@@ -24,7 +24,7 @@ func NewEntityType(name string) *EntityType { return &EntityType{name: name} }
 
 // Declare names an entity that a handler uses, and the rows that it reads there.
 //
-// A template is literal text with placeholders for string fields of the request:
+// A template is literal text with placeholders for required string fields of the request:
 // "{member_id}", "{outer.inner}", or "{service_date:4}" for the first 4 bytes.
 func (e *EntityType) Declare(idTemplate string, rows ...RowDeclaration) EntityDeclaration {
 	return EntityDeclaration{entityType: e.name, idTemplate: idTemplate, rows: rows}

@@ -75,7 +75,7 @@ func (h *Handler) setSignature(requestType, resultType reflect.Type, entities []
 		return errors.New("result: " + err.Error())
 	}
 	for _, entity := range entities {
-		compiled, err := entity.compile(h.compiled.Request)
+		compiled, err := entity.compile()
 		if err != nil {
 			return wrapError("entity", entity.entityType, err)
 		}
@@ -93,20 +93,12 @@ type EntityDeclaration struct {
 // RowDeclaration is the result of [Table.Declare] or [Record.Declare].
 type RowDeclaration struct{ entityType, table, keyTemplate string }
 
-func (d EntityDeclaration) compile(request *codec.Plan) (guest.EntityDeclaration, error) {
+// compile leaves the templates unchecked: the build and sdktest check them, outside the Wasm binary.
+func (d EntityDeclaration) compile() (guest.EntityDeclaration, error) {
 	compiled := guest.EntityDeclaration{EntityType: d.entityType, IDTemplate: d.idTemplate}
-	if d.idTemplate == "" {
-		return compiled, errors.New("the ID template is empty")
-	}
-	if _, err := guest.ParseTemplate(d.idTemplate, request); err != nil {
-		return compiled, err
-	}
 	for _, row := range d.rows {
 		if row.entityType != d.entityType {
 			return compiled, errors.New(`table "` + row.table + `" belongs to entity type "` + row.entityType + `"`)
-		}
-		if _, err := guest.ParseTemplate(row.keyTemplate, request); err != nil {
-			return compiled, wrapError("table", row.table, err)
 		}
 		compiled.Rows = append(compiled.Rows, guest.RowDeclaration{Table: row.table, KeyTemplate: row.keyTemplate})
 	}

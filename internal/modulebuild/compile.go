@@ -22,7 +22,8 @@ var buildEnvironment = []string{
 	"GOFLAGS=-buildvcs=false", "GOEXPERIMENT=,", "GOWASM=,", "GOFIPS140=off",
 }
 
-var buildFlags = []string{"-buildmode=c-shared", "-trimpath", "-pgo=off", "-ldflags=-s -w -buildid="}
+// buildFlags omits -s: the sandbox needs the name section.
+var buildFlags = []string{"-buildmode=c-shared", "-trimpath", "-pgo=off", "-ldflags=-w -buildid="}
 
 // CompileWasm compiles the main package in directory, which must be inside a Go module.
 func CompileWasm(ctx context.Context, directory string) ([]byte, error) {

@@ -35,7 +35,7 @@ func (p *Plan) decode(data string, value unsafe.Pointer) bool {
 			continue
 		}
 		field := &p.Fields[index]
-		if pointer := unsafe.Add(value, field.offset); field.Repeated {
+		if pointer := unsafe.Add(value, field.Offset); field.Repeated {
 			offset = field.decodeList(data, offset, (*sliceHeader)(pointer))
 		} else {
 			offset = field.decodeValue(data, valueOffset, pointer)

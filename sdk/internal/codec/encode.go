@@ -22,7 +22,7 @@ func (p *Plan) Append(buffer []byte, value unsafe.Pointer) []byte {
 		if unknown != "" {
 			buffer, unknown = appendUnknownBelow(buffer, unknown, field.Number)
 		}
-		pointer, count := unsafe.Add(value, field.offset), 1
+		pointer, count := unsafe.Add(value, field.Offset), 1
 		if field.Repeated {
 			list := (*sliceHeader)(pointer)
 			pointer, count = list.data, list.length
@@ -89,8 +89,11 @@ func (f *Field) appendFloat(buffer []byte, element unsafe.Pointer) []byte {
 	} else {
 		number = *(*float64)(element)
 	}
-	bits := math.Float64bits(number)
-	if bits == 0 && !f.Repeated {
+	// Negative zero is not canonical.
+	var bits uint64
+	if number != 0 {
+		bits = math.Float64bits(number)
+	} else if !f.Repeated {
 		return buffer
 	}
 	buffer = AppendVarint(buffer, f.tag)

@@ -51,18 +51,18 @@ type Field struct {
 	Kind     Kind
 	Repeated bool
 	Optional bool
-	// Size is the size of one value in bytes.
-	Size uintptr
+	// Offset is the field's position in its struct, and Size the size of one value, in bytes.
+	Offset, Size uintptr
 	// Struct is set for KindStruct.
 	Struct *Plan
 
 	tag       uint64
-	offset    uintptr
 	sliceType reflect.Type
 }
 
 // Plan describes the layout of a struct type. It is immutable.
 type Plan struct {
+	Type reflect.Type
 	// Fields are sorted by number.
 	Fields []Field
 
@@ -107,7 +107,7 @@ func buildPlan(structType reflect.Type, isRow bool, depth int) (*Plan, error) {
 	if depth > MaxDepth {
 		return nil, errors.New("type " + structType.String() + " is recursive or nested more than 16 deep")
 	}
-	plan := &Plan{isRow: isRow}
+	plan := &Plan{Type: structType, isRow: isRow}
 	if err := plan.addFields(structType, 0, depth); err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (p *Plan) addField(fieldType reflect.Type, tag string, offset uintptr, dept
 	if err != nil {
 		return err
 	}
-	field.offset = offset
+	field.Offset = offset
 	if err := field.setType(fieldType); err != nil {
 		return err
 	}

@@ -97,13 +97,14 @@ func (h *Handler) Invoke(call *Call, request []byte) (result []byte, rejection *
 	}()
 	result, err := h.Run(call, request)
 	if err != nil {
-		rejection = convertError(err)
+		rejection = ConvertError(err)
 	}
 	hasReturned = true
 	return result, rejection
 }
 
-func convertError(err error) *Rejection {
+// ConvertError returns the Rejection in the chain of err, or a handler_error.
+func ConvertError(err error) *Rejection {
 	rejection, isRejection := errors.AsType[*Rejection](err)
 	if isRejection && rejection.Code != "" {
 		return rejection

@@ -1,0 +1,143 @@
+package modulebuild
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/nivara-health/quorate"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/sandbox"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const claimsDirectory = "examples/claims"
+
+// Build compiles the module in directory, and reads its manifest by running it in the sandbox.
+func Build(ctx context.Context, directory string) (*wire.Artifact, error) {
+	wasm, err := CompileWasm(ctx, directory)
+	if err != nil {
+		return nil, err
+	}
+	artifact, err := sandbox.BuildArtifact(ctx, wasm, sandbox.Limits{})
+	if err != nil {
+		return nil, fmt.Errorf("load the module in %s: %w", directory, err)
+	}
+	manifest := &wire.Manifest{}
+	if err = manifest.UnmarshalVT(artifact.Manifest); err == nil {
+		_, err = schema.Compile(manifest)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the module in %s is invalid: %w", directory, err)
+	}
+	return artifact, nil
+}
+
+// BuildClaims builds the claims module from the sources embedded in this
+// binary. The result equals that of Build on examples/claims, and is cached in
+// os.UserCacheDir if that is writable.
+func BuildClaims(ctx context.Context) (*wire.Artifact, error) {
+	sourceDirectory, err := os.MkdirTemp("", "quorate-claims-")
+	if err != nil {
+		return nil, fmt.Errorf("create source directory: %w", err)
+	}
+	defer os.RemoveAll(sourceDirectory)
+	cacheKey, err := extractSources(ctx, sourceDirectory)
+	if err != nil {
+		return nil, err
+	}
+	cachePath := getCachePath(cacheKey)
+	if artifact, err := readCachedArtifact(cachePath); err == nil {
+		return artifact, nil
+	}
+	artifact, err := Build(ctx, filepath.Join(sourceDirectory, claimsDirectory))
+	if err != nil {
+		return nil, err
+	}
+	if cachePath != "" {
+		// A failed write costs only a rebuild.
+		_ = writeCachedArtifact(cachePath, artifact)
+	}
+	return artifact, nil
+}
+
+// extractSources writes the embedded sources, without tests, to directory. It
+// returns a hash of everything that determines the artifact built from them.
+func extractSources(ctx context.Context, directory string) (cacheKey []byte, err error) {
+	hash := sha256.New()
+	err = fs.WalkDir(quorate.ModuleSources, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(directory, path), 0o700)
+		}
+		content, err := quorate.ModuleSources.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if path == "go.mod" {
+			content = removeRequirements(content)
+		}
+		fmt.Fprintf(hash, "%q %d %s", path, len(content), content)
+		return os.WriteFile(filepath.Join(directory, path), content, 0o600)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("extract the claims sources: %w", err)
+	}
+	toolchain, err := runGo(ctx, directory, "env", "GOVERSION")
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintln(hash, toolchain, buildEnvironment, buildFlags,
+		sandbox.Version, sandbox.DefaultFuelLimit, sandbox.DefaultMemoryLimitPages)
+	return hash.Sum(nil), nil
+}
+
+// removeRequirements keeps the directives of go.mod that affect a build with
+// no dependencies, so that it needs neither go.sum nor a network.
+func removeRequirements(goMod []byte) []byte {
+	var kept []byte
+	for line := range strings.Lines(string(goMod)) {
+		if directive, _, _ := strings.Cut(line, " "); directive == "module" || directive == "go" || directive == "toolchain" {
+			kept = append(kept, line...)
+		}
+	}
+	return kept
+}
+
+// getCachePath returns "" if the user has no cache directory.
+func getCachePath(cacheKey []byte) string {
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(cacheDirectory, "quorate", "modules", fmt.Sprintf("claims-%x.zst", cacheKey))
+}
+
+// readCachedArtifact relies on the zstd checksum to detect a truncated or corrupt file.
+func readCachedArtifact(path string) (*wire.Artifact, error) {
+	compressed, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	artifact, err := execution.DecompressArtifact(compressed)
+	if err == nil && len(artifact.Wasm) == 0 {
+		return nil, fmt.Errorf("cached artifact %s is empty", path)
+	}
+	return artifact, err
+}
+
+// writeCachedArtifact renames the file into position, so concurrent processes never read a partial one.
+func writeCachedArtifact(path string, artifact *wire.Artifact) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return config.WriteFileAtomically(path, execution.CompressArtifact(artifact))
+}

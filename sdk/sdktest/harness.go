@@ -1,0 +1,163 @@
+// Package sdktest runs a module's handlers in ordinary Go tests, with in-memory
+// rows, a fake clock and captured intents.
+//
+// It uses the real codecs and enforces the runtime's rules and limits. It does
+// not meter fuel or memory, and does not reset package-level variables between
+// commands as the sandbox does.
+package sdktest
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+)
+
+// Harness holds the state of one module. It is not safe for concurrent use.
+type Harness struct {
+	t       testing.TB
+	program *guest.Program
+	now     time.Time
+
+	invocationCount uint64
+	rows            map[rowAddress]string
+	usedEffectKeys  map[string]bool
+	pendingIntents  []Intent
+	undeclaredReads []string
+}
+
+// New returns a harness with no rows, whose clock reads 2030-01-01T00:00:00Z. It fails the test if module is invalid.
+func New(t testing.TB, module *sdk.Module) *Harness {
+	t.Helper()
+	harness := &Harness{
+		t:              t,
+		now:            time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC),
+		rows:           map[rowAddress]string{},
+		usedEffectKeys: map[string]bool{},
+	}
+	harness.Deploy(module)
+	return harness
+}
+
+// Deploy replaces the module and keeps its rows and intents, to test an upgrade or a rollback.
+func (h *Harness) Deploy(module *sdk.Module) {
+	h.t.Helper()
+	program, err := module.Compile()
+	if err != nil {
+		h.t.Fatalf("sdktest: %v", err)
+	}
+	for _, handler := range program.Handlers {
+		if handler.Kind == guest.KindCallback {
+			continue
+		}
+		if _, err := expandDeclarations(&handler, reflect.New(handler.Request.Type).UnsafePointer()); err != nil {
+			h.t.Fatalf("sdktest: module %q: handler %q: %v", program.Name, handler.Name, err)
+		}
+	}
+	h.program = program
+}
+
+// SetTime sets the time that handlers see.
+func (h *Harness) SetTime(now time.Time) { h.now = now }
+
+// AdvanceTime adds duration to the time that handlers see.
+func (h *Harness) AdvanceTime(duration time.Duration) { h.now = h.now.Add(duration) }
+
+// Call runs the named command or query. An error is an *sdk.Rejection, and
+// then nothing has changed. As in the HTTP API, a request whose declared
+// entity ID or row key is invalid has the code "invalid_request".
+// Call fails the test if the handler has another Request or Result type.
+func Call[Result, Request any](h *Harness, name string, request Request) (result Result, err error) {
+	h.t.Helper()
+	handler := h.getHandler(name)
+	if handler == nil || handler.Kind == guest.KindCallback {
+		h.t.Fatalf("sdktest: module %q has no command or query %q", h.program.Name, name)
+		return result, nil
+	}
+	requireType[Request](h, handler.Request)
+	requireType[Result](h, handler.Result)
+	// Deploy has checked the templates.
+	declared, _ := expandDeclarations(handler, unsafe.Pointer(&request))
+	if err := declared.validate(); err != nil {
+		return result, sdk.Reject("invalid_request", err.Error())
+	}
+	encoded, err := h.invoke(handler, declared, handler.Request.Append(nil, unsafe.Pointer(&request)))
+	if err == nil {
+		handler.Result.Decode(encoded, unsafe.Pointer(&result))
+	}
+	return result, err
+}
+
+// Run runs function as a command that declares no entity, to prepare or inspect rows.
+func (h *Harness) Run(function func(ctx *sdk.Context) error) error {
+	_, err := h.invoke(&guest.Handler{Kind: guest.KindCommand, Run: func(call *guest.Call, _ []byte) ([]byte, error) {
+		return nil, function((*sdk.Context)(unsafe.Pointer(call)))
+	}}, declarations{}, nil)
+	return err
+}
+
+// GetRejectionCode returns the code of an error from this package, or "" for nil.
+func GetRejectionCode(err error) string {
+	if err == nil {
+		return ""
+	}
+	return guest.ConvertError(err).Code
+}
+
+// GetUndeclaredReads lists the reads of the last handler that were neither
+// declared nor on its last entity. Across partitions, they cost another attempt.
+func (h *Harness) GetUndeclaredReads() []string { return slices.Clone(h.undeclaredReads) }
+
+// DumpRows returns every encoded row by a description of its address, to compare two states.
+func (h *Harness) DumpRows() map[string]string {
+	dump := make(map[string]string, len(h.rows))
+	for address, value := range h.rows {
+		dump[address.String()] = value
+	}
+	return dump
+}
+
+func (h *Harness) getHandler(name string) *guest.Handler {
+	index := slices.IndexFunc(h.program.Handlers, func(handler guest.Handler) bool { return handler.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return &h.program.Handlers[index]
+}
+
+func requireType[Value any](h *Harness, plan *codec.Plan) {
+	h.t.Helper()
+	if actual := reflect.TypeFor[Value](); actual != plan.Type {
+		h.t.Fatalf("sdktest: got type %v, expected %v", actual, plan.Type)
+	}
+}
+
+// invoke runs handler, and commits its writes and intents unless it is rejected.
+func (h *Harness) invoke(handler *guest.Handler, declared declarations, request []byte) ([]byte, error) {
+	h.invocationCount++
+	input := &guest.Input{UnixNanos: h.now.UnixNano(), Seed: sha256.Sum256(binary.AppendUvarint(nil, h.invocationCount))}
+	binary.BigEndian.PutUint64(input.CommandID[:], uint64(h.now.UnixMilli())<<16|0x7000)
+	binary.BigEndian.PutUint64(input.CommandID[8:], 1<<63|h.invocationCount)
+
+	host := newTransaction(h, handler.Kind, declared)
+	result, rejection := handler.Invoke(guest.NewCall(host, input), request)
+	h.undeclaredReads = host.undeclaredReads
+	switch {
+	case host.violation != "":
+		// In the sandbox, a handler cannot recover from a broken rule.
+		return nil, sdk.Reject(guest.CodeHandlerError, host.violation)
+	case rejection != nil:
+		return nil, &sdk.Rejection{Code: rejection.Code, Message: rejection.Message}
+	case len(result) > maxResultBytes:
+		return nil, sdk.Reject(guest.CodeHandlerError, "the result exceeds 1 MiB")
+	}
+	host.commit()
+	return result, nil
+}

@@ -1,0 +1,222 @@
+package sdktest
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+)
+
+// The runtime's limits for one invocation.
+const (
+	maxEntityCount         = 16
+	maxUndeclaredReadCount = 64
+	maxIntentCount         = 64
+	maxEntityIDBytes       = 256
+	maxValueBytes          = 256 << 10
+	maxResultBytes         = 1 << 20
+	maxTransferBytes       = 4 << 20
+)
+
+type rowAddress struct{ entity, table, key string }
+
+func (a rowAddress) String() string { return fmt.Sprintf("%s %s %q", a.entity, a.table, a.key) }
+
+// transaction is the guest.Host of one invocation. It buffers writes and intents until commit.
+type transaction struct {
+	harness  *Harness
+	kind     guest.HandlerKind
+	declared declarations
+
+	entities map[string]bool
+	// writes holds nil for a deleted row.
+	writes                  map[rowAddress]*string
+	intents                 []Intent
+	undeclaredReads         []string
+	readBytes, writtenBytes int
+	pendingAnswer           string
+	// violation describes the first rule that the handler broke.
+	violation string
+}
+
+func newTransaction(harness *Harness, kind guest.HandlerKind, declared declarations) *transaction {
+	entities := map[string]bool{}
+	for _, entity := range declared.entities {
+		entities[entity] = true
+	}
+	return &transaction{harness: harness, kind: kind, declared: declared, entities: entities, writes: map[rowAddress]*string{}}
+}
+
+func (t *transaction) Get(entity, table, key string, buffer []byte) int {
+	address := t.checkAddress(entity, table, key)
+	if _, isWritten := t.writes[address]; !isWritten && !t.declared.rows[address] {
+		t.recordUndeclaredRead(entity, address.String())
+	}
+	value, found := t.readRow(address)
+	if !found {
+		return -1
+	}
+	return t.sendAnswer(value, buffer)
+}
+
+func (t *transaction) Scan(entity, table, start, end string, limit int, buffer []byte) int {
+	t.recordUndeclaredRead(entity, fmt.Sprintf("%v to %q", t.checkAddress(entity, table, start), end))
+	values := map[string]string{}
+	for _, address := range slices.AppendSeq(slices.Collect(maps.Keys(t.harness.rows)), maps.Keys(t.writes)) {
+		if address.entity != entity || address.table != table || address.key < start || end != "" && address.key >= end {
+			continue
+		}
+		if value, found := t.readRow(address); found {
+			values[address.key] = value
+		}
+	}
+	var answer []byte
+	for _, key := range slices.Sorted(maps.Keys(values))[:min(limit, len(values))] {
+		answer = binary.LittleEndian.AppendUint32(answer, uint32(len(key)))
+		answer = binary.LittleEndian.AppendUint32(answer, uint32(len(values[key])))
+		answer = append(append(answer, key...), values[key]...)
+	}
+	return t.sendAnswer(string(answer), buffer)
+}
+
+func (t *transaction) ReadPending(destination []byte) { copy(destination, t.pendingAnswer) }
+
+func (t *transaction) Put(entity, table, key, value string) {
+	t.checkWrite(key, value)
+	t.writes[t.checkAddress(entity, table, key)] = new(strings.Clone(value))
+}
+
+func (t *transaction) Delete(entity, table, key string) {
+	t.checkWrite(key, "")
+	t.writes[t.checkAddress(entity, table, key)] = nil
+}
+
+func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
+	t.checkWrite(businessKey, payload)
+	entityType, entityID, _ := strings.Cut(t.checkEntity(entity), ":")
+	effect, found := t.harness.findEffect(effectName)
+	t.enforceRule(found, "effect %q is not part of the module", effectName)
+	key := sdk.EffectKey(effectName, entity, businessKey)
+	t.enforceRule(!t.harness.usedEffectKeys[key] && !slices.ContainsFunc(t.intents, func(intent Intent) bool { return intent.Key == key }),
+		"effect %q was already emitted with this business key", effectName)
+	t.enforceRule(len(t.intents) < maxIntentCount, "the handler emits more than %d intents", maxIntentCount)
+	t.intents = append(t.intents, Intent{
+		Effect: effect.Name, Gateway: effect.Gateway, EntityType: entityType, EntityID: entityID,
+		BusinessKey: strings.Clone(businessKey), Key: key, payload: strings.Clone(payload),
+	})
+}
+
+func (t *transaction) Log(message string) { t.harness.t.Log(message) }
+
+func (t *transaction) commit() {
+	for address, value := range t.writes {
+		if value == nil {
+			delete(t.harness.rows, address)
+		} else {
+			t.harness.rows[address] = *value
+		}
+	}
+	for _, intent := range t.intents {
+		t.harness.usedEffectKeys[intent.Key] = true
+	}
+	t.harness.pendingIntents = append(t.harness.pendingIntents, t.intents...)
+}
+
+func (t *transaction) readRow(address rowAddress) (value string, found bool) {
+	written, isWritten := t.writes[address]
+	if written != nil {
+		return *written, true
+	}
+	value, found = t.harness.rows[address]
+	return value, found && !isWritten
+}
+
+func (t *transaction) sendAnswer(answer string, buffer []byte) int {
+	t.readBytes += len(answer)
+	t.enforceRule(t.readBytes <= maxTransferBytes, "the handler reads more than %d bytes", maxTransferBytes)
+	if len(answer) <= len(buffer) {
+		return copy(buffer, answer)
+	}
+	t.pendingAnswer = answer
+	return len(answer)
+}
+
+func (t *transaction) recordUndeclaredRead(entity, description string) {
+	entities := t.declared.entities
+	if len(entities) == 0 || entity == entities[len(entities)-1] || slices.Contains(t.undeclaredReads, description) {
+		return
+	}
+	t.undeclaredReads = append(t.undeclaredReads, description)
+	t.enforceRule(len(t.undeclaredReads) <= maxUndeclaredReadCount,
+		"the handler makes more than %d reads that are neither declared nor on its last entity", maxUndeclaredReadCount)
+}
+
+func (t *transaction) checkWrite(key, value string) {
+	t.enforceRule(t.kind != guest.KindQuery, "a query cannot write or emit")
+	t.enforceRule(len(key) <= sdk.MaxKeyBytes, "a key has %d bytes, expected at most %d", len(key), sdk.MaxKeyBytes)
+	t.enforceRule(len(value) <= maxValueBytes, "a value has %d bytes, expected at most %d", len(value), maxValueBytes)
+	t.writtenBytes += len(key) + len(value)
+	t.enforceRule(t.writtenBytes <= maxTransferBytes, "the handler writes more than %d bytes", maxTransferBytes)
+}
+
+// checkAddress returns an address that does not alias the guest's buffers.
+func (t *transaction) checkAddress(entity, table, key string) rowAddress {
+	entityType, _, _ := strings.Cut(entity, ":")
+	hasTable := slices.ContainsFunc(t.harness.program.EntityTypes, func(candidate guest.EntityType) bool {
+		return candidate.Name == entityType &&
+			slices.ContainsFunc(candidate.Tables, func(candidate guest.Table) bool { return candidate.Name == table })
+	})
+	t.enforceRule(hasTable, "table %q of entity type %q is not part of the module", table, entityType)
+	t.enforceRule(len(key) <= sdk.MaxKeyBytes, "a key has %d bytes, expected at most %d", len(key), sdk.MaxKeyBytes)
+	return rowAddress{t.checkEntity(entity), table, strings.Clone(key)}
+}
+
+// checkEntity returns a copy of entity.
+func (t *transaction) checkEntity(entity string) string {
+	err := validateEntity(entity)
+	t.enforceRule(err == nil, "%v", err)
+	t.enforceRule(t.kind != guest.KindCallback || t.entities[entity], "a callback may access only the entity of its intent")
+	entity = strings.Clone(entity)
+	t.entities[entity] = true
+	t.enforceRule(len(t.entities) <= maxEntityCount, "the handler uses more than %d entities", maxEntityCount)
+	return entity
+}
+
+// enforceRule ends the handler unless isSatisfied.
+func (t *transaction) enforceRule(isSatisfied bool, format string, arguments ...any) {
+	if isSatisfied {
+		return
+	}
+	if t.violation == "" {
+		t.violation = fmt.Sprintf(format, arguments...)
+	}
+	guest.Abort(t.violation)
+}
+
+func (d declarations) validate() (err error) {
+	for _, entity := range d.entities {
+		err = errors.Join(err, validateEntity(entity))
+	}
+	for address := range d.rows {
+		if len(address.key) > sdk.MaxKeyBytes {
+			return errors.Join(err, fmt.Errorf("a declared row key has more than %d bytes", sdk.MaxKeyBytes))
+		}
+	}
+	return err
+}
+
+func validateEntity(entity string) error {
+	entityType, id, _ := strings.Cut(entity, ":")
+	if id == "" || len(id) > maxEntityIDBytes || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+		return fmt.Errorf("an ID of entity type %q is invalid, expected 1 to %d bytes of UTF-8 without control characters",
+			entityType, maxEntityIDBytes)
+	}
+	return nil
+}
