@@ -1,0 +1,87 @@
+// Package disk defines the device interfaces that storage runs on.
+package disk
+
+import (
+	"errors"
+	"io"
+
+	"github.com/nivara-health/quorate/internal/loop"
+)
+
+var (
+	// ErrCorrupt means that stored data is damaged or missing.
+	ErrCorrupt = errors.New("stored data is corrupt")
+	// ErrLocked means that another process uses the data directory.
+	ErrLocked = errors.New("the data directory is locked by another process")
+)
+
+// Disk is one flat directory of files and one Engine. It is safe for concurrent use.
+type Disk interface {
+	// ListFiles returns the file names in ascending order.
+	ListFiles() ([]string, error)
+	// OpenFile creates the file if it is absent.
+	OpenFile(name string) (File, error)
+	RenameFile(oldName, newName string) error
+	RemoveFile(name string) error
+	// SyncDirectory makes earlier creations, renames and removals durable.
+	SyncDirectory() error
+	// RunSync runs operation, which syncs, as a task of l; call it from a task
+	// of l. A real disk runs it at once and blocks in it. A simulated disk
+	// cannot block, so it delays the operation instead.
+	RunSync(l loop.Loop, operation func())
+	// OpenEngine verifies and opens the Engine. An absent one is ErrCorrupt
+	// unless mayCreate is set. onFault receives the errors of background work.
+	OpenEngine(mayCreate bool, onFault func(error)) (Engine, error)
+	// Quarantine atomically moves all data aside, in place of any data moved
+	// earlier, and leaves the Disk empty. Nothing may be open.
+	Quarantine() error
+}
+
+// File is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	GetSize() (int64, error)
+	// Sync makes the file's data and size durable.
+	Sync() error
+}
+
+// Scanner reads ranges of keys.
+type Scanner interface {
+	// Scan visits the keys in [start, end) in order until visit returns false.
+	// The arguments of visit are valid only during the call.
+	Scan(start, end []byte, visit func(key, value []byte) bool) error
+}
+
+// Engine is an ordered key-value store without a log of its own: a crash
+// keeps a prefix of the committed batches that includes all flushed ones.
+// It is safe for concurrent use, and copies the keys and values that it keeps.
+type Engine interface {
+	Scanner
+	// Get returns the value of key, or nil. The value stays valid.
+	Get(key []byte) ([]byte, error)
+	// NewBatch returns a Batch for about sizeHint bytes.
+	NewBatch(sizeHint int) Batch
+	NewSnapshot() Snapshot
+	// Flush blocks until every committed batch is durable.
+	Flush() error
+	// Close also closes the open snapshots.
+	Close() error
+}
+
+// Batch is a list of writes that take effect in order and atomically.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+	DeleteRange(start, end []byte)
+	// Commit makes the writes visible and releases the Batch.
+	Commit() error
+}
+
+// Snapshot is a point-in-time view of an Engine.
+type Snapshot interface {
+	Scanner
+	// Close is idempotent.
+	Close()
+}

@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"cmp"
+	"time"
+)
+
+// Limits holds the sizes and intervals of a Store. A zero field takes its default.
+type Limits struct {
+	// Log segments grow from MinSegmentBytes to MaxSegmentBytes.
+	MinSegmentBytes, MaxSegmentBytes int
+	// LogBytes is the size of the node's log above which it is compacted.
+	LogBytes int
+	// EntryCacheBytes is the length of the log's tail that stays in memory.
+	EntryCacheBytes int
+	// A group's dirty keys are written when they reach DirtyBytes, and every DirtyInterval.
+	DirtyBytes    int
+	DirtyInterval time.Duration
+	// FlushInterval is the period at which written state is made durable.
+	FlushInterval time.Duration
+	// ReadCacheBytes is the node's budget for cached rows.
+	ReadCacheBytes int
+	// A group's key filter starts at MinFilterBytes. FilterBytes is the node's budget for their growth.
+	MinFilterBytes, FilterBytes int
+}
+
+// GetSmallLimits returns limits under which a few hundred entries cause
+// evictions, flushes, compaction and snapshots. It is meant for simulation.
+func GetSmallLimits() Limits {
+	return Limits{
+		MinSegmentBytes: 2 << 10,
+		MaxSegmentBytes: 8 << 10,
+		LogBytes:        32 << 10,
+		EntryCacheBytes: 4 << 10,
+		DirtyBytes:      4 << 10,
+		DirtyInterval:   200 * time.Millisecond,
+		FlushInterval:   time.Second,
+		ReadCacheBytes:  8 << 10,
+		MinFilterBytes:  64,
+		FilterBytes:     16 << 10,
+	}
+}
+
+func (l Limits) applyDefaults() Limits {
+	return Limits{
+		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, 512<<10),
+		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, 32<<20),
+		LogBytes:        cmp.Or(l.LogBytes, 512<<20),
+		EntryCacheBytes: cmp.Or(l.EntryCacheBytes, 32<<20),
+		DirtyBytes:      cmp.Or(l.DirtyBytes, 8<<20),
+		DirtyInterval:   cmp.Or(l.DirtyInterval, 2*time.Second),
+		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
+		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 256<<20),
+		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 256<<10),
+		FilterBytes:     cmp.Or(l.FilterBytes, 512<<20),
+	}
+}

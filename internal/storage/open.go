@@ -1,0 +1,192 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/storage/wal"
+)
+
+var (
+	stepResetLogToState        = probe.NewStep("storage.reset_log_to_state")
+	stepDeleteUnusedGeneration = probe.NewStep("storage.delete_unused_generation")
+)
+
+// Open verifies every stored checksum and returns the Store. An empty Disk is initialized.
+func Open(options Options) (*Store, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	s := &Store{options: options, limits: options.Limits.applyDefaults()}
+	s.cacheBudget.limitBytes = int64(s.limits.ReadCacheBytes)
+	s.filterBudget.limitBytes, s.filterBudget.minLayerBytes = int64(s.limits.FilterBytes), s.limits.MinFilterBytes
+	// Errors during Open are returned, not reported to OnFault.
+	var isOpen openFlag
+	s.options.OnFault = isOpen.guardCallback(options.OnFault)
+	s.writeLoop, s.fileLoop = s.newLoop("storage-write"), s.newLoop("storage-file")
+	s.commitLoop, s.flushLoop = s.newLoop("storage-commit"), s.newLoop("storage-flush")
+
+	err := s.load()
+	isOpen.Store(err == nil)
+	if err = errors.Join(err, s.Err()); err != nil {
+		s.abortOpen()
+		return nil, fmt.Errorf("open storage: %w", err)
+	}
+	s.startMaintenance()
+	return s, nil
+}
+
+type openFlag struct{ atomic.Bool }
+
+func (f *openFlag) guardCallback(onFault func(error)) func(error) {
+	return func(err error) {
+		if onFault != nil && f.Load() {
+			onFault(err)
+		}
+	}
+}
+
+func (s *Store) newLoop(name string) loop.Loop {
+	return gatedLoop{Loop: s.options.Runtime.NewLoop(name), gate: &s.gate}
+}
+
+func (s *Store) abortOpen() {
+	s.gate.close()
+	s.stopLoops()
+	if s.wal != nil {
+		_ = s.wal.Close() // The caller already has an error to report.
+	}
+	if s.engine != nil {
+		_ = s.engine.Close()
+	}
+}
+
+func (s *Store) load() error {
+	isInitialized, err := checkFormat(s.options.Disk)
+	if err != nil {
+		return err
+	}
+	s.wal, err = wal.Open(wal.Config{
+		Disk:            s.options.Disk,
+		WriteLoop:       s.writeLoop,
+		FileLoop:        s.fileLoop,
+		MinSegmentBytes: s.limits.MinSegmentBytes,
+		MaxSegmentBytes: s.limits.MaxSegmentBytes,
+		OnFault:         s.reportFault,
+	}, !isInitialized, s.replayRecords)
+	if err != nil {
+		return err
+	}
+	if s.engine, err = s.options.Disk.OpenEngine(!isInitialized, s.reportFault); err != nil {
+		return err
+	}
+	if err := s.loadMarkers(); err != nil {
+		return err
+	}
+	if !isInitialized {
+		if len(s.groups) > 0 {
+			return fmt.Errorf("%w: file %s is missing", ErrCorrupt, formatFileName)
+		}
+		return writeFormat(s.options.Disk)
+	}
+	if err := s.loadStates(); err != nil {
+		return err
+	}
+	return s.reconcileLogs()
+}
+
+// loadMarkers also reads the node values, which verifies them.
+func (s *Store) loadMarkers() error {
+	var decodeErr error
+	err := s.engine.Scan([]byte{markerTag}, []byte{nodeTag + 1}, func(key, value []byte) bool {
+		if len(key) != markerKeyBytes || key[0] != markerTag {
+			return true
+		}
+		marker, err := decodeStateMarker(value)
+		if err != nil {
+			decodeErr = fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, decodeGroup(key), err)
+			return false
+		}
+		s.getOrCreateGroup(decodeGroup(key)).state.loadMarker(marker)
+		return true
+	})
+	return errors.Join(err, decodeErr)
+}
+
+// loadStates reads every row, which verifies it, to build the key filters. It
+// deletes the generations that interrupted installations left behind.
+func (s *Store) loadStates() error {
+	var (
+		prefix         statePrefix
+		filter         *keyFilter
+		unusedPrefixes []statePrefix
+	)
+	err := s.engine.Scan([]byte{stateTag}, []byte{stateTag + 1}, func(key, _ []byte) bool {
+		if keyPrefix := statePrefix(key); keyPrefix != prefix {
+			prefix = keyPrefix
+			state := s.getOrCreateGroup(prefix.getGroup()).state
+			if filter = state.filter; prefix != state.prefix {
+				filter, unusedPrefixes = nil, append(unusedPrefixes, prefix)
+			}
+		}
+		if filter != nil {
+			filter.addKey(key[statePrefixBytes:])
+		}
+		return true
+	})
+	if err != nil || len(unusedPrefixes) == 0 {
+		return err
+	}
+	stepDeleteUnusedGeneration.Record()
+	batch := s.engine.NewBatch(0)
+	for _, unused := range unusedPrefixes {
+		unused.deleteAll(batch)
+	}
+	return s.commitBatch(batch)
+}
+
+// reconcileLogs makes each log continue its group's state. It checks all
+// groups before it writes, so a failed Open changes no log.
+func (s *Store) reconcileLogs() error {
+	groups := s.listGroups()
+	for _, g := range groups {
+		if err := g.log.finishReplay(); err != nil {
+			return err
+		}
+		marker := g.state.getCommittedMarker()
+		isWiped := marker.generation > 0 && marker.applied.Index == 0
+		if marker.applied.Index < g.log.base.Index && !isWiped {
+			return fmt.Errorf("%w: group %d: the state ends at index %d but the log begins after index %d",
+				ErrCorrupt, g.id, marker.applied.Index, g.log.base.Index)
+		}
+	}
+	for _, g := range groups {
+		g.log.reconcile(g.state.applied)
+	}
+	return nil
+}
+
+// reconcile adapts the log to a state that became durable first: through
+// entries applied before their append was synced, a snapshot, or a wipe.
+func (l *Log) reconcile(applied Position) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	hardState := l.hardState
+	if hardState.Term < applied.Term {
+		hardState.Term, hardState.Vote = applied.Term, 0
+	}
+	hardState.Commit = max(min(hardState.Commit, l.getLastIndex()), applied.Index)
+	update := Update{HardState: &hardState}
+	if term, err := l.getTerm(applied.Index); err != nil || term != applied.Term {
+		stepResetLogToState.Record()
+		update.Reset, hardState.Commit = &applied, applied.Index
+	}
+	if applied.Index < l.base.Index {
+		hardState, update.Metadata = HardState{}, []byte{}
+	}
+	l.applyUpdate(update)
+}

@@ -1,0 +1,131 @@
+package osdisk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/nivara-health/quorate/internal/storage/disk"
+)
+
+// engine implements disk.Engine.
+type engine struct {
+	db     *pebble.DB
+	faults *faultReporter
+
+	mutex     sync.Mutex
+	snapshots map[*snapshot]struct{}
+}
+
+// OpenEngine implements disk.Disk.
+func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, error) {
+	faults := &faultReporter{logger: d.options.Logger, onFault: onFault, failed: make(chan struct{})}
+	options := newPebbleOptions(d.options, faults)
+	options.ErrorIfNotExists = !mayCreate
+	e := &engine{faults: faults, snapshots: map[*snapshot]struct{}{}}
+	err := faults.runToCompletion(func() (err error) {
+		e.db, err = openVerified(d.getPath(engineName), options)
+		return err
+	})
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return e, nil
+}
+
+func (e *engine) Get(key []byte) ([]byte, error) {
+	value, closer, err := e.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, classifyError(err)
+	}
+	return bytes.Clone(value), classifyError(closer.Close())
+}
+
+func (e *engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return scanReader(e.db, start, end, visit)
+}
+
+func scanReader(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return classifyError(err)
+	}
+	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return classifyError(errors.Join(err, iterator.Close()))
+}
+
+func (e *engine) Flush() error { return classifyError(e.faults.runInterruptibly(e.db.Flush)) }
+
+func (e *engine) Close() error {
+	return e.faults.runToCompletion(func() error {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		var err error
+		for s := range e.snapshots {
+			err = errors.Join(err, s.view.Close())
+		}
+		clear(e.snapshots)
+		return errors.Join(err, e.db.Close())
+	})
+}
+
+func (e *engine) NewBatch(sizeHint int) disk.Batch {
+	return &batch{writes: e.db.NewBatchWithSize(sizeHint), faults: e.faults}
+}
+
+// batch ignores the errors of Pebble's write methods, which only an indexed batch returns.
+type batch struct {
+	writes *pebble.Batch
+	faults *faultReporter
+}
+
+func (b *batch) Set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+
+func (b *batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
+
+func (b *batch) DeleteRange(start, end []byte) { _ = b.writes.DeleteRange(start, end, nil) }
+
+func (b *batch) Commit() error {
+	err := b.faults.runInterruptibly(func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) })
+	if err != nil {
+		return fmt.Errorf("commit batch: %w", classifyError(err))
+	}
+	return nil
+}
+
+func (e *engine) NewSnapshot() disk.Snapshot {
+	s := &snapshot{engine: e, view: e.db.NewSnapshot()}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.snapshots[s] = struct{}{}
+	return s
+}
+
+type snapshot struct {
+	engine *engine
+	view   *pebble.Snapshot
+}
+
+func (s *snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	return scanReader(s.view, start, end, visit)
+}
+
+func (s *snapshot) Close() {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
+	if _, isOpen := s.engine.snapshots[s]; isOpen {
+		delete(s.engine.snapshots, s)
+		_ = s.view.Close() // Never fails.
+	}
+}

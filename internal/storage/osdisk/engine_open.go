@@ -1,0 +1,115 @@
+package osdisk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	defaultBlockCacheBytes = 128 << 20
+	defaultMemTableBytes   = 64 << 20
+	// minSeparatedValueBytes is the size from which a value, such as a ledger
+	// entry's body, goes to a blob file that compactions do not rewrite.
+	minSeparatedValueBytes = 512
+	bloomBitsPerKey        = 10
+	maxCompactionCount     = 3
+)
+
+func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
+	memTableBytes := cmp.Or(settings.MemTableBytes, defaultMemTableBytes)
+	options := &pebble.Options{
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		// Pebble charges its memtables to the block cache.
+		CacheSize:                   cmp.Or(settings.BlockCacheBytes, defaultBlockCacheBytes) + 2*int64(memTableBytes),
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
+		Logger:                      faults,
+		EventListener: &pebble.EventListener{
+			BackgroundError: faults.reportBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { faults.reportFault(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           minSeparatedValueBytes,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     5 * time.Minute,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+// openVerified opens Pebble and checks every block of its tables, including
+// the filter blocks and overwritten rows that a scan would not read.
+func openVerified(directory string, options *pebble.Options) (*pebble.DB, error) {
+	db, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	if err := verifyTables(db, directory, options); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return db, nil
+}
+
+func verifyTables(db *pebble.DB, directory string, options *pebble.Options) error {
+	levels, err := db.SSTables()
+	if err != nil {
+		return err
+	}
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for _, tables := range levels {
+		for _, table := range tables {
+			name := table.BackingSSTNum.String() + ".sst"
+			workers.Go(func() error {
+				// Open has checked that the file exists, so only a compaction can have removed it.
+				if err := verifyTable(filepath.Join(directory, name), options); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return fmt.Errorf("table %s: %w", name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return workers.Wait()
+}
+
+func verifyTable(path string, options *pebble.Options) (err error) {
+	defer convertPanic(&err)
+	table, err := vfs.Default.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(table)
+	if err != nil {
+		return errors.Join(err, table.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, options.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+}

@@ -1,0 +1,205 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	"github.com/nivara-health/quorate/internal/storage/disk"
+)
+
+const (
+	// dirtyRowOverheadBytes estimates a row's memory beyond its key and value.
+	dirtyRowOverheadBytes = 64
+	// maxDirtyRanges is the number of range deletions at which a buffer is full; reads search them linearly.
+	maxDirtyRanges = 64
+	scanTreeDegree = 16
+)
+
+type dirtyRow struct {
+	// value is nil for a deletion.
+	value               []byte
+	keyOffset, keyLimit uint32
+	// next is one more than the index of the next row with the same hash, or 0.
+	next uint32
+	// isNew means that no older layer has the key, so its deletion need not be written.
+	isNew bool
+}
+
+type keyRange struct{ start, end []byte }
+
+type orderedKey struct {
+	key      []byte
+	rowIndex int
+}
+
+// writeBuffer holds writes that the engine does not have yet. Its rows take
+// precedence over its ranges. Once frozen, only its scan order changes.
+type writeBuffer struct {
+	// heads maps a key hash to one more than the index of a row.
+	heads  map[uint64]uint32
+	rows   []dirtyRow
+	keys   []byte
+	ranges []keyRange
+	size   int
+
+	// order is built on demand, and only for the key classes that are scanned.
+	// It covers the first orderedCounts[class] rows.
+	order         *btree.BTreeG[orderedKey]
+	orderedCounts [256]uint32
+
+	// marker is set when the buffer is frozen.
+	marker      stateMarker
+	isCommitted atomic.Bool
+}
+
+func newWriteBuffer() *writeBuffer { return &writeBuffer{heads: map[uint64]uint32{}} }
+
+// reset empties the buffer and keeps its memory.
+func (b *writeBuffer) reset() {
+	clear(b.heads)
+	clear(b.rows)
+	*b = writeBuffer{heads: b.heads, rows: b.rows[:0], keys: b.keys[:0]}
+}
+
+func (b *writeBuffer) getKey(row *dirtyRow) []byte { return b.keys[row.keyOffset:row.keyLimit] }
+
+func (b *writeBuffer) findRow(key []byte, hash uint64) *dirtyRow {
+	for link := b.heads[hash]; link != 0; link = b.rows[link-1].next {
+		if row := &b.rows[link-1]; bytes.Equal(b.getKey(row), key) {
+			return row
+		}
+	}
+	return nil
+}
+
+// getValue reports whether the buffer decides the value of key.
+func (b *writeBuffer) getValue(key []byte, hash uint64) (value []byte, isDecided bool) {
+	if row := b.findRow(key, hash); row != nil {
+		return row.value, true
+	}
+	return nil, b.isInDeletedRange(key)
+}
+
+func (b *writeBuffer) isInDeletedRange(key []byte) bool {
+	for _, r := range b.ranges {
+		if bytes.Compare(r.start, key) <= 0 && bytes.Compare(key, r.end) < 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// addRow adds a key that findRow does not find.
+func (b *writeBuffer) addRow(key []byte, hash uint64, value []byte, isNew bool) {
+	keyOffset := len(b.keys)
+	b.keys = append(b.keys, key...)
+	b.rows = append(b.rows, dirtyRow{value: value, keyOffset: uint32(keyOffset), keyLimit: uint32(len(b.keys)), next: b.heads[hash], isNew: isNew})
+	b.heads[hash] = uint32(len(b.rows))
+	b.size += len(key) + len(value) + dirtyRowOverheadBytes
+}
+
+func (b *writeBuffer) updateRow(row *dirtyRow, value []byte) {
+	b.size += len(value) - len(row.value)
+	row.value = value
+}
+
+func (b *writeBuffer) deleteRange(start, end []byte) {
+	b.orderRange(start, end)
+	b.order.AscendRange(orderedKey{key: start}, orderedKey{key: end}, func(item orderedKey) bool {
+		b.updateRow(&b.rows[item.rowIndex], nil)
+		return true
+	})
+	// A garbage collector extends the same range again and again.
+	for index, r := range b.ranges {
+		if bytes.Compare(r.start, start) <= 0 && bytes.Compare(start, r.end) <= 0 {
+			if bytes.Compare(r.end, end) < 0 {
+				b.ranges[index].end = bytes.Clone(end)
+			}
+			return
+		}
+	}
+	b.ranges = append(b.ranges, keyRange{bytes.Clone(start), bytes.Clone(end)})
+	b.size += len(start) + len(end) + dirtyRowOverheadBytes
+}
+
+// orderRange makes order hold at least the rows in [start, end).
+func (b *writeBuffer) orderRange(start, end []byte) {
+	if b.order == nil {
+		b.order = btree.NewG(scanTreeDegree, func(x, y orderedKey) bool { return bytes.Compare(x.key, y.key) < 0 })
+	}
+	for class, lastClass := getClassRange(start, end); class <= lastClass; class++ {
+		for index := int(b.orderedCounts[class]); index < len(b.rows); index++ {
+			if key := b.getKey(&b.rows[index]); getKeyClass(key) == class {
+				b.order.ReplaceOrInsert(orderedKey{key, index})
+			}
+		}
+		b.orderedCounts[class] = uint32(len(b.rows))
+	}
+}
+
+// seekRow returns the first row in [start, end) other than excluded, or nil.
+func (b *writeBuffer) seekRow(start, end []byte, excluded *dirtyRow) (row *dirtyRow) {
+	b.order.AscendRange(orderedKey{key: start}, orderedKey{key: end}, func(item orderedKey) bool {
+		if candidate := &b.rows[item.rowIndex]; candidate != excluded {
+			row = candidate
+		}
+		return row == nil
+	})
+	return row
+}
+
+type visitFunc = func(key, value []byte) bool
+
+// scanOver visits [start, end) of the buffer merged over the older rows that scanOlder visits.
+func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder func(visitFunc) error) error {
+	b.orderRange(start, end)
+	next, shouldContinue := b.seekRow(start, end, nil), true
+	visitNext := func() {
+		key, value := b.getKey(next), next.value
+		next = b.seekRow(key, end, next)
+		shouldContinue = value == nil || visit(key, value)
+	}
+	err := scanOlder(func(key, value []byte) bool {
+		for shouldContinue && next != nil {
+			order := bytes.Compare(b.getKey(next), key)
+			if order > 0 {
+				break
+			}
+			if visitNext(); order == 0 {
+				return shouldContinue
+			}
+		}
+		shouldContinue = shouldContinue && (b.isInDeletedRange(key) || visit(key, value))
+		return shouldContinue
+	})
+	for err == nil && shouldContinue && next != nil {
+		visitNext()
+	}
+	return err
+}
+
+// addToBatch writes the rows in key order, in which the engine inserts them fastest.
+func (b *writeBuffer) addToBatch(batch disk.Batch, prefix statePrefix) {
+	for _, r := range b.ranges {
+		batch.DeleteRange(prefix.encodeKey(nil, r.start), prefix.encodeKey(nil, r.end))
+	}
+	sorted := make([]orderedKey, 0, len(b.rows))
+	for index := range b.rows {
+		if row := &b.rows[index]; row.value != nil || !row.isNew {
+			sorted = append(sorted, orderedKey{b.getKey(row), index})
+		}
+	}
+	slices.SortFunc(sorted, func(x, y orderedKey) int { return bytes.Compare(x.key, y.key) })
+	var engineKey []byte
+	for _, item := range sorted {
+		engineKey = prefix.encodeKey(engineKey, item.key)
+		if value := b.rows[item.rowIndex].value; value != nil {
+			batch.Set(engineKey, value)
+		} else {
+			batch.Delete(engineKey)
+		}
+	}
+}
