@@ -84,7 +84,9 @@ func (r *Result) Decode(target any) error {
 }
 
 // GetSessionToken returns the response's token in the form of the Session-Token header.
-func (r *Result) GetSessionToken() string { return base64.RawURLEncoding.EncodeToString(r.sessionToken) }
+func (r *Result) GetSessionToken() string {
+	return base64.RawURLEncoding.EncodeToString(r.sessionToken)
+}
 
 // MarshalJSON returns the document that the HTTP API would.
 func (r *Result) MarshalJSON() ([]byte, error) {

@@ -72,7 +72,7 @@ type stream struct {
 	// requestCount and requestBytes cover the requests that the backend has not answered.
 	requestCount int
 	requestBytes int
-	// stopReason is set once no further request is accepted.
+	// stopReason is set once the stream should end after its last response.
 	stopReason error
 	// isClosed is set once no further response is sent.
 	isClosed bool
@@ -110,7 +110,7 @@ func (s *stream) admitRequest(size int) *wire.Response {
 	s.requestCount++
 	s.requestBytes += size
 	switch {
-	case s.stopReason != nil:
+	case s.isClosed || s.server.lifetime.Err() != nil:
 		return wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %v is stopping", s.server.nodeID)
 	case s.requestCount > maxStreamRequests || s.requestBytes > maxStreamRequestBytes || s.queuedBytes > maxQueuedResponseBytes:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unfinished requests"}
@@ -179,7 +179,7 @@ func (s *stream) stop(reason error) {
 func (s *stream) discardResponses() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isClosed, s.queue, s.stopReason = true, nil, cmp.Or(s.stopReason, io.EOF)
+	s.isClosed, s.queue = true, nil
 	s.drained.Broadcast()
 }
 
