@@ -20,28 +20,44 @@ func (p *Plan) Decode(data []byte, value unsafe.Pointer) bool {
 }
 
 func (p *Plan) decode(data string, value unsafe.Pointer) bool {
-	offset := 0
-	for index := 0; offset < len(data); index++ {
-		tag, valueOffset := uint64(data[offset]), offset+1
-		if tag >= 0x80 {
-			tag, valueOffset = readVarint(data, offset)
-		}
-		for index < len(p.Fields) && p.Fields[index].Number < tag>>3 {
-			index++
-		}
-		if index == len(p.Fields) || p.Fields[index].tag != tag {
-			offset = p.decodeUnknown(data, offset, index, value)
-			index--
+	offset, fields := 0, p.Fields
+	for index := 0; uint(offset) < uint(len(data)); index++ {
+		if uint(index) >= uint(len(fields)) || fields[index].fastTag != uint64(data[offset]) {
+			offset, index = p.decodeField(data, offset, index, value)
 			continue
 		}
-		field := &p.Fields[index]
-		if pointer := unsafe.Add(value, field.Offset); field.Repeated {
-			offset = field.decodeList(data, offset, (*sliceHeader)(pointer))
-		} else {
-			offset = field.decodeValue(data, valueOffset, pointer)
+		field := &fields[index]
+		var number uint64
+		number, offset = readVarint(data, offset+1)
+		if field.fastTag&7 == wireVarint {
+			*(*uint64)(unsafe.Add(value, field.Offset)) = number>>1 ^ -(number & 1)
+			continue
 		}
+		if uint(offset) > uint(len(data)) || number > uint64(len(data)-offset) {
+			return false
+		}
+		*(*string)(unsafe.Add(value, field.Offset)) = data[offset:][:number]
+		offset += int(number)
 	}
 	return offset == len(data)
+}
+
+// decodeField decodes the field at offset, searching Fields from index. It
+// returns the offset after the field, and the last index that is now excluded.
+func (p *Plan) decodeField(data string, offset, index int, value unsafe.Pointer) (end, lastIndex int) {
+	tag, valueOffset := readVarint(data, offset)
+	for index < len(p.Fields) && p.Fields[index].Number < tag>>3 {
+		index++
+	}
+	if index == len(p.Fields) || p.Fields[index].tag != tag {
+		return p.decodeUnknown(data, offset, index, value), index - 1
+	}
+	field := &p.Fields[index]
+	pointer := unsafe.Add(value, field.Offset)
+	if field.Repeated {
+		return field.decodeList(data, offset, (*sliceHeader)(pointer)), index
+	}
+	return field.decodeValue(data, valueOffset, pointer), index
 }
 
 // decodeUnknown consumes the field at offset, whose number must lie between
@@ -67,11 +83,27 @@ func (f *Field) decodeList(data string, offset int, list *sliceHeader) int {
 	if end > len(data) {
 		return invalidOffset
 	}
-	elements := reflect.MakeSlice(f.sliceType, count, count).UnsafePointer()
+	var elements unsafe.Pointer
+	if count <= f.spareCount {
+		f.spareCount -= count
+		elements = unsafe.Add(f.spareElements, uintptr(f.spareCount)*f.Size)
+	} else {
+		elements = reflect.MakeSlice(f.sliceType, count, count).UnsafePointer()
+	}
 	*list = sliceHeader{elements, count, count}
 	for index := range count {
 		_, offset = readVarint(data, offset)
-		offset = f.decodeValue(data, offset, unsafe.Add(elements, uintptr(index)*f.Size))
+		element := unsafe.Add(elements, uintptr(index)*f.Size)
+		if f.Kind != KindStruct {
+			offset = f.decodeValue(data, offset, element)
+			continue
+		}
+		// countElements has checked the length.
+		length, start := readVarint(data, offset)
+		offset = start + int(length)
+		if !f.Struct.decode(data[start:offset], element) {
+			return invalidOffset
+		}
 	}
 	return offset
 }
@@ -173,6 +205,11 @@ func skipField(data string, offset int) (tag uint64, end int) {
 // countElements counts the consecutive fields with listTag from offset, and returns the offset after them.
 func countElements(data string, offset int, listTag uint64) (count, end int) {
 	for offset < len(data) {
+		if offset+1 < len(data) && uint64(data[offset]) == listTag && listTag&0x87 == wireBytes && data[offset+1] < 0x80 {
+			// The common element has a one-byte tag and a one-byte length.
+			count, offset = count+1, offset+2+int(data[offset+1])
+			continue
+		}
 		tag, next := skipField(data, offset)
 		if tag != listTag {
 			break

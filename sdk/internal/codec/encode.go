@@ -5,6 +5,9 @@ import (
 	"unsafe"
 )
 
+// maxFastFieldBytes bounds a field of appendFastFields, with its tag and length.
+const maxFastFieldBytes = 64
+
 // sliceHeader is the layout of a slice of any element type.
 type sliceHeader struct {
 	data             unsafe.Pointer
@@ -12,42 +15,104 @@ type sliceHeader struct {
 }
 
 // Append appends the canonical form of the struct at value to buffer.
+// It may overwrite the capacity of buffer beyond the bytes that it appends.
 func (p *Plan) Append(buffer []byte, value unsafe.Pointer) []byte {
-	var unknown string
-	if p.isRow {
-		unknown = (*UnknownFields)(unsafe.Add(value, p.unknownOffset)).encoded
+	if p.isRow && (*UnknownFields)(unsafe.Add(value, p.unknownOffset)).encoded != "" {
+		return p.appendWithUnknown(buffer, value)
 	}
+	for fields := p.Fields; len(fields) > 0; fields = fields[1:] {
+		buffer, fields = appendFastFields(buffer, fields, value)
+		if len(fields) == 0 {
+			break
+		}
+		buffer = fields[0].appendField(buffer, value)
+	}
+	return buffer
+}
+
+// appendFastFields appends the leading fields that have a fastTag, are short and
+// fit in buffer's capacity, and returns the other fields. It makes no call: in
+// Wasm, a call spills every variable, and a memmove leaves the compiled code.
+func appendFastFields(buffer []byte, fields []Field, value unsafe.Pointer) ([]byte, []Field) {
+	base, length, index := unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer), 0
+	for ; index < len(fields) && fields[index].fastTag != noFastTag && length+maxFastFieldBytes <= cap(buffer); index++ {
+		tag, pointer := fields[index].fastTag, unsafe.Add(value, fields[index].Offset)
+		output := (*[maxFastFieldBytes]byte)(unsafe.Add(base, length))
+		output[0] = byte(tag)
+		if tag&7 == wireVarint {
+			if signed := *(*int64)(pointer); signed != 0 {
+				length += writeVarintField(output, uint64(signed<<1^signed>>63))
+			}
+			continue
+		}
+		text := *(*string)(pointer)
+		if len(text) > maxFastFieldBytes-2 {
+			break
+		}
+		if text != "" {
+			output[1] = byte(len(text))
+			copyShortString(unsafe.Pointer(&output[2]), text)
+			length += 2 + len(text)
+		}
+	}
+	return buffer[:length], fields[index:]
+}
+
+// writeVarintField writes number after the tag in output, and returns the length of both.
+func writeVarintField(output *[maxFastFieldBytes]byte, number uint64) int {
+	index := 1
+	for ; number >= 0x80; number >>= 7 {
+		output[index%maxFastFieldBytes] = byte(number) | 0x80
+		index++
+	}
+	output[index%maxFastFieldBytes] = byte(number)
+	return index + 1
+}
+
+func copyShortString(destination unsafe.Pointer, text string) {
+	source, index := unsafe.Pointer(unsafe.StringData(text)), 0
+	for ; index+8 <= len(text); index += 8 {
+		*(*uint64)(unsafe.Add(destination, index)) = *(*uint64)(unsafe.Add(source, index))
+	}
+	for ; index < len(text); index++ {
+		*(*byte)(unsafe.Add(destination, index)) = text[index]
+	}
+}
+
+// appendWithUnknown merges the unknown fields into the known ones, in ascending order.
+func (p *Plan) appendWithUnknown(buffer []byte, value unsafe.Pointer) []byte {
+	unknown := (*UnknownFields)(unsafe.Add(value, p.unknownOffset)).encoded
 	for index := range p.Fields {
-		field := &p.Fields[index]
-		if unknown != "" {
-			buffer, unknown = appendUnknownBelow(buffer, unknown, field.Number)
-		}
-		pointer, count := unsafe.Add(value, field.Offset), 1
-		if field.Repeated {
-			list := (*sliceHeader)(pointer)
-			pointer, count = list.data, list.length
-		}
-		for elementIndex := range count {
-			element := unsafe.Add(pointer, uintptr(elementIndex)*field.Size)
-			switch field.Kind {
-			case KindString, KindBytes:
-				// A slice header starts with a string header.
-				if text := *(*string)(element); text != "" || field.Repeated {
-					buffer = append(AppendVarint(AppendVarint(buffer, field.tag), uint64(len(text))), text...)
-				}
-			case KindStruct:
-				buffer = field.appendStruct(buffer, element)
-			case KindFloat:
-				buffer = field.appendFloat(buffer, element)
-			default:
-				if number := field.loadVarint(element); number != 0 || field.Repeated {
-					buffer = AppendVarint(AppendVarint(buffer, field.tag), number)
-				}
+		buffer, unknown = appendUnknownBelow(buffer, unknown, p.Fields[index].Number)
+		buffer = p.Fields[index].appendField(buffer, value)
+	}
+	return append(buffer, unknown...)
+}
+
+// appendField appends this field of the struct at value.
+func (f *Field) appendField(buffer []byte, value unsafe.Pointer) []byte {
+	pointer, count := unsafe.Add(value, f.Offset), 1
+	if f.Repeated {
+		list := (*sliceHeader)(pointer)
+		pointer, count = list.data, list.length
+	}
+	for index := range count {
+		element := unsafe.Add(pointer, uintptr(index)*f.Size)
+		switch f.Kind {
+		case KindStruct:
+			buffer = f.appendStruct(buffer, element)
+		case KindString, KindBytes:
+			// A slice header starts with a string header.
+			if text := *(*string)(element); text != "" || f.Repeated {
+				buffer = append(AppendVarint(AppendVarint(buffer, f.tag), uint64(len(text))), text...)
+			}
+		case KindFloat:
+			buffer = f.appendFloat(buffer, element)
+		default:
+			if number := f.loadVarint(element); number != 0 || f.Repeated {
+				buffer = AppendVarint(AppendVarint(buffer, f.tag), number)
 			}
 		}
-	}
-	if unknown != "" {
-		buffer = append(buffer, unknown...)
 	}
 	return buffer
 }

@@ -13,11 +13,17 @@ const (
 	inputHeaderBytes = int(unsafe.Sizeof(Input{}))
 	arenaBytes       = 64 << 10
 	warmStackBytes   = 16 << 10
+
+	maxWarmAllocationBytes = 1 << 10
 )
 
 var (
 	program           *Program
 	registrationError = errors.New("the main package does not call sdk.Register from an init function")
+
+	// These make the allocations of fillSpanCache escape to the heap.
+	warmBytes    []byte
+	warmPointers []*byte
 
 	// arena needs no clearing: the sandbox restores memory before each invocation.
 	arena struct {
@@ -46,8 +52,29 @@ func describeModule() {
 
 //go:wasmexport quorate_warm
 func warmRuntime() {
+	for _, handler := range program.Handlers {
+		if handler.Kind != KindCallback {
+			handler.Request.ReserveLists()
+		}
+	}
+	for _, entityType := range program.EntityTypes {
+		for _, table := range entityType.Tables {
+			table.Row.ReserveLists()
+		}
+	}
+	// No invocation may inherit a collection in progress.
 	runtime.GC()
 	growStack(0)
+	fillSpanCache()
+}
+
+// fillSpanCache allocates in every small size class, with and without pointers.
+// A collection empties the allocator's span cache; in the memory image, that
+// would put the first allocations of every invocation on the slow path.
+func fillSpanCache() {
+	for size := 8; size <= maxWarmAllocationBytes; size += max(8, size/16&^7) {
+		warmBytes, warmPointers = make([]byte, size), make([]*byte, size/8)
+	}
 }
 
 // growStack makes the stack large enough that typical handlers never copy it.
