@@ -64,6 +64,9 @@ func (b *breaker) recordSignal(signal healthSignal, now time.Duration) {
 	switch {
 	case signal == signalSuccess:
 		b.failureCount = 0
+	case signal == signalNeutral:
+		// The trial proved nothing, and the send that a look-up authorized cannot wait an interval.
+		b.nextTrialTime = now
 	case signal == signalFailure && !b.isOpen():
 		b.failureCount++
 		b.trialInterval, b.nextTrialTime = minTrialInterval, now+minTrialInterval

@@ -12,8 +12,8 @@ const (
 	// retentionMarginDivisor leaves a quarter of the key retention for clock
 	// error and, if the gateway ignores Not-After, for delayed requests.
 	retentionMarginDivisor = 4
-	// authorizationTimeouts is how many request timeouts after its start a look-up authorizes a send.
-	authorizationTimeouts = 3
+	// authorizationSlack is how long a send that a look-up has authorized may wait for a permit.
+	authorizationSlack = 20 * time.Second
 	// The backoff doubles between these bounds; each delay is 50% to 100% of it.
 	minBackoff = 100 * time.Millisecond
 	maxBackoff = 30 * time.Second
@@ -56,7 +56,7 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 	var remaining time.Duration
 	switch {
 	case d.isAuthorized && d.lookupTime.elapsed >= e.stallTime:
-		remaining = e.now.getTimeUntil(d.lookupTime.addDuration(min(safePeriod, authorizationTimeouts*requestTimeout)))
+		remaining = e.now.getTimeUntil(d.lookupTime.addDuration(min(safePeriod, 2*requestTimeout+authorizationSlack)))
 	case isDoubtful && gateway.LookupURL != "":
 	case d.createdTime.elapsed > e.now.elapsed+margin/2:
 		// A clock was wrong when the intent was created or loaded, so its age is unknown.

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// MaxBodyBytes and MaxKeyBytes bound a request.
+	// MaxBodyBytes bounds the body of a payout.
 	MaxBodyBytes = 2 << 20
-	MaxKeyBytes  = 255
+	maxKeyBytes  = 255
 	// burstSeconds of the rate limit may be used at once.
 	burstSeconds = 0.2
 )
@@ -99,7 +99,7 @@ func ParseRequest(request Request) *PendingCall {
 	var compacted bytes.Buffer
 	switch {
 	case request.Fault != "":
-	case request.Key == "" || len(request.Key) > MaxKeyBytes || !utf8.ValidString(request.Key):
+	case request.Key == "" || len(request.Key) > maxKeyBytes || !utf8.ValidString(request.Key):
 		request.Fault = "the idempotency key must be 1 to 255 bytes of UTF-8"
 	case request.IsLookup:
 	case len(request.Body) > MaxBodyBytes || json.Compact(&compacted, request.Body) != nil || compacted.Bytes()[0] != '{':
@@ -107,7 +107,7 @@ func ParseRequest(request Request) *PendingCall {
 	}
 	request.Body = compacted.Bytes()
 	if request.Fault != "" {
-		request.Key, request.Body = request.Key[:min(len(request.Key), MaxKeyBytes)], nil
+		request.Key, request.Body = request.Key[:min(len(request.Key), maxKeyBytes)], nil
 	}
 	return &PendingCall{request: request, hash: hashKey(request.Key)}
 }

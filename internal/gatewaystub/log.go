@@ -143,7 +143,8 @@ func (l *fileLog) AppendCall(call *Call) Location {
 	if call.Dropped {
 		line = append(line, `,"dropped":true`...)
 	}
-	l.buffer = append(line, "}\n"...)
+	line = append(line, "}\n"...)
+	l.buffer = line
 	l.size = bufferOffset + int64(len(l.buffer))
 	return location
 }
