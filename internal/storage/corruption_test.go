@@ -34,7 +34,7 @@ func readContents(t *testing.T, f *fixture) contents {
 	return read
 }
 
-// populateStore leaves a closed store with recycled segments, tables and blob files.
+// populateStore leaves a closed store with recycled segments and tables.
 func populateStore(t *testing.T, f *fixture) contents {
 	f.limits.FlushInterval = time.Hour
 	f.openStore()

@@ -161,3 +161,16 @@ func TestCloneIsIndependent(t *testing.T) {
 	log, _ = f.openGroup(0)
 	require.Equal(t, Position{3, 1}, log.GetLastPosition())
 }
+
+func TestCollidingHashesKeepKeysApart(t *testing.T) {
+	const hash = 1
+	buffer, cache := newWriteBuffer(), readCache{}
+	for index := range 100 {
+		buffer.addRow([]byte{byte(index)}, hash, []byte{byte(index)}, false)
+	}
+	for index := range 100 {
+		require.Equal(t, []byte{byte(index)}, buffer.findRow([]byte{byte(index)}, hash).value)
+	}
+	cache.addRow([]byte("a"), hash, []byte("value"))
+	require.Nil(t, cache.findRow([]byte("b"), hash))
+}

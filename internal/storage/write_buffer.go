@@ -16,16 +16,22 @@ const (
 	// maxDirtyRanges is the number of range deletions at which a buffer is full; reads search them linearly.
 	maxDirtyRanges = 64
 	scanTreeDegree = 16
+	// minTableSlots is a power of two.
+	minTableSlots = 16
 )
 
 type dirtyRow struct {
 	// value is nil for a deletion.
 	value               []byte
 	keyOffset, keyLimit uint32
-	// next is one more than the index of the next row with the same hash, or 0.
-	next uint32
 	// isNew means that no older layer has the key, so its deletion need not be written.
 	isNew bool
+}
+
+type tableSlot struct {
+	hash uint32
+	// rowNumber is one more than an index of rows; 0 marks a free slot.
+	rowNumber uint32
 }
 
 type keyRange struct{ start, end []byte }
@@ -38,8 +44,9 @@ type orderedKey struct {
 // writeBuffer holds writes that the engine does not have yet. Its rows take
 // precedence over its ranges. Once frozen, only its scan order changes.
 type writeBuffer struct {
-	// heads maps a key hash to one more than the index of a row.
-	heads  map[uint64]uint32
+	// table is a hash table with linear probing, at most half full. Unlike a
+	// Go map, it costs one cache miss for a lookup and the insertion that follows.
+	table  []tableSlot
 	rows   []dirtyRow
 	keys   []byte
 	ranges []keyRange
@@ -55,24 +62,44 @@ type writeBuffer struct {
 	isCommitted atomic.Bool
 }
 
-func newWriteBuffer() *writeBuffer { return &writeBuffer{heads: map[uint64]uint32{}} }
+func newWriteBuffer() *writeBuffer { return &writeBuffer{table: make([]tableSlot, minTableSlots)} }
 
 // reset empties the buffer and keeps its memory.
 func (b *writeBuffer) reset() {
-	clear(b.heads)
+	clear(b.table)
 	clear(b.rows)
-	*b = writeBuffer{heads: b.heads, rows: b.rows[:0], keys: b.keys[:0]}
+	*b = writeBuffer{table: b.table, rows: b.rows[:0], keys: b.keys[:0]}
 }
 
 func (b *writeBuffer) getKey(row *dirtyRow) []byte { return b.keys[row.keyOffset:row.keyLimit] }
 
 func (b *writeBuffer) findRow(key []byte, hash uint64) *dirtyRow {
-	for link := b.heads[hash]; link != 0; link = b.rows[link-1].next {
-		if row := &b.rows[link-1]; bytes.Equal(b.getKey(row), key) {
-			return row
+	mask := uint32(len(b.table) - 1)
+	for index := uint32(hash) & mask; b.table[index].rowNumber != 0; index = (index + 1) & mask {
+		if slot := b.table[index]; slot.hash == uint32(hash) && bytes.Equal(b.getKey(&b.rows[slot.rowNumber-1]), key) {
+			return &b.rows[slot.rowNumber-1]
 		}
 	}
 	return nil
+}
+
+func (b *writeBuffer) insertSlot(slot tableSlot) {
+	mask := uint32(len(b.table) - 1)
+	index := slot.hash & mask
+	for b.table[index].rowNumber != 0 {
+		index = (index + 1) & mask
+	}
+	b.table[index] = slot
+}
+
+func (b *writeBuffer) growTable() {
+	oldTable := b.table
+	b.table = make([]tableSlot, 2*len(oldTable))
+	for _, slot := range oldTable {
+		if slot.rowNumber != 0 {
+			b.insertSlot(slot)
+		}
+	}
 }
 
 // getValue reports whether the buffer decides the value of key.
@@ -96,8 +123,11 @@ func (b *writeBuffer) isInDeletedRange(key []byte) bool {
 func (b *writeBuffer) addRow(key []byte, hash uint64, value []byte, isNew bool) {
 	keyOffset := len(b.keys)
 	b.keys = append(b.keys, key...)
-	b.rows = append(b.rows, dirtyRow{value: value, keyOffset: uint32(keyOffset), keyLimit: uint32(len(b.keys)), next: b.heads[hash], isNew: isNew})
-	b.heads[hash] = uint32(len(b.rows))
+	b.rows = append(b.rows, dirtyRow{value: value, keyOffset: uint32(keyOffset), keyLimit: uint32(len(b.keys)), isNew: isNew})
+	if 2*len(b.rows) > len(b.table) {
+		b.growTable()
+	}
+	b.insertSlot(tableSlot{hash: uint32(hash), rowNumber: uint32(len(b.rows))})
 	b.size += len(key) + len(value) + dirtyRowOverheadBytes
 }
 

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -20,10 +19,8 @@ import (
 const (
 	defaultBlockCacheBytes = 128 << 20
 	defaultMemTableBytes   = 64 << 20
-	// minSeparatedValueBytes is the size from which a value, such as a ledger
-	// entry's body, goes to a blob file that compactions do not rewrite.
-	minSeparatedValueBytes = 512
 	bloomBitsPerKey        = 10
+	maxMemTableCount       = 3
 	maxCompactionCount     = 3
 )
 
@@ -32,10 +29,10 @@ func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		// Pebble charges its memtables to the block cache.
-		CacheSize:                   cmp.Or(settings.BlockCacheBytes, defaultBlockCacheBytes) + 2*int64(memTableBytes),
+		// Pebble charges its memtables, and one that it recycles, to the block cache.
+		CacheSize:                   cmp.Or(settings.BlockCacheBytes, defaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               256 << 20,
@@ -47,17 +44,12 @@ func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
 		},
 	}
 	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 16<<10, 64<<10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           minSeparatedValueBytes,
-			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     5 * time.Minute,
-			TargetGarbageRatio:    0.3,
-		}
-	}
+	// Value separation stays off. It would keep ledger bodies out of compactions,
+	// but Pebble 2.1 panics on a missing or damaged blob file, also on its own
+	// goroutines. Turn it on once that is an error (journal/storage-layout.md).
 	options.EnsureDefaults()
 	return options
 }
