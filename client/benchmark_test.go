@@ -49,9 +49,11 @@ func BenchmarkSubmitAsync(b *testing.B) {
 	}
 	unfinished.Add(b.N)
 	b.ResetTimer()
-	for range b.N {
-		connection.SubmitAsync(b.Context(), command, done)
-	}
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			connection.SubmitAsync(b.Context(), command, done)
+		}
+	})
 	unfinished.Wait()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commands/s")
 }

@@ -84,6 +84,18 @@ func TestSubmitReturnsResultAndVerifiableReceipt(t *testing.T) {
 	require.Error(t, proof.Verify(result.Receipt))
 }
 
+func TestRejectionIsAResult(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	cluster.Nodes[0].Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
+		respond(&wire.Response{Rejection: &wire.Rejection{Code: "not_covered", Message: "invalid UTF-8: \xff"}})
+	})
+	result := mustSubmit(t, newClient(t, cluster, client.Config{DisableRetries: true}), sampleCommand)
+	require.ErrorContains(t, result.Decode(&claim{}), "not_covered")
+	document, err := json.Marshal(result)
+	require.NoError(t, err)
+	require.Contains(t, string(document), `{"rejection":{"code":"not_covered"`)
+}
+
 func TestInvalidRequestsAreNotSent(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
 	connection := newClient(t, cluster, client.Config{})

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,19 +69,26 @@ func RestoreSessionTokens(responses []*wire.Response) {
 	}
 }
 
-// Codec is Connect's "proto" codec with generated marshalling instead of reflection.
+// Codec is Connect's "proto" codec with generated marshalling. The default codec
+// refuses invalid UTF-8 in a string, so one handler's rejection could end a stream.
 type Codec struct{}
 
 // Name implements connect.Codec.
 func (Codec) Name() string { return "proto" }
 
 // Marshal implements connect.Codec.
-func (Codec) Marshal(message any) ([]byte, error) {
+func (c Codec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (Codec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 	generated, ok := message.(wire.Message)
 	if !ok {
 		return nil, fmt.Errorf("%T has no generated marshalling", message)
 	}
-	return wire.Marshal(generated), nil
+	start, size := len(buffer), generated.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := generated.MarshalToSizedBufferVT(buffer[start:])
+	return buffer, err
 }
 
 // Unmarshal implements connect.Codec. It copies what it keeps, since Connect reuses encoded.
