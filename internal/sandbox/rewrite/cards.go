@@ -38,6 +38,13 @@ type markTracker struct {
 	locals    map[int64]symbol
 	marks     []mark
 	baseCount int
+	// The first pinnedBytes at frame, the value of frameLocal, are marked for the whole function.
+	frame                   symbol
+	frameLocal, pinnedBytes int64
+}
+
+func (t *markTracker) pinFrame(frameLocal, pinnedBytes int64) {
+	t.frame, t.frameLocal, t.pinnedBytes = t.newSymbol(), frameLocal, pinnedBytes
 }
 
 func (t *markTracker) newSymbol() symbol {
@@ -65,6 +72,9 @@ func (t *markTracker) pop() symbol {
 func (t *markTracker) needsMark(offset int64) bool {
 	t.pop()
 	address := t.pop()
+	if address == t.frame && offset+maxStoreBytes <= t.pinnedBytes {
+		return false
+	}
 	for _, earlier := range t.marks {
 		delta := int64(address.offset - earlier.address.offset)
 		distance := delta + offset - earlier.cardOffset
@@ -82,6 +92,8 @@ func (t *markTracker) needsMark(offset int64) bool {
 // track follows any instruction except a store.
 func (t *markTracker) track(current instruction) {
 	switch op := current.opcode; {
+	case op == opLocalGet && t.pinnedBytes > 0 && current.immediate == t.frameLocal:
+		t.push(t.frame)
 	case op == opLocalGet:
 		value, isKnown := t.locals[current.immediate]
 		if !isKnown {

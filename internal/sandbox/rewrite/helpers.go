@@ -158,11 +158,11 @@ func (l *layout) buildExportWrapper(definedIndex uint32, s signature) []byte {
 // convention global 0 is the stack pointer, the result is stored above the
 // return address, and the callee pops the return address and returns 0.
 func (l *layout) buildRandomFunction() []byte {
-	const stackPointerGlobal, addressLocal = 0, 0
+	const addressLocal = 0
 	a := &assembler{}
 	a.emitLocalDeclarations()
 	a.emitWith(opGlobalGet, stackPointerGlobal)
-	a.emitI32Operation(opI32Add, 8)
+	a.emitI32Operation(opI32Add, returnAddressBytes)
 	a.emitWith(opLocalTee, addressLocal)
 	a.emitWith(opCall, l.checkpointFunction+1)
 	a.emitWith(opI64Store, l.reservedBytes)

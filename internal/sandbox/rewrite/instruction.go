@@ -84,6 +84,14 @@ const (
 	opMemoryFill        opcode = 0xfc0b
 )
 
+// Pseudo-instructions of pinFrame, which the decoder never produces.
+const (
+	// opProbeFrame traps unless the whole frame is in bounds.
+	opProbeFrame opcode = 0xff00 + iota
+	// opMarkFrame marks the frame's cards. It follows the first probe.
+	opMarkFrame
+)
+
 func (o opcode) isLoad() bool     { return opI32Load <= o && o <= opI64Load32U }
 func (o opcode) isStore() bool    { return opI32Store <= o && o <= opI64Store32 }
 func (o opcode) opensBlock() bool { return opBlock <= o && o <= opIf }
@@ -99,6 +107,37 @@ func (o opcode) isBinary() bool {
 	isIntegerArithmetic := opI32Add <= o && o <= 0x78 || opI64Add <= o && o <= 0x8a
 	isFloatArithmetic := 0x92 <= o && o <= opF32Copysign || 0xa0 <= o && o <= opF64Copysign
 	return isComparison || isIntegerArithmetic || isFloatArithmetic
+}
+
+// negateComparison returns the integer comparison with the opposite result.
+func (o opcode) negateComparison() (negated opcode, ok bool) {
+	// After eqz come eq, ne, lt_s, lt_u, gt_s, gt_u, le_s, le_u, ge_s and ge_u.
+	opposites := [...]opcode{1, 0, 8, 9, 6, 7, 4, 5, 2, 3}
+	for _, first := range [...]opcode{opI32Eqz + 1, opI64Eqz + 1} {
+		if first <= o && int(o-first) < len(opposites) {
+			return first + opposites[o-first], true
+		}
+	}
+	return o, false
+}
+
+// getStackEffect returns the operand and result counts of o, unless it is a control instruction.
+func (o opcode) getStackEffect() (popCount, pushCount int, isKnown bool) {
+	switch {
+	case o == opLocalGet, o == opGlobalGet, opI32Const <= o && o <= opF64Const:
+		return 0, 1, true
+	case o == opLocalSet, o == opGlobalSet, o == opDrop:
+		return 1, 0, true
+	case o.isStore():
+		return 2, 0, true
+	case o == opSelect:
+		return 3, 1, true
+	case o.isBinary():
+		return 2, 1, true
+	case o.isNumeric(), o.isLoad(), o == opLocalTee:
+		return 1, 1, true
+	}
+	return 0, 0, false
 }
 
 // instruction is one decoded instruction. Its immediate is a block type, label,
@@ -117,6 +156,9 @@ type function struct {
 	instructions []instruction
 	// branchTables holds the labels of each br_table, the default label last.
 	branchTables [][]uint32
+	// If pinnedBytes is positive, frameLocal is set once, before opMarkFrame,
+	// to the address of that many bytes of the goroutine stack.
+	frameLocal, pinnedBytes int64
 }
 
 func (m *module) decodeFunction(r *reader, signature signature, buffer []instruction) *function {

@@ -38,6 +38,7 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		firstScratch: int64(f.parameterCount + 1 + len(f.localTypes)),
 	}
 	in.emitLocalDeclarations(slices.Concat(f.localTypes, scratchTypes)...)
+	simplifyConditions(f.instructions)
 	functionCost, loopCosts := computeCosts(f)
 	in.emitEntry(functionCost)
 	for index, current := range f.instructions {
@@ -55,6 +56,24 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 	return in.output
 }
 
+// simplifyConditions removes the negations and conversions between a comparison
+// and its branch, which keep the engine from fusing the two.
+func simplifyConditions(code []instruction) {
+	previous := &instruction{}
+	for index := range code {
+		current := &code[index]
+		negated, isComparison := previous.opcode.negateComparison()
+		switch {
+		case current.opcode == opI32Eqz && isComparison:
+			previous.opcode, current.opcode = negated, opNop
+		case current.opcode == opI32WrapI64 && previous.opcode == opI64ExtendI32U:
+			previous.opcode, current.opcode = opNop, opNop
+		default:
+			previous = current
+		}
+	}
+}
+
 // computeCosts counts the instructions of the function and of each loop,
 // without their nested loops. Between two charges no instruction runs twice,
 // so the fuel consumed is an upper bound on the instructions executed.
@@ -64,7 +83,9 @@ func computeCosts(f *function) (functionCost int64, loopCosts map[int]int64) {
 	var enclosingLoops []int
 	loop, cost := outsideLoops, int64(len(f.localTypes))
 	for index, current := range f.instructions {
-		cost++
+		if current.opcode != opNop {
+			cost++
+		}
 		next := loop
 		if current.opcode.opensBlock() {
 			enclosingLoops = append(enclosingLoops, loop)
@@ -150,6 +171,18 @@ func (in *instrumenter) emitInstruction(current instruction) {
 		in.emitCanonicalization(typeF32)
 	case op == opI64ReinterpretF64, op == opF64Copysign:
 		in.emitCanonicalization(typeF64)
+	case op == opNop:
+		return
+	case op == opProbeFrame:
+		in.emitInstruction(instruction{opLocalGet, in.function.frameLocal})
+		in.emitWith(opI64Load, in.relocateOffset(in.function.pinnedBytes-maxStoreBytes))
+		op = opDrop
+	case op == opMarkFrame:
+		for offset := int64(0); offset+maxStoreBytes <= in.function.pinnedBytes; offset += CardBytes {
+			in.emitMark(in.function.frameLocal+1, offset)
+		}
+		in.tracker.pinFrame(in.function.frameLocal, in.function.pinnedBytes)
+		return
 	case op == opBrTable:
 		labels := in.function.branchTables[immediate]
 		in.output = appendUnsigned(append(in.output, byte(op)), len(labels)-1)

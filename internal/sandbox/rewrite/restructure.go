@@ -58,6 +58,7 @@ func restructure(f *function) {
 		return
 	}
 	r.output = append(make([]instruction, 0, len(f.instructions)*5/4), f.instructions[:start]...)
+	r.output = append(r.output, r.pinFrame(f, f.instructions[:start])...)
 	r.emitRegion(0, len(r.segments), false)
 	f.instructions = append(r.output, f.instructions[end:]...)
 }
@@ -78,11 +79,8 @@ func (r *restructurer) splitSegments(code []instruction) (start, end int, ok boo
 	end = tableIndex + 1
 	for index := range r.segments {
 		first := end + 1
-		end = first
-		if depth := segmentCount - 1 - index; r.hasLoop {
-			r.segments[index].depth = int64(depth + 1)
-		} else if r.segments[index].depth = int64(depth); depth == 0 {
-			break // Without a loop, the last segment is the rest of the function.
+		if r.segments[index].depth = int64(segmentCount - 1 - index); r.hasLoop {
+			r.segments[index].depth++
 		}
 		end = findEnd(code, first)
 		r.segments[index].instructions = code[first:end]
@@ -90,10 +88,23 @@ func (r *restructurer) splitSegments(code []instruction) (start, end int, ok boo
 	if r.hasLoop {
 		end++
 	}
-	return start, end, r.assignCounters() && !readsCounter(code[tableIndex:]) && !slices.ContainsFunc(code[:start], isLoop)
+	return start, end, r.assignCounters() && !readsCounter(code[tableIndex:]) && isPrologue(code[:start]) && isEpilogue(code[end:])
 }
 
-func isLoop(i instruction) bool { return i.opcode == opLoop }
+// isPrologue matches the optional load of the stack pointer and block that a branch leaves to unwind.
+func isPrologue(code []instruction) bool {
+	if hasPrefix(code, reloadStackPointer) {
+		code = code[len(reloadStackPointer):]
+	}
+	return len(code) == 0 || slices.Equal(code, []instruction{{opBlock, typeVoid}})
+}
+
+func isEpilogue(code []instruction) bool {
+	if len(code) > 0 && code[0].opcode == opUnreachable {
+		code = code[1:]
+	}
+	return len(code) == 1 || slices.Equal(code, []instruction{{opEnd, 0}, {opI32Const, 1}, {opEnd, 0}})
+}
 
 // findEnd returns the index of the end that closes the block containing code[index].
 func findEnd(code []instruction, index int) int {
@@ -255,16 +266,9 @@ func (r *restructurer) emitSegment(s *segment) {
 	for index := 0; index < len(code); index++ {
 		current := code[index]
 		if target, isJump := r.matchJump(code[index:], depth+s.depth-1); isJump {
-			r.emitJump(opBr, target, depth)
+			r.emitJump(target, depth)
 			index += 2
 			continue
-		}
-		if current == (instruction{opIf, typeVoid}) {
-			if target, isJump := r.matchJump(code[index+1:], depth+s.depth); isJump && code[index+4].opcode == opEnd {
-				r.emitJump(opBrIf, target, depth)
-				index += 4
-				continue
-			}
 		}
 		switch {
 		case current.opcode.opensBlock():
@@ -278,8 +282,8 @@ func (r *restructurer) emitSegment(s *segment) {
 	}
 }
 
-// emitJump sets the counter even if the branch is not taken; every entry to a loop sets it again.
-func (r *restructurer) emitJump(op opcode, target int, depth int64) {
+// emitJump sets the counter if the target is inside a loop that the branch enters or repeats.
+func (r *restructurer) emitJump(target int, depth int64) {
 	for index, open := range slices.Backward(r.labels) {
 		if target < open.first || target >= open.end {
 			continue
@@ -289,7 +293,7 @@ func (r *restructurer) emitJump(op opcode, target int, depth int64) {
 		} else if r.segments[target].loopEnd > 0 {
 			r.emitCounter(0)
 		}
-		r.emit(op, depth+int64(len(r.labels)-1-index))
+		r.emit(opBr, depth+int64(len(r.labels)-1-index))
 		return
 	}
 	panic("rewrite: jump target has no open label")
