@@ -22,7 +22,7 @@ const (
 	requestTimeout  = 10 * time.Second
 	bodyReadTimeout = 30 * time.Second
 	// maxReservedBytes bounds the memory of unfinished HTTP requests; each is
-	// charged its body and requestOverheadBytes.
+	// charged its body, or the limit if its length is unknown, and requestOverheadBytes.
 	maxReservedBytes     = 512 << 20
 	requestOverheadBytes = 32 << 10
 	// maxDiscardBytes of an oversized body are read, so that a client that is
@@ -33,7 +33,9 @@ const (
 func (s *Server) limitMemory(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		cost := min(r.ContentLength, execution.MaxCompressedArtifactBytes)
-		if cost < 0 {
+		if cost < 0 && r.Pattern == modulesPath {
+			cost = execution.MaxCompressedArtifactBytes
+		} else if cost < 0 {
 			cost = schema.MaxPayloadBytes
 		}
 		cost += requestOverheadBytes

@@ -26,6 +26,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire/wireconnect"
 )
 
+const modulesPath = "/v1/modules"
+
 // Backend is the node behind a Server. Its methods are safe for concurrent use and do not block.
 type Backend interface {
 	// Handle calls respond once, from any goroutine, with a Response that the server may modify.
@@ -90,7 +92,7 @@ func New(config Config) *Server {
 		"/v1/partitions/{partition}/root":                {http.MethodGet: s.getRoot},
 		"/v1/partitions/{partition}/effects":             {http.MethodGet: s.getEffects, http.MethodPost: s.postEffectOperation},
 		"/v1/status":                                     {http.MethodGet: s.getStatus},
-		"/v1/modules":                                    {http.MethodGet: s.getModules, http.MethodPost: s.postModule},
+		modulesPath:                                      {http.MethodGet: s.getModules, http.MethodPost: s.postModule},
 		"/v1/groups/{partition}/force-recovery":          {http.MethodPost: s.postForceRecovery},
 		"/v1/clock/confirm":                              {http.MethodPost: s.postConfirmClock},
 	} {
