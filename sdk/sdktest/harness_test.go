@@ -54,11 +54,12 @@ func TestLimitsAreExact(t *testing.T) {
 		allowedCount int
 		runStep      func(ctx *sdk.Context, key string)
 	}{
-		"more than 16 entities": {14, func(ctx *sdk.Context, key string) { documents.Delete(ctx, key, "") }},
-		"more than 64 reads":    {64, func(ctx *sdk.Context, key string) { documents.Get(ctx, "home", key) }},
-		"more than 64 intents":  {64, func(ctx *sdk.Context, key string) { mail.Emit(ctx, "home", key, document{}) }},
-		"already emitted":       {1, func(ctx *sdk.Context, _ string) { mail.Emit(ctx, "home", "key", document{}) }},
-		"writes more than":      {16, func(ctx *sdk.Context, key string) { documents.Put(ctx, "home", key, largeDocument) }},
+		"more than 16 entities":     {16, func(ctx *sdk.Context, key string) { documents.Delete(ctx, key, "") }},
+		"more than 64 reads":        {64, func(ctx *sdk.Context, key string) { documents.Get(ctx, "home", key) }},
+		"that are neither declared": {64, func(ctx *sdk.Context, _ string) { documents.Get(ctx, "home", "repeated") }},
+		"more than 64 intents":      {64, func(ctx *sdk.Context, key string) { mail.Emit(ctx, "home", key, document{}) }},
+		"already emitted":           {1, func(ctx *sdk.Context, _ string) { mail.Emit(ctx, "home", "key", document{}) }},
+		"writes more than":          {16, func(ctx *sdk.Context, key string) { documents.Put(ctx, "home", key, largeDocument) }},
 	} {
 		stepCount := test.allowedCount + 1
 		harness := newHarness(t, func(ctx *sdk.Context) error {
@@ -103,10 +104,14 @@ func TestUndeclaredReads(t *testing.T) {
 		documents.Get(ctx, "home", "written")
 		documents.Get(ctx, "home", "year-2028")
 		documents.Scan(ctx, "other", sdk.Range{Prefix: "a"})
+		mail.Emit(ctx, "last", "key", document{})
+		mail.Emit(ctx, "home", "key", document{})
 		return nil
 	})
 	require.NoError(t, callHandler(harness, "command"))
-	require.Equal(t, []string{`owner:home documents "year-2028"`, `owner:other documents "a" to "b"`}, harness.GetUndeclaredReads())
+	require.Equal(t, []string{
+		`owner:home documents "year-2028"`, `owner:other documents "a" to "b"`, "owner:home key of effect mail",
+	}, harness.GetUndeclaredReads())
 }
 
 func TestCallbackDelivery(t *testing.T) {

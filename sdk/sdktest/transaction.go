@@ -14,7 +14,7 @@ import (
 	"github.com/nivara-health/quorate/sdk/internal/guest"
 )
 
-// The runtime's limits for one invocation.
+// The runtime's limits for one invocation. Its byte totals also count a small overhead for each row.
 const (
 	maxEntityCount         = 16
 	maxUndeclaredReadCount = 64
@@ -47,11 +47,7 @@ type transaction struct {
 }
 
 func newTransaction(harness *Harness, kind guest.HandlerKind, declared declarations) *transaction {
-	entities := map[string]bool{}
-	for _, entity := range declared.entities {
-		entities[entity] = true
-	}
-	return &transaction{harness: harness, kind: kind, declared: declared, entities: entities, writes: map[rowAddress]*string{}}
+	return &transaction{harness: harness, kind: kind, declared: declared, entities: map[string]bool{}, writes: map[rowAddress]*string{}}
 }
 
 func (t *transaction) Get(entity, table, key string, buffer []byte) int {
@@ -107,6 +103,8 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 	t.enforceRule(!t.harness.usedEffectKeys[key] && !slices.ContainsFunc(t.intents, func(intent Intent) bool { return intent.Key == key }),
 		"effect %q was already emitted with this business key", effectName)
 	t.enforceRule(len(t.intents) < maxIntentCount, "the handler emits more than %d intents", maxIntentCount)
+	// The runtime reads the entity's record of used keys.
+	t.recordUndeclaredRead(entity, fmt.Sprintf("%s key of effect %s", entity, effectName))
 	t.intents = append(t.intents, Intent{
 		Effect: effect.Name, Gateway: effect.Gateway, EntityType: entityType, EntityID: entityID,
 		BusinessKey: strings.Clone(businessKey), Key: key, payload: strings.Clone(payload),
@@ -150,7 +148,7 @@ func (t *transaction) sendAnswer(answer string, buffer []byte) int {
 
 func (t *transaction) recordUndeclaredRead(entity, description string) {
 	entities := t.declared.entities
-	if len(entities) == 0 || entity == entities[len(entities)-1] || slices.Contains(t.undeclaredReads, description) {
+	if len(entities) == 0 || entity == entities[len(entities)-1] {
 		return
 	}
 	t.undeclaredReads = append(t.undeclaredReads, description)
@@ -182,7 +180,7 @@ func (t *transaction) checkAddress(entity, table, key string) rowAddress {
 func (t *transaction) checkEntity(entity string) string {
 	err := validateEntity(entity)
 	t.enforceRule(err == nil, "%v", err)
-	t.enforceRule(t.kind != guest.KindCallback || t.entities[entity], "a callback may access only the entity of its intent")
+	t.enforceRule(t.kind != guest.KindCallback || entity == t.declared.entities[0], "a callback may access only the entity of its intent")
 	entity = strings.Clone(entity)
 	t.entities[entity] = true
 	t.enforceRule(len(t.entities) <= maxEntityCount, "the handler uses more than %d entities", maxEntityCount)

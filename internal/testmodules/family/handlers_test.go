@@ -27,7 +27,7 @@ func TestRelativesShareOneDeductible(t *testing.T) {
 	require.Equal(t, []string{`family:F family ""`}, harness.GetUndeclaredReads())
 	require.Equal(t, claimResult{400, 200},
 		requireResult[claimResult](t, harness, "submit_family_claim", familyClaimRequest{claimRequest{second, "C2", 600, 25}, "F"}))
-	require.Empty(t, harness.GetUndeclaredReads())
+	require.Equal(t, []string{"family_member:B key of effect family_rebate"}, harness.GetUndeclaredReads())
 	_, err := sdktest.Call[claimResult](harness, "submit_claim", claimRequest{second, "C3", -1, 25})
 	require.Equal(t, "invalid_claim", sdktest.GetRejectionCode(err))
 

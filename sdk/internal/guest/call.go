@@ -22,7 +22,7 @@ type Call struct {
 
 	// free is the unused part of a bump allocator. Values that are read stay
 	// allocated, since decoded strings alias them. Arguments for the host are
-	// built in it without being allocated, which keeps a command on few pages.
+	// built in it without being allocated, which keeps the memory reset short.
 	free []byte
 }
 
