@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+// applier is the part of a replica that belongs to the apply loop.
+type applier struct {
+	replica     *Replica
+	application group.Application
+	status      atomic.Pointer[group.Status]
+	// isStateWrong is true from Rebuild until the state is replaced. Entries are skipped meanwhile.
+	isStateWrong bool
+	hasFailed    bool
+	reads        []func(confirmed bool)
+	queueReads   func()
+}
+
+func (a *applier) initialize(r *Replica) {
+	a.replica = r
+	a.status.Store(&group.Status{})
+	a.queueReads = loop.NewTrigger(r.config.ApplyLoop, func() {
+		reads := a.reads
+		a.reads = nil
+		r.config.RaftLoop.Post(func() { r.enqueueReads(reads) })
+	})
+}
+
+// Propose implements group.Replica.
+func (r *Replica) Propose(term uint64, data []byte) {
+	r.config.RaftLoop.Post(func() {
+		if m := r.member; m != nil && m.leadership != nil && m.term == term {
+			m.leadership.proposals = append(m.leadership.proposals, &raftpb.Entry{Data: data})
+			r.queueReady()
+		}
+	})
+}
+
+// ConfirmRead implements group.Replica.
+func (r *Replica) ConfirmRead(done func(confirmed bool)) {
+	r.applier.reads = append(r.applier.reads, done)
+	r.applier.queueReads()
+}
+
+// Rebuild implements group.Replica. The data stays on disk until other replicas
+// have proved that they can replace it, so a group never deletes its last copy.
+func (r *Replica) Rebuild(reason string) {
+	if len(r.config.Nodes) == 1 {
+		r.applier.fail(errors.New("the only replica cannot be rebuilt: " + reason))
+		return
+	}
+	if !r.applier.isStateWrong {
+		r.applier.isStateWrong = true
+		r.post(func() { r.scheduleRebuild(reason) })
+	}
+}
+
+func (a *applier) isUsable() bool { return !a.isStateWrong && !a.hasFailed }
+
+func (a *applier) fail(err error) {
+	if !a.hasFailed {
+		a.hasFailed = true
+		a.replica.post(func() { a.replica.fail(err) })
+	}
+}
+
+// restore makes the application read the state, which holds the entries up to appliedIndex.
+func (a *applier) restore(appliedIndex uint64) {
+	if a.hasFailed {
+		return
+	}
+	a.isStateWrong = false
+	if err := errors.Join(a.application.Restore(appliedIndex), a.replica.config.State.Err()); err != nil {
+		a.fail(fmt.Errorf("restore state at index %d: %w", appliedIndex, err))
+	}
+}
+
+func (a *applier) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if !a.isUsable() {
+			return
+		}
+		if err := a.applyEntry(entry); err != nil {
+			a.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
+		}
+	}
+}
+
+func (a *applier) applyEntry(entry *raftpb.Entry) error {
+	committed := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
+	if entry.GetType() != raftpb.EntryNormal {
+		_, record, err := decodeConfigurationEntry(entry)
+		if err != nil {
+			return err
+		}
+		if epoch := record.Epoch; epoch != nil {
+			committed.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: committed.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+		}
+	} else if len(entry.Data) > 0 {
+		committed.Data = entry.Data
+	}
+	state := a.replica.config.State
+	if err := errors.Join(a.application.Apply(committed), state.Err()); err != nil {
+		return err
+	}
+	state.FinishEntry(storage.Position{Index: committed.Index, Term: committed.Term})
+	return nil
+}
+
+func (a *applier) updateStatus(status group.Status) {
+	if !a.isUsable() {
+		status.Leading, status.CaughtUp = false, false
+	}
+	a.application.UpdateStatus(status)
+	a.status.Store(&status)
+	if onStatus := a.replica.config.OnStatus; onStatus != nil {
+		onStatus(status)
+	}
+}
+
+func (a *applier) finishReads(reads []func(confirmed bool), confirmed bool) {
+	for _, done := range reads {
+		done(confirmed && a.isUsable())
+	}
+}

@@ -1,0 +1,190 @@
+package replica
+
+// This file is the proposer of a cold start: an election with one vote for each
+// machine and a larger quorum.
+//
+// Phase 2 proves that the whole quorum was frozen at one moment, when the last
+// report arrived. At that moment every older epoch had lost its Raft quorum for
+// good, so it can commit nothing that the reports do not show. Without phase 2, a
+// replica could report, give up, rejoin the old epoch and acknowledge more entries.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+// A ballot is also the first Raft term of its epoch. From the top, it holds a
+// round of 32 bits, a zero bit, 20 random bits, and 11 bits that count elections
+// and may carry. The round follows the wall clock, so that ballots differ even after
+// every disk has been rolled back. The epoch's ID omits the last field, and so fits
+// in the 53 bits of a JSON number.
+const (
+	roundShift = 32
+	epochShift = 11
+	randomBits = 20
+	// roundOriginSeconds is 2020-01-01 UTC.
+	roundOriginSeconds = 1_577_836_800
+	// maxClockRound keeps a wrong clock from using up the rounds.
+	maxClockRound = 1 << 31
+)
+
+const (
+	// proposalTicks bounds both phases of one attempt.
+	proposalTicks = 50
+	// beginResendTicks is how long the decision is repeated.
+	beginResendTicks = 5
+	// maxProposalBackoffTicks bounds the random wait after a failed attempt.
+	maxProposalBackoffTicks = 6
+)
+
+var stepAbortColdStart = probe.NewStep("replica.abort_cold_start")
+
+func getRound(ballot uint64) uint64 { return ballot >> roundShift }
+
+func getEpochID(ballot uint64) uint64 { return ballot >> epochShift }
+
+// proposal is one attempt at a cold start. Its slices follow the order of Config.Nodes.
+type proposal struct {
+	ballot uint64
+	// raftIDs holds each polled ID, replaced by the fresh one when it reports; 0 if the machine takes no part.
+	raftIDs     []uint64
+	polledIDs   []uint64
+	inventories []*replicapb.Inventory
+	// isConfirmed is nil during phase 1.
+	isConfirmed []bool
+	// begin is the decision.
+	begin *replicapb.Begin
+	ticks int
+}
+
+func (r *Replica) beginProposal() {
+	count := len(r.config.Nodes)
+	p := &proposal{polledIDs: make([]uint64, count), inventories: make([]*replicapb.Inventory, count)}
+	clockRound := r.config.RaftLoop.GetUnixNanos()/1e9 - roundOriginSeconds
+	round := uint64(min(max(clockRound, 1), maxClockRound))
+	for index, reply := range r.poll.replies {
+		p.polledIDs[index] = reply.GetFrom()
+		round = max(round, getRound(reply.GetPollReply().GetHighestBallot())+1)
+	}
+	p.raftIDs = slices.Clone(p.polledIDs)
+	p.ballot = round<<roundShift | r.config.RaftLoop.GetRandom().Uint64N(1<<randomBits)<<epochShift
+	r.proposal = p
+	r.sendProposal(p)
+}
+
+// sendProposal sends the current phase's message. Repeating it also keeps the acceptors frozen.
+func (r *Replica) sendProposal(p *proposal) {
+	if p.begin != nil {
+		r.broadcastBegin(p.begin)
+		return
+	}
+	for index, raftID := range p.raftIDs {
+		switch {
+		case raftID == 0:
+		case p.isConfirmed == nil:
+			r.send(p.polledIDs[index], network.LaneUrgent, &replicapb.Envelope{Prepare: &replicapb.Prepare{Ballot: p.ballot, Nodes: r.getSortedNodes()}})
+		default:
+			r.send(raftID, network.LaneUrgent, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
+		}
+	}
+}
+
+func (r *Replica) tickProposal() {
+	p := r.proposal
+	if p == nil {
+		return
+	}
+	p.ticks++
+	switch {
+	case p.begin != nil && p.ticks > beginResendTicks:
+		r.proposal = nil
+	case p.ticks > proposalTicks || p.isConfirmed != nil && p.ticks > 2*freezeTicks:
+		r.abortProposal(p)
+	default:
+		r.sendProposal(p)
+		r.finishPhaseOne(p)
+	}
+}
+
+func (r *Replica) abortProposal(p *proposal) {
+	stepAbortColdStart.Record()
+	r.proposal = nil
+	r.poll.backoffUntilTick = r.tickCount + 1 + r.config.RaftLoop.GetRandom().IntN(maxProposalBackoffTicks)
+	for _, raftID := range p.polledIDs {
+		if raftID != 0 {
+			r.send(raftID, network.LaneUrgent, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
+		}
+	}
+}
+
+func (r *Replica) handleReport(from uint64, report *replicapb.Report) {
+	p, index := r.proposal, slices.Index(r.config.Nodes, getNodeID(from))
+	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil {
+		return
+	}
+	p.raftIDs[index], p.inventories[index] = from, report.Inventory
+	if report.Inventory == nil {
+		p.raftIDs[index] = 0
+	}
+	r.finishPhaseOne(p)
+}
+
+// finishPhaseOne begins phase 2 once a quorum has reported and the others have refused or are late.
+func (r *Replica) finishPhaseOne(p *proposal) {
+	if p.isConfirmed != nil {
+		return
+	}
+	isWaiting := false
+	for index, raftID := range p.raftIDs {
+		isWaiting = isWaiting || raftID != 0 && p.inventories[index] == nil
+	}
+	hasQuorum := r.hasQuorum(p.inventories) && hasClock(p.inventories)
+	switch {
+	case !hasQuorum && !isWaiting:
+		r.abortProposal(p)
+	case hasQuorum && (!isWaiting || p.ticks >= stragglerTicks):
+		p.isConfirmed, p.ticks = make([]bool, len(p.raftIDs)), 0
+		for index, inventory := range p.inventories {
+			if inventory == nil {
+				p.raftIDs[index], p.isConfirmed[index] = 0, true
+			}
+		}
+		r.sendProposal(p)
+	}
+}
+
+func (r *Replica) handleConfirmation(from, ballot uint64) {
+	p := r.proposal
+	if p == nil || p.ballot != ballot || p.isConfirmed == nil || p.begin != nil || !slices.Contains(p.raftIDs, from) {
+		return
+	}
+	p.isConfirmed[slices.Index(p.raftIDs, from)] = true
+	if !slices.Contains(p.isConfirmed, false) {
+		p.begin, p.ticks = r.decideEpoch(p), 0
+		r.poll.forcedUntilTick = 0
+		r.sendProposal(p)
+	}
+}
+
+// decideEpoch chooses the most advanced log; among equals, the first of Config.Nodes.
+func (r *Replica) decideEpoch(p *proposal) *replicapb.Begin {
+	best := slices.MaxFunc(p.inventories, func(a, b *replicapb.Inventory) int {
+		return cmp.Or(cmp.Compare(a.GetLastTerm(), b.GetLastTerm()), cmp.Compare(a.GetLastIndex(), b.GetLastIndex()))
+	})
+	voters := slices.Clone(p.raftIDs)
+	for index, node := range r.config.Nodes {
+		if voters[index] == 0 {
+			voters[index] = getPlaceholderID(node)
+		}
+	}
+	return &replicapb.Begin{
+		Ballot:        p.ballot,
+		Winner:        p.raftIDs[slices.Index(p.inventories, best)],
+		Configuration: &replicapb.Configuration{Index: best.LastIndex + 1, Voters: voters},
+		Epoch:         &replicapb.EpochRecord{Id: getEpochID(p.ballot), UnixNanos: getLatestClock(p.inventories), Genesis: isGenesis(p.inventories)},
+	}
+}

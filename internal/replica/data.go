@@ -1,0 +1,165 @@
+package replica
+
+// This file manages the replica's data on disk: creation, log writes, and
+// replacement of the state.
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+// formatVersion is the version of Metadata and ConfigurationRecord.
+const formatVersion = 1
+
+var stepRebuild = probe.NewStep("replica.rebuild")
+
+// genesisPosition is the position of a new group's empty state. No log holds
+// that entry, so a replica without data always needs a snapshot.
+var genesisPosition = storage.Position{Index: 1, Term: 1}
+
+// open begins recovery from a state that holds the entries up to position.
+func (r *Replica) open(position storage.Position) {
+	r.dispatched, r.applied = position, position
+	r.lastTickTime = r.config.RaftLoop.GetElapsed()
+	r.discardIdentity()
+	if err := r.metadata.UnmarshalVT(r.config.Log.GetMetadata()); err != nil {
+		r.fail(fmt.Errorf("decode log metadata: %w", err))
+		return
+	}
+	if r.metadata.Version > formatVersion {
+		r.fail(fmt.Errorf("log metadata has version %d, expected at most %d", r.metadata.Version, formatVersion))
+		return
+	}
+	loop.PostEvery(r.config.RaftLoop, tickPeriod, func() { r.runGuarded(r.handleTick) })
+	if position.Index == 0 && r.config.Create && r.metadata.Version == 0 {
+		r.createState()
+		return
+	}
+	r.config.ApplyLoop.Post(func() { r.applier.restore(position.Index) })
+	if position.Index == 0 {
+		r.metadata.Incomplete = true
+		r.writeLog(storage.Update{Reset: &position, Metadata: r.encodeMetadata()}, nil)
+	}
+	r.isNew = r.config.Create && position == r.config.Log.GetLastPosition() && position == genesisPosition
+	r.finishOpen()
+}
+
+func (r *Replica) createState() {
+	state := r.config.State
+	r.replaceState(genesisPosition, func(done func()) {
+		state.FinishEntry(genesisPosition)
+		state.Flush(done)
+	}, func() {
+		r.isNew = true
+		r.finishOpen()
+	})
+}
+
+func (r *Replica) finishOpen() {
+	if r.config.Create && r.config.OnCreated != nil {
+		r.config.OnCreated()
+	}
+	r.tickRecovery()
+}
+
+// isComplete reports whether the replica holds all that this machine ever
+// acknowledged, unless its disk is an old copy.
+func (r *Replica) isComplete() bool {
+	return r.dispatched.Index > 0 && !r.metadata.Incomplete && !r.metadata.DiscardPending
+}
+
+// markCompleteAt clears Metadata.Incomplete if a log that matches the leader's
+// up to index reaches the replica's admission. It reports whether it did.
+func (r *Replica) markCompleteAt(index uint64) bool {
+	if !r.metadata.Incomplete || r.member == nil || index < r.member.admissionIndex {
+		return false
+	}
+	r.metadata.Incomplete = false
+	return true
+}
+
+func (r *Replica) encodeMetadata() []byte {
+	r.metadata.Version = formatVersion
+	return encodeMessage(r.metadata)
+}
+
+// replaceState runs replace on the apply loop, where it must switch the state to
+// position and call done when that is durable. The log is then reset to position.
+// No RawNode may run until finish is called.
+func (r *Replica) replaceState(position storage.Position, replace func(done func()), finish func()) {
+	r.isReplacingState = true
+	resetLog := func() {
+		r.dispatched, r.applied = position, position
+		r.markCompleteAt(position.Index)
+		r.writeLog(storage.Update{Reset: &position, Metadata: r.encodeMetadata()}, func() {
+			r.isReplacingState = false
+			finish()
+		})
+	}
+	// The barrier makes Metadata.Incomplete durable before the state that it qualifies.
+	r.writeLog(storage.Update{}, func() {
+		r.config.ApplyLoop.Post(func() {
+			replace(func() { r.post(resetLog) })
+			r.applier.restore(position.Index)
+		})
+	})
+}
+
+// wipeData deletes the state and log of a member that has acknowledged nothing
+// under its current Raft ID, which it therefore keeps.
+func (r *Replica) wipeData() {
+	m := r.member
+	r.suspendNode()
+	r.metadata.DiscardPending, r.metadata.Incomplete = false, true
+	r.replaceState(storage.Position{}, r.config.State.Wipe, func() {
+		if r.member == m {
+			m.isPrefixVerified = true
+			r.startNode()
+		}
+	})
+}
+
+func (r *Replica) scheduleRebuild(reason string) {
+	stepRebuild.Record()
+	r.logger.Error("replica will be rebuilt", "reason", reason)
+	r.metadata.DiscardPending = true
+	r.writeLog(storage.Update{Metadata: r.encodeMetadata()}, nil)
+	r.restartRecovery()
+}
+
+// pendingWrite is a log write that is not yet durable.
+type pendingWrite struct {
+	startTime time.Duration
+	// lastIndex is the index of the write's last entry, or 0.
+	lastIndex uint64
+	// responses are released to node when the write is durable.
+	node      *raft.RawNode
+	responses []*raftpb.Message
+}
+
+// writeLog appends update. When it and every earlier write are durable, it calls done, which may be nil.
+func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
+	write := &pendingWrite{startTime: r.config.RaftLoop.GetElapsed()}
+	if count := len(update.Entries); count > 0 {
+		write.lastIndex = update.Entries[count-1].GetIndex()
+	}
+	r.writes = append(r.writes, write)
+	r.config.Log.Append(update, func() {
+		r.writes[0] = nil
+		r.writes = r.writes[1:]
+		r.runGuarded(func() {
+			r.deliverResponses(write.node, write.responses)
+			if done != nil {
+				done()
+			}
+		})
+	})
+	return write
+}

@@ -1,0 +1,130 @@
+package replica
+
+// This file receives snapshots. The old state and log stay intact until the last
+// chunk has arrived. The RawNode never sees a MsgSnap: it is replaced by one that
+// starts at the snapshot, which also works when the snapshot predates this Raft ID.
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+var stepInstallSnapshot = probe.NewStep("replica.install_snapshot")
+
+// download is the receipt of one snapshot.
+type download struct {
+	term, transferID uint64
+	configuration    *replicapb.Configuration
+	// install is nil once the apply loop has taken it over.
+	install       *storage.Install
+	receivedCount uint64
+	silentTicks   int
+}
+
+func (d *download) matchesChunk(chunk *replicapb.SnapshotChunk) bool {
+	return d != nil && d.term == chunk.Term && d.transferID == chunk.TransferId
+}
+
+func (r *Replica) abortDownload(m *member) {
+	if m.download != nil && m.download.install != nil {
+		m.download.install.Abort()
+	}
+	m.download = nil
+}
+
+func (r *Replica) tickDownload(m *member) {
+	if d := m.download; d != nil {
+		if d.silentTicks++; d.silentTicks > transferTimeoutTicks || d.term != m.term {
+			r.abortDownload(m)
+		}
+	}
+}
+
+func (r *Replica) handleSnapshotChunk(m *member, from uint64, chunk *replicapb.SnapshotChunk) {
+	ack := &replicapb.SnapshotAck{Term: chunk.Term, TransferId: chunk.TransferId, ProbeId: chunk.ProbeId}
+	// The checks below read the log, so it must hold all that the RawNode has accepted.
+	r.drainReady(m)
+	switch {
+	case r.member != m:
+		return
+	case m.node == nil:
+		if !m.download.matchesChunk(chunk) {
+			return
+		}
+		ack.ReceivedCount = m.download.receivedCount
+	case chunk.Term != m.term:
+		// The sender is deposed, or its heartbeat has yet to arrive and it will probe again.
+		return
+	case !r.verifyPrefix(m, chunk.SnapshotIndex, chunk.SnapshotTerm):
+		return
+	case chunk.SnapshotIndex <= m.commitIndex || r.hasEntry(chunk.SnapshotIndex, chunk.SnapshotTerm):
+		// Installing would drop later entries that this replica may have acknowledged.
+		if m.download.matchesChunk(chunk) {
+			r.abortDownload(m)
+		}
+		ack.Finished = true
+	default:
+		ack.Failed = !r.storeChunk(m, from, chunk)
+		if !ack.Failed {
+			ack.ReceivedCount = m.download.receivedCount
+		}
+	}
+	r.send(from, network.LaneUrgent, &replicapb.Envelope{SnapshotAck: ack})
+}
+
+// storeChunk returns false if chunk's transfer cannot continue.
+func (r *Replica) storeChunk(m *member, from uint64, chunk *replicapb.SnapshotChunk) bool {
+	if d := m.download; !d.matchesChunk(chunk) {
+		isStale := d != nil && d.term == chunk.Term && d.transferID > chunk.TransferId
+		if isStale || chunk.Configuration == nil {
+			return false
+		}
+		r.abortDownload(m)
+		m.download = &download{term: chunk.Term, transferID: chunk.TransferId, configuration: chunk.Configuration, install: r.config.State.BeginInstall()}
+	}
+	d := m.download
+	d.silentTicks = 0
+	if chunk.Sequence != d.receivedCount+1 {
+		return true
+	}
+	if err := d.install.WriteChunk(chunk.Data); err != nil {
+		r.logger.Warn("snapshot transfer failed", "index", chunk.SnapshotIndex, "error", err)
+		r.abortDownload(m)
+		return false
+	}
+	d.receivedCount++
+	if chunk.IsLast {
+		r.installSnapshot(m, from, storage.Position{Index: chunk.SnapshotIndex, Term: chunk.SnapshotTerm})
+	}
+	return true
+}
+
+func (r *Replica) installSnapshot(m *member, from uint64, position storage.Position) {
+	stepInstallSnapshot.Record()
+	d := m.download
+	install := d.install
+	d.install = nil
+	r.suspendNode()
+	r.replaceState(position, func(done func()) { r.config.State.FinishInstall(install, position, done) }, func() {
+		r.logger.Info("installed snapshot", "index", position.Index)
+		if r.member != m {
+			return
+		}
+		m.download, m.isPrefixVerified = nil, true
+		if d.configuration.Index > m.configuration.Index {
+			m.setConfiguration(d.configuration)
+		}
+		if !isInConfiguration(m.configuration, r.raftID) {
+			r.leaveObsoleteEpoch()
+			return
+		}
+		r.startNode()
+		r.send(from, network.LaneUrgent, &replicapb.Envelope{SnapshotAck: &replicapb.SnapshotAck{Term: d.term, TransferId: d.transferID, Finished: true}})
+		// This is what Raft itself answers to a MsgSnap; the leader resumes replication at once.
+		r.sendRaftMessages(m, []*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), To: &from, Term: &d.term, Index: &position.Index}})
+	})
+}

@@ -1,0 +1,160 @@
+package replica
+
+// Raft's own election timer draws from crypto/rand, so it would make simulations
+// unrepeatable. Only a leader's RawNode is ticked; this file times elections.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+)
+
+const (
+	// quorumCheckTicks is how often a leader checks that a quorum has answered, and the timeout of a transfer.
+	quorumCheckTicks = 5
+	// leaderLeaseTicks is the silence after which a follower grants votes. It campaigns one tick later.
+	leaderLeaseTicks = 5
+	// suspectedLeaseTicks replaces leaderLeaseTicks for suspicionTicks after a disconnect.
+	suspectedLeaseTicks = 2
+	suspicionTicks      = 4
+	// unfitDelayTicks postpones the campaign of a replica that should lead only if no other can.
+	unfitDelayTicks = 10
+	// campaignRetryTicks is the least interval between campaigns; it grows to maxCampaignRetryTicks.
+	campaignRetryTicks    = 2
+	maxCampaignRetryTicks = 10
+	// campaignStagger separates the campaigns of consecutive machines.
+	campaignStagger = 25 * time.Millisecond
+	// disconnectDelay lets the last messages of a dead process arrive before the hint is used.
+	disconnectDelay = 5 * time.Millisecond
+)
+
+var stepSuspectLeader = probe.NewStep("replica.suspect_leader")
+
+// election is a follower's failure detector.
+type election struct {
+	silentTicks    int
+	suspectedTicks int
+	// retryTicks counts down to the next permitted campaign.
+	retryTicks    int
+	campaignCount int
+	// generation changes with each event that cancels a scheduled campaign.
+	generation uint64
+	// lastLeader is left out when campaigns are staggered.
+	lastLeader group.NodeID
+}
+
+// recordContact notes a message from a leader, which counts only if its term is current.
+func (e *election) recordContact(isCurrent bool) {
+	if isCurrent {
+		e.silentTicks, e.retryTicks, e.campaignCount = 0, 0, 0
+		e.generation++
+	}
+}
+
+// recordVoteRequest gives the candidate of a new term time to win.
+func (e *election) recordVoteRequest(isNewTerm bool) {
+	if isNewTerm {
+		e.retryTicks = max(e.retryTicks, campaignRetryTicks+1)
+		e.generation++
+	}
+}
+
+func (r *Replica) tickMember() {
+	m := r.member
+	if m.leadership != nil {
+		r.tickLeader(m)
+	} else {
+		r.tickFollower(m)
+	}
+	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
+	m.commitIndexAtLastTick = m.commitIndex
+}
+
+func (r *Replica) tickFollower(m *member) {
+	e := &m.election
+	r.tickDownload(m)
+	e.silentTicks++
+	e.retryTicks--
+	leaseTicks := leaderLeaseTicks
+	if e.suspectedTicks > 0 {
+		e.suspectedTicks--
+		leaseTicks = suspectedLeaseTicks
+	}
+	if e.silentTicks >= leaseTicks {
+		r.forgetLeader(m)
+	}
+	if !r.isFitToLead() {
+		leaseTicks += unfitDelayTicks
+	}
+	if e.silentTicks > leaseTicks && e.retryTicks <= 0 {
+		r.scheduleCampaign(m)
+	}
+}
+
+func (r *Replica) forgetLeader(m *member) {
+	if m.leaderID != 0 {
+		m.election.lastLeader = getNodeID(m.leaderID)
+		_ = m.node.ForgetLeader() // Never fails.
+		r.queueReady()
+	}
+}
+
+// suspectNode acts on a hint that node's replica has ended. A wrong hint is
+// harmless: the other followers refuse the pre-vote while they hear the leader.
+func (r *Replica) suspectNode(node group.NodeID) {
+	m := r.member
+	if m == nil || m.node == nil || node == r.config.NodeID {
+		return
+	}
+	if m.leadership != nil {
+		m.leadership.markSilent(node)
+		return
+	}
+	if getNodeID(m.leaderID) != node {
+		return
+	}
+	stepSuspectLeader.Record()
+	m.election.suspectedTicks = suspicionTicks
+	m.election.silentTicks = max(m.election.silentTicks, leaderLeaseTicks)
+	r.forgetLeader(m)
+	if r.isFitToLead() {
+		r.scheduleCampaign(m)
+	}
+}
+
+// scheduleCampaign campaigns after a delay that follows the order of Config.Nodes.
+func (r *Replica) scheduleCampaign(m *member) {
+	e := &m.election
+	rank := slices.Index(r.config.Nodes, r.config.NodeID)
+	if slices.Contains(r.config.Nodes[:rank], e.lastLeader) {
+		rank--
+	}
+	delay := disconnectDelay + time.Duration(rank)*campaignStagger + r.getRandomDelay(campaignStagger/5)
+	if e.campaignCount > 0 {
+		delay = r.getRandomDelay(tickPeriod * 3 / 2)
+	}
+	e.retryTicks = min(campaignRetryTicks+e.campaignCount, maxCampaignRetryTicks)
+	e.campaignCount++
+	node, generation := m.node, e.generation
+	r.postAfter(delay, func() {
+		if m.node == node && e.generation == generation {
+			r.campaign(m)
+		}
+	})
+}
+
+func (r *Replica) campaign(m *member) {
+	if r.canCampaign(m) {
+		_ = m.node.Campaign() // Never fails.
+		r.queueReady()
+	}
+}
+
+// canCampaign is false until the log holds the epoch's first entry: only that
+// entry shows that the log extends the one that the cold start chose.
+func (r *Replica) canCampaign(m *member) bool {
+	return !r.fitness.isStopping && m.node != nil && m.isPrefixVerified && isVoter(m.configuration, r.raftID) &&
+		getEpochID(r.config.Log.GetLastPosition().Term) >= m.epoch
+}

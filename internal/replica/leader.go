@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+)
+
+const (
+	// responsiveTicks is the longest silence of a peer that still counts as running.
+	responsiveTicks = 2
+	// currentTicks is how long a peer counts as current after it last was.
+	currentTicks = 5
+)
+
+var stepBecomeLeader = probe.NewStep("replica.become_leader")
+
+// leadership is the state of a leader in one term.
+type leadership struct {
+	// proposals have been accepted from the application, but not yet by Raft.
+	proposals []*raftpb.Entry
+	reads     readQueue
+	// peers has one element for each other machine, in the order of Config.Nodes.
+	peers        []*peer
+	currentNodes []group.NodeID
+	// configurationChangeIndex must be applied before the next change is proposed.
+	configurationChangeIndex uint64
+	lastTransferID           uint64
+	handover                 *handover
+}
+
+// peer is what a leader knows about another machine.
+type peer struct {
+	node group.NodeID
+	// raftID is the ID that last responded.
+	raftID            uint64
+	acceptsLeadership bool
+	silentTicks       int
+	// laggingTicks counts the ticks since it was last a current voter.
+	laggingTicks int
+	// readyTicks counts the consecutive ticks at which it could have taken over.
+	readyTicks int
+	// joiningID has asked to be added as a learner.
+	joiningID uint64
+	upload    *upload
+	// retainedIndex is the position of a snapshot after which the peer still needs the log, or 0.
+	retainedIndex uint64
+}
+
+func (r *Replica) beginLeadership(m *member) {
+	stepBecomeLeader.Record()
+	r.logger.Debug("became leader", "term", m.term)
+	m.leadership = &leadership{currentNodes: []group.NodeID{r.config.NodeID}}
+	m.election = election{generation: m.election.generation + 1}
+	r.abortDownload(m)
+	for _, node := range r.config.Nodes {
+		if node != r.config.NodeID {
+			m.leadership.peers = append(m.leadership.peers, &peer{node: node, silentTicks: currentTicks, laggingTicks: currentTicks})
+		}
+	}
+}
+
+func (r *Replica) endLeadership() {
+	l := r.member.leadership
+	if l == nil {
+		return
+	}
+	r.member.leadership = nil
+	r.refuseReads(&l.reads)
+	for _, peer := range l.peers {
+		peer.closeUpload()
+	}
+}
+
+// getPeer returns nil for the leader's own machine.
+func (l *leadership) getPeer(node group.NodeID) *peer {
+	for _, peer := range l.peers {
+		if peer.node == node {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (l *leadership) recordResponse(from uint64, acceptsLeadership bool) {
+	if peer := l.getPeer(getNodeID(from)); peer != nil {
+		peer.raftID, peer.acceptsLeadership, peer.silentTicks = from, acceptsLeadership, 0
+	}
+}
+
+func (l *leadership) markSilent(node group.NodeID) {
+	if peer := l.getPeer(node); peer != nil {
+		peer.silentTicks, peer.laggingTicks, peer.readyTicks = currentTicks, currentTicks, 0
+	}
+}
+
+// getMatchIndex returns the last index that raftID is known to hold.
+func getMatchIndex(node *raft.RawNode, raftID uint64) (matchIndex uint64) {
+	node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == raftID {
+			matchIndex = progress.Match
+		}
+	})
+	return matchIndex
+}
+
+// isCurrent reports whether peer is a running voter that holds what was committed at the last tick.
+func (m *member) isCurrent(peer *peer) bool {
+	return peer.silentTicks <= responsiveTicks && isVoter(m.configuration, peer.raftID) &&
+		getMatchIndex(m.node, peer.raftID) >= m.commitIndexAtLastTick
+}
+
+func (r *Replica) tickLeader(m *member) {
+	l := m.leadership
+	var buffer [8]group.NodeID
+	currentNodes := append(buffer[:0], r.config.NodeID)
+	for _, peer := range l.peers {
+		peer.silentTicks++
+		peer.laggingTicks++
+		peer.readyTicks++
+		isCurrent := m.isCurrent(peer)
+		if isCurrent {
+			peer.laggingTicks = 0
+		}
+		if !isCurrent || !peer.acceptsLeadership {
+			peer.readyTicks = 0
+		}
+		if peer.laggingTicks < currentTicks {
+			currentNodes = append(currentNodes, peer.node)
+		}
+		r.tickUpload(m, peer, isCurrent)
+	}
+	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
+		l.currentNodes = append([]group.NodeID(nil), currentNodes...)
+	}
+	m.node.Tick()
+}

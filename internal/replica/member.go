@@ -1,0 +1,294 @@
+package replica
+
+// This file drives the RawNode.
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+const (
+	// maxAppendBytes bounds the entries of one message; a larger entry travels alone.
+	maxAppendBytes = 1 << 20
+	// maxInflightAppends and maxInflightBytes bound what a follower has not acknowledged.
+	maxInflightAppends = 256
+	maxInflightBytes   = 8 << 20
+	// maxApplyingBytes bounds the entries queued on the apply loop.
+	maxApplyingBytes = 4 << 20
+	// maxHeldResponses bounds the messages that wait for one log write.
+	maxHeldResponses = 1024
+)
+
+// member is the state of one Raft ID in one epoch.
+type member struct {
+	epoch uint64
+	// admissionIndex is the index of an entry that was appended after this ID was
+	// chosen. Everything that the machine acknowledged under older IDs precedes it.
+	admissionIndex uint64
+	// configuration entries at or below configuration.Index are ignored.
+	configuration *replicapb.Configuration
+	voterNodes    []group.NodeID
+	// isPrefixVerified is true once the applied entries are known to be a prefix of the leader's log.
+	isPrefixVerified bool
+	isCaughtUp       bool
+
+	// node is nil while the state is being replaced.
+	node                   *raft.RawNode
+	term, vote             uint64
+	leaderID, commitIndex  uint64
+	commitIndexAtLastTick  uint64
+	isApplyCurrent         bool
+	lastAckTerm, lastAcked uint64
+
+	election   election
+	leadership *leadership // Set while node is the leader.
+	download   *download
+}
+
+// becomeMember starts Raft under the current Raft ID.
+func (r *Replica) becomeMember(epoch, term uint64, configuration *replicapb.Configuration) {
+	r.phase, r.promise, r.isNew, r.leaderlessTicks = PhaseMember, nil, false, 0
+	r.member = &member{epoch: epoch, term: term, admissionIndex: configuration.Index}
+	r.member.setConfiguration(configuration)
+	r.resetPoll()
+	switch {
+	case r.metadata.DiscardPending:
+		r.wipeData()
+	case r.dispatched.Index >= configuration.Index:
+		r.discardDivergedData()
+	default:
+		r.member.isPrefixVerified = r.dispatched.Index == 0
+		r.startNode()
+	}
+}
+
+// startNode creates a RawNode over the log. Its commit index is the last dispatched entry.
+func (r *Replica) startNode() {
+	m := r.member
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        r.raftID,
+		ElectionTick:              quorumCheckTicks,
+		HeartbeatTick:             1,
+		Storage:                   raftStorage{Log: r.config.Log, replica: r},
+		Applied:                   r.dispatched.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendBytes,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelError)}},
+	})
+	if err != nil {
+		r.fail(fmt.Errorf("start Raft: %w", err))
+		return
+	}
+	m.node, m.commitIndex, m.election = node, r.dispatched.Index, election{}
+	r.queueReady()
+}
+
+// suspendNode drops the RawNode but keeps its term and vote. To its peers this
+// equals a crash and restart with an intact disk.
+func (r *Replica) suspendNode() {
+	m := r.member
+	if m.node != nil {
+		status := m.node.BasicStatus()
+		m.term, m.vote = status.GetTerm(), status.GetVote()
+	}
+	r.endLeadership()
+	m.node, m.leaderID, m.isCaughtUp = nil, 0, false
+	r.publishStatus()
+}
+
+// processReady submits queued work to Raft and carries out what Raft asks for.
+func (r *Replica) processReady() {
+	m := r.member
+	if m == nil || m.node == nil {
+		return
+	}
+	if m.leadership != nil {
+		r.submitWork(m)
+	}
+	r.drainReady(m)
+	if m.leadership != nil {
+		r.changeConfiguration(m)
+	}
+	if m.leadership != nil {
+		r.advanceHandover(m)
+		r.drainReady(m)
+	}
+	r.publishStatus()
+}
+
+func (r *Replica) submitWork(m *member) {
+	l := m.leadership
+	// Raft drops proposals during a transfer and after a loss of leadership. They
+	// stay queued, in order, until the transfer fails or the term's end is reported.
+	if len(l.proposals) > 0 && m.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.raftID), Entries: l.proposals}) == nil {
+		l.proposals = nil
+	}
+	l.reads.startRound(m.node)
+}
+
+func (r *Replica) drainReady(m *member) {
+	for m.node != nil && m.node.HasReady() {
+		ready := m.node.Ready()
+		r.observeRole(m, &ready)
+		r.sendRaftMessages(m, ready.Messages)
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.persistEntries(m.node, message)
+			case raftpb.MsgStorageApply:
+				r.dispatchEntries(m, message)
+			default:
+			}
+		}
+		if l := m.leadership; l != nil {
+			r.releaseReads(&l.reads, ready.ReadStates)
+			l.reads.startRound(m.node)
+		}
+	}
+}
+
+// observeRole publishes a change of term or leader before the entries of the same Ready.
+func (r *Replica) observeRole(m *member, ready *raft.Ready) {
+	term, leaderID := m.term, m.leaderID
+	if ready.HardState != nil {
+		term, m.commitIndex = ready.GetTerm(), ready.GetCommit()
+	}
+	if ready.SoftState != nil {
+		leaderID = ready.Lead
+	}
+	if term == m.term && leaderID == m.leaderID {
+		return
+	}
+	r.endLeadership()
+	m.term, m.leaderID = term, leaderID
+	if leaderID == r.raftID {
+		r.beginLeadership(m)
+	}
+	r.publishStatus()
+	r.finishShutdown()
+}
+
+// persistEntries writes the entries of request. Its responses wait for every earlier write too.
+func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
+	count := len(request.Entries)
+	switch {
+	case count == 0 && len(r.writes) == 0:
+		r.deliverResponses(node, request.Responses)
+	case count == 0 && r.writes[len(r.writes)-1].node == node:
+		if write := r.writes[len(r.writes)-1]; len(write.responses) < maxHeldResponses {
+			write.responses = append(write.responses, request.Responses...)
+		}
+	default:
+		update := storage.Update{Entries: request.Entries}
+		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
+			update.Metadata = r.encodeMetadata()
+		}
+		write := r.writeLog(update, nil)
+		write.node, write.responses = node, request.Responses
+	}
+}
+
+// deliverResponses releases what node produced, unless it has been dropped since.
+func (r *Replica) deliverResponses(node *raft.RawNode, responses []*raftpb.Message) {
+	m := r.member
+	if m == nil || m.node != node || len(responses) == 0 {
+		return
+	}
+	for _, response := range responses {
+		if response.GetTo() == r.raftID {
+			_ = node.Step(response) // Fails only for a sender outside the configuration.
+		}
+	}
+	r.sendRaftMessages(m, responses)
+	r.queueReady()
+}
+
+// dispatchEntries hands committed entries to the apply loop. Configuration
+// changes take effect here, without waiting for the application.
+func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
+	node, entries := m.node, request.Entries
+	last := entries[len(entries)-1]
+	position := storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
+	r.dispatched = position
+	r.config.ApplyLoop.Post(func() {
+		r.applier.applyEntries(entries)
+		r.post(func() {
+			r.applied = position
+			r.allowCompaction()
+			r.deliverResponses(node, request.Responses)
+		})
+	})
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryNormal && entry.GetIndex() > m.configuration.Index && m.node != nil {
+			r.applyConfiguration(m, entry)
+		}
+	}
+}
+
+// allowCompaction releases the applied entries that no snapshot's receiver will need.
+func (r *Replica) allowCompaction() {
+	index := r.applied.Index
+	if r.member != nil && r.member.leadership != nil {
+		for _, peer := range r.member.leadership.peers {
+			if peer.retainedIndex != 0 {
+				index = min(index, peer.retainedIndex)
+			}
+		}
+	}
+	r.config.Log.AllowCompaction(index)
+}
+
+// raftStorage adapts the log to raft.Storage.
+type raftStorage struct {
+	*storage.Log
+	replica *Replica
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	m := s.replica.member
+	hardState := &raftpb.HardState{Term: new(m.term), Vote: new(m.vote), Commit: new(s.replica.dispatched.Index)}
+	return hardState, getConfState(m.configuration), nil
+}
+
+// Snapshot returns only a position. The resulting MsgSnap starts an upload.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	position := s.replica.dispatched
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term}}, nil
+}
+
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	entries, err := s.Log.Entries(low, high, maxBytes)
+	if err != nil && !errors.Is(err, raft.ErrCompacted) {
+		panic(logFault{err})
+	}
+	return entries, err
+}
+
+// raftLogger keeps the Raft library's errors and panics, and drops its narration of each vote.
+type raftLogger struct{ *raft.DefaultLogger }
+
+func (raftLogger) Info(...any)             {}
+func (raftLogger) Infof(string, ...any)    {}
+func (raftLogger) Warning(...any)          {}
+func (raftLogger) Warningf(string, ...any) {}
+
+// getRandomDelay returns a duration in [0, limit).
+func (r *Replica) getRandomDelay(limit time.Duration) time.Duration {
+	return time.Duration(r.config.RaftLoop.GetRandom().Int64N(int64(limit)))
+}

@@ -1,0 +1,236 @@
+package replica
+
+// A machine that restarts is added as a learner under a new Raft ID, and then
+// replaces its old ID by joint consensus. Each half of every configuration has
+// exactly one ID for each machine, so a Raft quorum is a majority of machines.
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+// nodeIDShift is the position of the machine's ID within a Raft ID.
+const nodeIDShift = 48
+
+var (
+	stepAddLearner     = probe.NewStep("replica.add_learner")
+	stepPromoteLearner = probe.NewStep("replica.promote_learner")
+	stepRejoin         = probe.NewStep("replica.rejoin")
+)
+
+func getNodeID(raftID uint64) group.NodeID { return group.NodeID(raftID >> nodeIDShift) }
+
+// getPlaceholderID returns a Raft ID on node that no replica ever uses.
+func getPlaceholderID(node group.NodeID) uint64 { return uint64(node) << nodeIDShift }
+
+// generateRaftID returns a new ID. The cleared bit keeps it from Raft's reserved IDs.
+func (r *Replica) generateRaftID() uint64 {
+	return getPlaceholderID(r.config.NodeID) + 1 + r.config.RaftLoop.GetRandom().Uint64N(1<<(nodeIDShift-1))
+}
+
+func isVoter(c *replicapb.Configuration, raftID uint64) bool {
+	return slices.Contains(c.Voters, raftID)
+}
+
+func isInConfiguration(c *replicapb.Configuration, raftID uint64) bool {
+	return isVoter(c, raftID) || slices.Contains(c.OutgoingVoters, raftID) || slices.Contains(c.Learners, raftID)
+}
+
+func (m *member) setConfiguration(c *replicapb.Configuration) {
+	m.configuration = c
+	m.voterNodes = make([]group.NodeID, len(c.Voters))
+	for index, raftID := range c.Voters {
+		m.voterNodes[index] = getNodeID(raftID)
+	}
+	slices.Sort(m.voterNodes)
+}
+
+// hasRejoined reports whether this ID alone holds the machine's vote, and has dispatched the entry that says so.
+func (r *Replica) hasRejoined() bool {
+	m := r.member
+	c := m.configuration
+	return m.node != nil && m.isPrefixVerified && r.dispatched.Index >= c.Index && isVoter(c, r.raftID) &&
+		(len(c.OutgoingVoters) == 0 || slices.Contains(c.OutgoingVoters, r.raftID))
+}
+
+func (r *Replica) handleJoinRequest(from uint64) {
+	m := r.member
+	switch {
+	case m == nil:
+	case m.leadership == nil:
+		if getNodeID(from) == getNodeID(m.leaderID) && !isInConfiguration(m.configuration, from) {
+			r.suspectNode(getNodeID(from))
+		}
+	case isInConfiguration(m.configuration, from):
+		r.sendJoinAnswer(m, from)
+	default:
+		if peer := m.leadership.getPeer(getNodeID(from)); peer != nil {
+			peer.joiningID = from
+			r.queueReady()
+		}
+	}
+}
+
+// sendJoinAnswer uses the lane of appends, so that it precedes the first one.
+func (r *Replica) sendJoinAnswer(m *member, to uint64) {
+	r.send(to, network.LaneNormal, &replicapb.Envelope{JoinAnswer: &replicapb.JoinAnswer{Term: m.term, Configuration: m.configuration}})
+}
+
+// handleJoinAnswer trusts any answer for the current ID. Its learner entry was
+// committed after the log last changed, so the answer's term is not stale.
+func (r *Replica) handleJoinAnswer(epoch uint64, answer *replicapb.JoinAnswer) {
+	if r.phase == PhaseRecovering && !r.isReplacingState && slices.Contains(answer.Configuration.GetLearners(), r.raftID) {
+		stepRejoin.Record()
+		r.logger.Debug("rejoining", "epoch", epoch, "index", answer.Configuration.Index)
+		r.becomeMember(epoch, answer.Term, answer.Configuration)
+	}
+}
+
+// changeConfiguration proposes the next step toward one live voter for each
+// machine. Raft silently drops a change that overlaps another, so each waits
+// until the last is applied, and derives from the configuration in effect.
+func (r *Replica) changeConfiguration(m *member) {
+	l := m.leadership
+	if r.applied.Term != m.term || r.applied.Index < l.configurationChangeIndex {
+		return
+	}
+	change, next := planChange(m)
+	if change == nil {
+		return
+	}
+	next.Index = 0
+	change.Context = encodeMessage(&replicapb.ConfigurationRecord{Version: formatVersion, Configuration: next})
+	if m.node.ProposeConfChange(change) == nil {
+		r.drainReady(m)
+		l.configurationChangeIndex = r.config.Log.GetLastPosition().Index
+	}
+}
+
+// planChange returns a change and the configuration that results, or nil.
+func planChange(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	if len(m.configuration.OutgoingVoters) > 0 {
+		next := m.configuration.CloneVT()
+		next.OutgoingVoters = nil
+		return &raftpb.ConfChangeV2{}, next
+	}
+	for _, peer := range m.leadership.peers {
+		if peer.joiningID != 0 {
+			return planAddition(m)
+		}
+	}
+	if len(m.configuration.Learners) > 0 {
+		return planPromotion(m)
+	}
+	return nil, nil
+}
+
+// planAddition adds each joining ID as a learner, in place of its machine's older learner.
+func planAddition(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	stepAddLearner.Record()
+	change, next := &raftpb.ConfChangeV2{}, m.configuration.CloneVT()
+	for _, peer := range m.leadership.peers {
+		if peer.joiningID == 0 {
+			continue
+		}
+		if index := findMachine(next.Learners, peer.node); index >= 0 {
+			addChange(change, raftpb.ConfChangeRemoveNode, next.Learners[index])
+			next.Learners = slices.Delete(next.Learners, index, index+1)
+		}
+		addChange(change, raftpb.ConfChangeAddLearnerNode, peer.joiningID)
+		next.Learners = append(next.Learners, peer.joiningID)
+	}
+	return enterJointIfSeveral(change, next), next
+}
+
+// planPromotion swaps each learner that has caught up for its machine's voter.
+func planPromotion(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	requiredIndex := max(m.configuration.Index, m.commitIndexAtLastTick)
+	hasCaughtUp := func(learner uint64) bool { return getMatchIndex(m.node, learner) >= requiredIndex }
+	if !slices.ContainsFunc(m.configuration.Learners, hasCaughtUp) {
+		return nil, nil
+	}
+	stepPromoteLearner.Record()
+	change, next := &raftpb.ConfChangeV2{}, m.configuration.CloneVT()
+	for _, learner := range m.configuration.Learners {
+		if index := findMachine(next.Voters, getNodeID(learner)); index >= 0 && hasCaughtUp(learner) {
+			addChange(change, raftpb.ConfChangeRemoveNode, next.Voters[index])
+			addChange(change, raftpb.ConfChangeAddNode, learner)
+			next.Voters[index] = learner
+		}
+	}
+	next.Learners = slices.DeleteFunc(next.Learners, hasCaughtUp)
+	next.OutgoingVoters = m.configuration.Voters
+	change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	return change, next
+}
+
+// enterJointIfSeveral follows the Raft library, which makes any change of several IDs joint.
+func enterJointIfSeveral(change *raftpb.ConfChangeV2, next *replicapb.Configuration) *raftpb.ConfChangeV2 {
+	if len(change.Changes) > 1 {
+		change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		next.OutgoingVoters = next.Voters
+	}
+	return change
+}
+
+func findMachine(raftIDs []uint64, node group.NodeID) int {
+	return slices.IndexFunc(raftIDs, func(raftID uint64) bool { return getNodeID(raftID) == node })
+}
+
+func addChange(change *raftpb.ConfChangeV2, changeType raftpb.ConfChangeType, raftID uint64) {
+	change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &raftID})
+}
+
+func decodeConfigurationEntry(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *replicapb.ConfigurationRecord, error) {
+	change, record := &raftpb.ConfChangeV2{}, &replicapb.ConfigurationRecord{}
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return nil, nil, fmt.Errorf("decode configuration change: %w", err)
+	}
+	if err := record.UnmarshalVT(change.Context); err != nil {
+		return nil, nil, fmt.Errorf("decode configuration record: %w", err)
+	}
+	if record.Version != formatVersion || record.Configuration == nil {
+		return nil, nil, fmt.Errorf("configuration record has version %d or no membership, expected version %d", record.Version, formatVersion)
+	}
+	record.Configuration.Index = entry.GetIndex()
+	return change, record, nil
+}
+
+func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
+	change, record, err := decodeConfigurationEntry(entry)
+	if err != nil {
+		r.fail(fmt.Errorf("entry %d: %w", entry.GetIndex(), err))
+		return
+	}
+	next := record.Configuration
+	if !isInConfiguration(next, r.raftID) {
+		r.leaveObsoleteEpoch()
+		return
+	}
+	if err := m.node.ApplyConfChange(change).Equivalent(getConfState(next)); err != nil {
+		r.fail(fmt.Errorf("entry %d yields a membership other than the one that it records: %w", entry.GetIndex(), err))
+		return
+	}
+	m.setConfiguration(next)
+	if m.leadership == nil {
+		return
+	}
+	for _, peer := range m.leadership.peers {
+		if isInConfiguration(next, peer.joiningID) {
+			r.sendJoinAnswer(m, peer.joiningID)
+			peer.joiningID = 0
+		}
+	}
+}
+
+func getConfState(c *replicapb.Configuration) *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: c.Voters, VotersOutgoing: c.OutgoingVoters, Learners: c.Learners, AutoLeave: new(false)}
+}

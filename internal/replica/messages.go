@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+// encodeMessage encodes a message of replicapb, which cannot fail.
+func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
+
+// sendToNode sends envelope to whichever replica runs on node.
+func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope) bool {
+	envelope.From = r.raftID
+	if r.member != nil {
+		envelope.Epoch = r.member.epoch
+	}
+	payload := encodeMessage(envelope)
+	if node == r.config.NodeID {
+		r.post(func() { r.handlePayload(node, payload) })
+		return true
+	}
+	return r.config.Network.Send(node, lane, network.Message{Kind: network.KindReplica, Group: r.config.Group, Payload: payload})
+}
+
+// send sends envelope to the Raft ID to.
+func (r *Replica) send(to uint64, lane network.Lane, envelope *replicapb.Envelope) bool {
+	envelope.To = to
+	return r.sendToNode(getNodeID(to), lane, envelope)
+}
+
+func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
+	envelope := &replicapb.Envelope{}
+	if r.raftID == 0 || envelope.UnmarshalVTUnsafe(payload) != nil ||
+		getNodeID(envelope.From) != from || !slices.Contains(r.config.Nodes, from) {
+		return
+	}
+	m := r.member
+	isForMember := m != nil && envelope.To == r.raftID && envelope.Epoch == m.epoch
+	switch {
+	case isForMember && envelope.Raft != nil:
+		r.handleRaftMessage(m, envelope)
+	case isForMember && envelope.SnapshotChunk != nil:
+		r.handleSnapshotChunk(m, envelope.From, envelope.SnapshotChunk)
+	case isForMember && envelope.SnapshotAck != nil:
+		r.handleSnapshotAck(m, envelope.From, envelope.SnapshotAck)
+	default:
+		r.handleRecoveryMessage(envelope)
+	}
+}
+
+// getLane returns the lane of a type of Raft message, and false if peers never exchange it.
+func getLane(messageType raftpb.MessageType) (network.Lane, bool) {
+	switch messageType {
+	case raftpb.MsgApp, raftpb.MsgAppResp:
+		return network.LaneNormal, true
+	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		return network.LaneUrgent, true
+	default:
+		return 0, false
+	}
+}
+
+// sendRaftMessages sends those of messages that are for peers and tell them something new.
+func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
+	for index, message := range messages {
+		if message.GetType() == raftpb.MsgSnap {
+			r.startUpload(m, message.GetTo())
+		}
+		lane, isForPeer := getLane(message.GetType())
+		if !isForPeer || message.GetTo() == r.raftID || isSuperseded(message, messages[index+1:]) || m.isRepeatedAck(message) {
+			continue
+		}
+		encoded := encodeRaftMessage(message)
+		encoded.AcceptsLeadership = r.acceptsLeadership(m)
+		if !r.send(message.GetTo(), lane, &replicapb.Envelope{Raft: encoded}) && message.GetType() == raftpb.MsgApp {
+			m.node.ReportUnreachable(message.GetTo())
+		}
+	}
+}
+
+// isSuperseded reports whether one of later makes message, an empty append or an acknowledgement, redundant.
+func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
+	messageType := message.GetType()
+	if messageType != raftpb.MsgApp && messageType != raftpb.MsgAppResp || len(message.Entries) > 0 || message.GetReject() {
+		return false
+	}
+	return slices.ContainsFunc(later, func(other *raftpb.Message) bool {
+		return other.GetType() == messageType && other.GetTo() == message.GetTo() && !other.GetReject() &&
+			other.GetTerm() == message.GetTerm() && other.GetIndex() >= message.GetIndex()
+	})
+}
+
+// isRepeatedAck reports whether message repeats the last acknowledgement, as the
+// answer to each commit notice does. A heartbeat clears the record, so a lost
+// acknowledgement is sent again when the leader next asks.
+func (m *member) isRepeatedAck(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetIndex() == 0 {
+		return false
+	}
+	isRepeated := message.GetTerm() == m.lastAckTerm && message.GetIndex() == m.lastAcked
+	m.lastAckTerm, m.lastAcked = message.GetTerm(), message.GetIndex()
+	return isRepeated
+}
+
+func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
+	message := decodeRaftMessage(envelope)
+	if _, isForPeer := getLane(message.GetType()); !isForPeer || m.node == nil {
+		return
+	}
+	isCurrent := message.GetTerm() >= m.term
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		if isCurrent && !r.verifyPrefix(m, message.GetIndex(), message.GetLogTerm()) {
+			return
+		}
+		m.election.recordContact(isCurrent)
+	case raftpb.MsgHeartbeat:
+		m.lastAcked = 0
+		m.election.recordContact(isCurrent)
+	case raftpb.MsgVote:
+		m.election.recordVoteRequest(message.GetTerm() > m.term)
+	case raftpb.MsgTimeoutNow:
+		if !r.canCampaign(m) {
+			return
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if m.leadership != nil && message.GetTerm() == m.term {
+			m.leadership.recordResponse(envelope.From, envelope.Raft.AcceptsLeadership)
+		}
+	default:
+	}
+	_ = m.node.Step(message) // Fails only for a sender outside the configuration.
+	r.queueReady()
+}
+
+func encodeRaftMessage(message *raftpb.Message) *replicapb.RaftMessage {
+	encoded := &replicapb.RaftMessage{
+		Type: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
+		Index: message.GetIndex(), Commit: message.GetCommit(), Reject: message.GetReject(),
+		RejectHint: message.GetRejectHint(), Context: message.Context,
+		Entries: make([]*replicapb.RaftEntry, len(message.Entries)),
+	}
+	for index, entry := range message.Entries {
+		encoded.Entries[index] = &replicapb.RaftEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data}
+	}
+	return encoded
+}
+
+// decodeRaftMessage returns a message whose fields point into envelope, which saves an allocation for each.
+func decodeRaftMessage(envelope *replicapb.Envelope) *raftpb.Message {
+	encoded := envelope.Raft
+	message := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&encoded.Type), From: &envelope.From, To: &envelope.To,
+		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
+		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
+		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
+	}
+	for index, entry := range encoded.Entries {
+		message.Entries[index] = &raftpb.Entry{
+			Index: new(encoded.Index + 1 + uint64(index)), Term: &entry.Term,
+			Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
+		}
+	}
+	return message
+}

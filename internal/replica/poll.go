@@ -1,0 +1,194 @@
+package replica
+
+// The poll decides whether a cold start is worth trying. It binds nobody, so
+// safety does not depend on anything in this file except hasQuorum.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+const (
+	// memberPollTicks is how long a member is leaderless before it polls.
+	memberPollTicks = 3
+	// replyLifetimeTicks is how long a reply is believed.
+	replyLifetimeTicks = 3
+	// stragglerTicks is the wait for all machines once a quorum has answered.
+	stragglerTicks = 10
+	// electionGraceTicks is how long voters that could elect a leader are left to do so.
+	electionGraceTicks = 40
+	// proposerStaggerTicks separates the attempts of consecutive machines.
+	proposerStaggerTicks = 2
+	// forceTicks is how long ForceRecovery stays in effect.
+	forceTicks = 300
+	// warningTicks is the interval between warnings about a missing quorum.
+	warningTicks = 300
+)
+
+// poll holds the latest reply of each machine, in the order of Config.Nodes.
+type poll struct {
+	nonce   uint64
+	replies []*replicapb.Envelope
+	// replyTicks holds the tick at which each reply arrived.
+	replyTicks []int
+	// readyTicks counts the consecutive ticks at which a cold start was possible and needed.
+	readyTicks       int
+	backoffUntilTick int
+	forcedUntilTick  int
+}
+
+func (r *Replica) resetPoll() {
+	p := &r.poll
+	p.nonce, p.readyTicks = r.config.RaftLoop.GetRandom().Uint64(), 0
+	p.replies, p.replyTicks = make([]*replicapb.Envelope, len(r.config.Nodes)), make([]int, len(r.config.Nodes))
+}
+
+func (r *Replica) tickPoll() {
+	p := &r.poll
+	for index, node := range r.config.Nodes {
+		if r.tickCount-p.replyTicks[index] > replyLifetimeTicks {
+			p.replies[index] = nil
+		}
+		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Nonce: p.nonce}})
+	}
+	if p.readyTicks++; !r.isColdStartDue() {
+		p.readyTicks = 0
+	}
+	if r.leaderlessTicks%warningTicks == 0 && !slices.ContainsFunc(p.replies, hasLeader) {
+		r.logger.Warn("group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
+			"machine_count", len(r.config.Nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
+	}
+}
+
+func hasLeader(reply *replicapb.Envelope) bool { return reply.GetPollReply().GetHasLeader() }
+
+func (r *Replica) handlePollReply(envelope *replicapb.Envelope) {
+	p, reply := &r.poll, envelope.PollReply
+	if reply.Nonce != p.nonce || reply.Inventory == nil || r.hasLeader() {
+		return
+	}
+	if r.isObsolete(envelope) {
+		r.leaveObsoleteEpoch()
+		return
+	}
+	index := slices.Index(r.config.Nodes, getNodeID(envelope.From))
+	p.replies[index], p.replyTicks[index] = envelope, r.tickCount
+	waitTicks := slices.Index(r.config.Nodes, r.config.NodeID) * proposerStaggerTicks
+	if slices.Contains(p.replies, nil) {
+		waitTicks += stragglerTicks
+	}
+	if p.readyTicks >= waitTicks && r.tickCount >= p.backoffUntilTick && r.proposal == nil && r.isColdStartDue() {
+		r.beginProposal()
+	}
+}
+
+// isObsolete reports whether reply shows that a leader continues without this member.
+func (r *Replica) isObsolete(reply *replicapb.Envelope) bool {
+	m, configuration := r.member, reply.PollReply.Configuration
+	switch {
+	case m == nil || !hasLeader(reply) || configuration == nil:
+		return false
+	case reply.Epoch == m.epoch:
+		return configuration.Index > m.configuration.Index && !isInConfiguration(configuration, r.raftID)
+	default:
+		// The leader of an older epoch normally steps down soon.
+		return reply.Epoch > m.epoch || r.leaderlessTicks >= electionGraceTicks
+	}
+}
+
+func (r *Replica) isColdStartDue() bool {
+	replies := r.poll.replies
+	for _, reply := range replies {
+		if hasLeader(reply) || reply.GetPollReply().GetIsBusy() {
+			return false
+		}
+	}
+	inventories := getPolledInventories(replies)
+	return r.hasQuorum(inventories) && hasClock(inventories) && !isElectionExpected(replies)
+}
+
+// getPolledInventories returns nil for each machine that has not replied.
+func getPolledInventories(replies []*replicapb.Envelope) []*replicapb.Inventory {
+	inventories := make([]*replicapb.Inventory, len(replies))
+	for index, reply := range replies {
+		inventories[index] = reply.GetPollReply().GetInventory()
+	}
+	return inventories
+}
+
+func countComplete(inventories []*replicapb.Inventory) (count int) {
+	for _, inventory := range inventories {
+		if inventory.GetIsComplete() {
+			count++
+		}
+	}
+	return count
+}
+
+// hasQuorum reports whether inventories, one or nil for each machine, suffice
+// for a cold start. A committed entry was on a majority of machines, so it is
+// among them if the absent, silent and old machines together are a minority.
+func (r *Replica) hasQuorum(inventories []*replicapb.Inventory) bool {
+	majority := len(inventories)/2 + 1
+	completeCount := countComplete(inventories)
+	hasAll := !slices.Contains(inventories, nil)
+	if r.tickCount < r.poll.forcedUntilTick {
+		hasData := slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool { return inventory.GetLastIndex() > 0 })
+		return completeCount >= majority || hasAll && hasData
+	}
+	return completeCount > majority || hasAll && completeCount == majority
+}
+
+// isGenesis reports whether no replica in inventories has ever been in an epoch.
+func isGenesis(inventories []*replicapb.Inventory) bool {
+	return !slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool { return inventory != nil && !inventory.IsNew })
+}
+
+func getLatestClock(inventories []*replicapb.Inventory) (unixNanos int64) {
+	for _, inventory := range inventories {
+		unixNanos = max(unixNanos, inventory.GetUnixNanos())
+	}
+	return unixNanos
+}
+
+// hasClock reports whether the epoch's time is known. A genesis epoch sets no fence and needs none.
+func hasClock(inventories []*replicapb.Inventory) bool {
+	return getLatestClock(inventories) > 0 || isGenesis(inventories)
+}
+
+// isElectionExpected reports whether the live voters of the latest configuration
+// form a quorum, and have not yet had time to elect a leader.
+func isElectionExpected(replies []*replicapb.Envelope) bool {
+	latest := slices.MaxFunc(replies, func(a, b *replicapb.Envelope) int {
+		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()),
+			cmp.Compare(a.GetPollReply().GetConfiguration().GetIndex(), b.GetPollReply().GetConfiguration().GetIndex()))
+	})
+	configuration := latest.GetPollReply().GetConfiguration()
+	if configuration == nil {
+		return false
+	}
+	var liveIDs []uint64
+	hasCandidate, isRecent := false, false
+	for _, reply := range replies {
+		if reply.GetEpoch() == latest.Epoch {
+			liveIDs = append(liveIDs, reply.From)
+			hasCandidate = hasCandidate || reply.PollReply.CanCampaign
+			isRecent = isRecent || reply.PollReply.LeaderlessTicks < electionGraceTicks
+		}
+	}
+	return hasCandidate && isRecent && hasMajority(configuration.Voters, liveIDs) && hasMajority(configuration.OutgoingVoters, liveIDs)
+}
+
+// hasMajority is true for empty voters, the second half of a configuration that is not joint.
+func hasMajority(voters, liveIDs []uint64) bool {
+	liveCount := 0
+	for _, voter := range voters {
+		if slices.Contains(liveIDs, voter) {
+			liveCount++
+		}
+	}
+	return len(voters) == 0 || liveCount > len(voters)/2
+}

@@ -1,0 +1,298 @@
+// Package replica runs one Raft replica of a group: replication, elections,
+// reads, snapshots and recovery. docs/recovery.md describes the protocol.
+//
+// A replica uses two loops. The raft loop owns the log and all protocol state.
+// The apply loop owns the state and the application (see applier).
+//
+// No start is trusted, because a replica cannot tell that its disk is old. A
+// Raft ID therefore lives no longer than its process: terms and votes are never
+// stored, and every start ends in a rejoin or a cold start under a new ID.
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+const (
+	// tickPeriod is the heartbeat interval and the unit of every timeout. Timeouts
+	// count ticks, not time, so a stall of this process is not blamed on a peer.
+	tickPeriod = 100 * time.Millisecond
+	// maxQueuedTasks is the raft loop's queue length above which messages are dropped.
+	maxQueuedTasks = 8192
+)
+
+// Config holds a replica's identity and dependencies.
+type Config struct {
+	Group  group.ID
+	NodeID group.NodeID
+	// Nodes are the group's machines. The first is the preferred leader.
+	Nodes []group.NodeID
+	// Create makes an empty replica a founding member of a new group. It must be
+	// true only until OnCreated is called for the first time in the node's life.
+	Create bool
+
+	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
+	RaftLoop  loop.Loop
+	ApplyLoop loop.Loop
+	Network   network.Network
+	Log       *storage.Log
+	State     *storage.State
+	Logger    *slog.Logger
+	// SnapshotChunkBytes is the size of a snapshot message; 0 selects the default.
+	SnapshotChunkBytes int
+
+	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
+	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.
+	ReadTrustedClock func() (unixNanos int64, trusted bool)
+	// The callbacks are optional, run on either loop, and must not block.
+
+	// OnCreated is called if Create is true, once the replica's initial state is durable.
+	OnCreated func()
+	// OnStatus is called after each change of GetStatus.
+	OnStatus func(group.Status)
+	// OnFault is called once if the application or the storage fails. The replica has then stopped.
+	OnFault func(error)
+}
+
+// Phase is a replica's stage of recovery.
+type Phase string
+
+// The phases of a replica.
+const (
+	// PhaseRecovering asks to rejoin and polls for a cold start.
+	PhaseRecovering Phase = "recovering"
+	// PhaseFrozen has promised a cold-start ballot and keeps its log unchanged.
+	PhaseFrozen Phase = "frozen"
+	// PhaseMember takes part in Raft.
+	PhaseMember Phase = "member"
+	// PhaseFailed has stopped after a fault.
+	PhaseFailed Phase = "failed"
+)
+
+// Details describes a replica for operators. It is at most one tick old.
+type Details struct {
+	Phase Phase
+	// Epoch is 0 outside PhaseMember.
+	Epoch        uint64
+	LastIndex    uint64
+	CommitIndex  uint64
+	AppliedIndex uint64
+	// Complete is false while the replica counts as absent in a cold start.
+	Complete bool
+}
+
+// Replica implements group.Replica. Its other exported methods are safe for concurrent use.
+type Replica struct {
+	config  Config
+	logger  *slog.Logger
+	applier applier
+	details atomic.Pointer[Details]
+
+	// The remaining fields belong to the raft loop.
+	phase    Phase
+	raftID   uint64
+	metadata *replicapb.Metadata
+	// isNew is true from the replica's creation by this process until it enters an epoch.
+	isNew bool
+	// isReplacingState is true while the apply loop creates, installs or wipes the state.
+	isReplacingState bool
+	// dispatched is the last entry handed to the apply loop, and applied the last that it finished.
+	dispatched, applied storage.Position
+	publishedStatus     group.Status
+
+	tickCount       int
+	lastTickTime    time.Duration
+	wasTickLate     bool
+	leaderlessTicks int
+
+	member     *member  // Set in PhaseMember.
+	promise    *promise // Set in PhaseFrozen.
+	poll       poll
+	proposal   *proposal
+	writes     []*pendingWrite
+	fitness    fitness
+	queueReady func()
+}
+
+// New returns a replica that does nothing until Start.
+func New(config Config) *Replica {
+	if config.SnapshotChunkBytes == 0 {
+		config.SnapshotChunkBytes = defaultSnapshotChunkBytes
+	}
+	if config.ReadTrustedClock == nil {
+		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
+	}
+	r := &Replica{config: config, logger: config.Logger.With("group", config.Group), metadata: &replicapb.Metadata{}}
+	r.applier.initialize(r)
+	r.details.Store(&Details{Phase: PhaseRecovering})
+	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.runGuarded(r.processReady) })
+	return r
+}
+
+// Start restores application and begins recovery. Call it once.
+func (r *Replica) Start(application group.Application) {
+	position := r.config.State.GetApplied()
+	r.config.ApplyLoop.Post(func() { r.applier.application = application })
+	r.post(func() { r.open(position) })
+}
+
+// Receive accepts a message of network.KindReplica. It retains payload.
+func (r *Replica) Receive(from group.NodeID, payload []byte) {
+	if r.config.RaftLoop.GetQueueLength() < maxQueuedTasks {
+		r.config.RaftLoop.Post(func() { r.runGuarded(func() { r.handlePayload(from, payload) }) })
+	}
+}
+
+// NotifyDisconnect is a hint that peer's process has ended.
+func (r *Replica) NotifyDisconnect(peer group.NodeID) {
+	r.postAfter(disconnectDelay, func() { r.suspectNode(peer) })
+}
+
+// GetStatus returns what the application was last told. Do not modify its slices.
+func (r *Replica) GetStatus() group.Status { return *r.applier.status.Load() }
+
+// GetDetails returns the replica's phase and indexes.
+func (r *Replica) GetDetails() Details { return *r.details.Load() }
+
+// HandOver prepares a shutdown: the replica transfers leadership and never
+// campaigns again. It calls done on the raft loop once another replica leads or
+// none can, within two seconds.
+func (r *Replica) HandOver(done func()) {
+	r.config.RaftLoop.Post(func() {
+		r.fitness.isStopping = true
+		r.fitness.stopTick = r.tickCount
+		r.fitness.wasLeading = r.member != nil && r.member.leadership != nil
+		r.fitness.stopCallbacks = append(r.fitness.stopCallbacks, done)
+		r.finishShutdown()
+		r.queueReady()
+	})
+}
+
+// SetLeaderEligible with false makes the replica lead only if no other can.
+func (r *Replica) SetLeaderEligible(eligible bool) {
+	r.config.RaftLoop.Post(func() { r.fitness.isIneligible = !eligible })
+}
+
+// ForceRecovery lets this replica begin a cold start with a bare majority during
+// the next 30 seconds. It can lose acknowledged entries if one of those disks is
+// old. It has no effect on a group that has a leader.
+func (r *Replica) ForceRecovery() {
+	r.post(func() {
+		r.logger.Warn("operator permits a cold start with a bare majority")
+		r.poll.forcedUntilTick = r.tickCount + forceTicks
+	})
+}
+
+// logFault is the panic value that carries a log read error through the Raft library.
+type logFault struct{ err error }
+
+// runGuarded runs task unless the replica has failed, and turns a logFault into a failure.
+func (r *Replica) runGuarded(task func()) {
+	if r.phase == PhaseFailed {
+		return
+	}
+	defer func() {
+		switch value := recover().(type) {
+		case nil:
+		case logFault:
+			r.fail(fmt.Errorf("read log: %w", value.err))
+		default:
+			panic(value)
+		}
+	}()
+	task()
+}
+
+func (r *Replica) post(task func()) {
+	r.config.RaftLoop.Post(func() { r.runGuarded(task) })
+}
+
+func (r *Replica) postAfter(delay time.Duration, task func()) {
+	r.config.RaftLoop.PostAfter(delay, func() { r.runGuarded(task) })
+}
+
+// fail stops the replica for good.
+func (r *Replica) fail(err error) {
+	r.discardIdentity()
+	r.phase = PhaseFailed
+	r.proposal = nil
+	r.publishDetails()
+	r.finishShutdown()
+	r.logger.Error("replica stopped", "error", err)
+	if r.config.OnFault != nil {
+		r.config.OnFault(fmt.Errorf("group %d: %w", r.config.Group, err))
+	}
+}
+
+func (r *Replica) handleTick() {
+	now := r.config.RaftLoop.GetElapsed()
+	isLate := now-r.lastTickTime > 2*tickPeriod
+	// After a stall, the peers' messages may still be in the socket buffers.
+	skip := isLate && !r.wasTickLate
+	r.lastTickTime, r.wasTickLate = now, isLate
+	if skip {
+		return
+	}
+	r.tickCount++
+	r.checkDisk()
+	if r.member != nil && r.member.node != nil {
+		r.tickMember()
+		r.processReady()
+	}
+	r.tickRecovery()
+	r.finishShutdown()
+	r.publishDetails()
+}
+
+// publishStatus posts a changed status to the apply loop, behind the entries dispatched so far.
+func (r *Replica) publishStatus() {
+	var status group.Status
+	if m := r.member; m != nil {
+		status = group.Status{Leader: getNodeID(m.leaderID), Term: m.term, Voters: m.voterNodes}
+		if l := m.leadership; l != nil {
+			status.Leading = r.dispatched.Term == m.term
+			status.HandingOver = l.handover != nil
+			status.CurrentNodes = l.currentNodes
+		}
+		m.isCaughtUp = m.isCaughtUp || status.Leading || r.hasRejoined()
+		status.CaughtUp = m.isCaughtUp
+	}
+	if !isStatusEqual(status, r.publishedStatus) {
+		r.publishedStatus = status
+		published := status
+		r.config.ApplyLoop.Post(func() { r.applier.updateStatus(published) })
+	}
+}
+
+func isStatusEqual(a, b group.Status) bool {
+	return a.Leader == b.Leader && a.Term == b.Term && a.Leading == b.Leading &&
+		a.CaughtUp == b.CaughtUp && a.HandingOver == b.HandingOver &&
+		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.CurrentNodes, b.CurrentNodes)
+}
+
+func (r *Replica) publishDetails() {
+	details := Details{
+		Phase:        r.phase,
+		LastIndex:    r.config.Log.GetLastPosition().Index,
+		CommitIndex:  r.dispatched.Index,
+		AppliedIndex: r.applied.Index,
+		Complete:     r.isComplete(),
+	}
+	if m := r.member; m != nil {
+		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)
+	}
+	if details != *r.details.Load() {
+		changed := details
+		r.details.Store(&changed)
+	}
+}

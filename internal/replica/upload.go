@@ -1,0 +1,174 @@
+package replica
+
+// This file sends snapshots. Chunks travel on the bulk lane within a window.
+// When acknowledgements stop, the sender probes, and resends only once the reply
+// shows that the earlier chunks were lost rather than queued.
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+const (
+	defaultSnapshotChunkBytes = 256 << 10
+	// snapshotWindowChunks bounds the chunks that have not been acknowledged.
+	snapshotWindowChunks = 8
+	// transferTimeoutTicks is the silence after which either side abandons a transfer.
+	transferTimeoutTicks = 100
+	// maxRetainedEntries bounds the log that is kept from compaction for a snapshot's receiver.
+	maxRetainedEntries = 1 << 20
+)
+
+var stepSendSnapshot = probe.NewStep("replica.send_snapshot")
+
+// upload is the transfer of one snapshot to one peer.
+type upload struct {
+	id     uint64
+	raftID uint64
+	// snapshot is nil until the apply loop has opened it.
+	snapshot *storage.Snapshot
+	// configuration is at least as recent as the snapshot.
+	configuration *replicapb.Configuration
+	// window holds the chunks after the first ackedCount.
+	window     []*replicapb.SnapshotChunk
+	ackedCount uint64
+	hasReadAll bool
+	// probeID changes with each chunk sent, which invalidates the probes in flight.
+	probeID     uint64
+	silentTicks int
+	hasProgress bool
+}
+
+func (r *Replica) startUpload(m *member, to uint64) {
+	l := m.leadership
+	if l == nil {
+		return
+	}
+	peer := l.getPeer(getNodeID(to))
+	if peer.upload != nil && peer.upload.raftID == to {
+		return
+	}
+	r.finishUpload(m, peer, raft.SnapshotFailure)
+	stepSendSnapshot.Record()
+	l.lastTransferID++
+	u := &upload{id: l.lastTransferID, raftID: to, probeID: 1}
+	peer.upload, peer.retainedIndex = u, r.applied.Index
+	r.config.ApplyLoop.Post(func() {
+		if !r.applier.isUsable() {
+			return
+		}
+		snapshot, err := r.config.State.NewSnapshot()
+		if err != nil {
+			r.applier.fail(fmt.Errorf("open snapshot: %w", err))
+			return
+		}
+		r.config.RaftLoop.Post(func() {
+			if peer.upload != u {
+				snapshot.Close()
+				return
+			}
+			u.snapshot, u.configuration = snapshot, m.configuration
+			r.sendProbe(m, u)
+		})
+	})
+}
+
+func (p *peer) closeUpload() {
+	if p.upload != nil && p.upload.snapshot != nil {
+		p.upload.snapshot.Close()
+	}
+	p.upload = nil
+}
+
+func (r *Replica) finishUpload(m *member, peer *peer, status raft.SnapshotStatus) {
+	if peer.upload != nil {
+		m.node.ReportSnapshot(peer.upload.raftID, status)
+		peer.closeUpload()
+		r.queueReady()
+	}
+}
+
+func (u *upload) newChunk(term uint64) *replicapb.SnapshotChunk {
+	position := u.snapshot.Position
+	return &replicapb.SnapshotChunk{Term: term, TransferId: u.id, SnapshotIndex: position.Index, SnapshotTerm: position.Term}
+}
+
+func (r *Replica) sendProbe(m *member, u *upload) {
+	chunk := u.newChunk(m.term)
+	chunk.Configuration, chunk.ProbeId = u.configuration, u.probeID
+	r.send(u.raftID, network.LaneBulk, &replicapb.Envelope{SnapshotChunk: chunk})
+}
+
+func (r *Replica) sendChunk(u *upload, chunk *replicapb.SnapshotChunk) {
+	u.probeID++
+	r.send(u.raftID, network.LaneBulk, &replicapb.Envelope{SnapshotChunk: chunk})
+}
+
+func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
+	u := peer.upload
+	hasSettled := u == nil && (isCurrent || peer.silentTicks > transferTimeoutTicks)
+	if hasSettled || r.applied.Index-peer.retainedIndex > maxRetainedEntries {
+		peer.retainedIndex = 0
+	}
+	if u == nil || u.snapshot == nil {
+		return
+	}
+	if u.silentTicks++; u.silentTicks > transferTimeoutTicks || !isInConfiguration(m.configuration, u.raftID) {
+		r.finishUpload(m, peer, raft.SnapshotFailure)
+		return
+	}
+	if !u.hasProgress {
+		r.sendProbe(m, u)
+	}
+	u.hasProgress = false
+}
+
+func (r *Replica) handleSnapshotAck(m *member, from uint64, ack *replicapb.SnapshotAck) {
+	if m.leadership == nil || ack.Term != m.term {
+		return
+	}
+	peer := m.leadership.getPeer(getNodeID(from))
+	if peer == nil || peer.upload == nil || peer.upload.id != ack.TransferId || peer.upload.snapshot == nil {
+		return
+	}
+	switch {
+	case ack.Finished:
+		peer.silentTicks = 0
+		r.finishUpload(m, peer, raft.SnapshotFinish)
+	case ack.Failed:
+		r.finishUpload(m, peer, raft.SnapshotFailure)
+	default:
+		r.advanceUpload(m, peer.upload, ack)
+	}
+}
+
+func (r *Replica) advanceUpload(m *member, u *upload, ack *replicapb.SnapshotAck) {
+	u.silentTicks = 0
+	for len(u.window) > 0 && u.ackedCount < ack.ReceivedCount {
+		u.window[0] = nil
+		u.window, u.hasProgress = u.window[1:], true
+		u.ackedCount++
+	}
+	if ack.ProbeId == u.probeID {
+		for _, chunk := range u.window {
+			r.sendChunk(u, chunk)
+		}
+	}
+	for !u.hasReadAll && len(u.window) < snapshotWindowChunks {
+		data, isLast, err := u.snapshot.ReadChunk(r.config.SnapshotChunkBytes)
+		if err != nil {
+			r.fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
+			return
+		}
+		chunk := u.newChunk(m.term)
+		chunk.Sequence, chunk.Data, chunk.IsLast = u.ackedCount+uint64(len(u.window))+1, data, isLast
+		u.window, u.hasReadAll = append(u.window, chunk), isLast
+		r.sendChunk(u, chunk)
+	}
+}
