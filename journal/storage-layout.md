@@ -31,14 +31,15 @@ needs block-aligned frames and a fallback for file systems that refuse it.
 
 ## State
 
-`BenchmarkClaim`, CPU a claim, 3 million claims:
+`BenchmarkClaim`, CPU a claim, 3 million claims. Each row that begins with "..." is the third row
+with that one change.
 
 | Change | µs |
 |---|---|
 | First version | 30.4 |
 | Cache sized for all memtables | 25.0 |
 | That, and an open-addressing table in place of a Go map for dirty rows | 24.5 |
-| The last row with 16 KiB blocks (kept) | 22.5 |
+| ... with 16 KiB blocks (kept) | 22.5 |
 | ... with L0 compaction at 24 sublevels, not 8 (not kept: it defers work and lengthens reads) | 22.2 |
 | ... without compression | 26.3 |
 | ... with 2 MiB tables, not 16 MiB | 27.2 |

@@ -172,6 +172,11 @@ func TestTableDamageAfterOpenIsFault(t *testing.T) {
 	flipBitInFile(t, f.disk, filepath.Join("state", filepath.Base(tables[0])), 20)
 	require.Nil(t, state.Get([]byte("row000000")))
 	require.ErrorIs(t, state.Err(), ErrCorrupt)
+
+	f.closeStore()
+	require.NoError(t, f.disk.Quarantine())
+	f.openStore()
+	require.Empty(t, f.store.GetGroups())
 }
 
 func TestLaterFormatIsRefusedButNotCorrupt(t *testing.T) {
