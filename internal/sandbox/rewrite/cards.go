@@ -72,7 +72,7 @@ func (t *markTracker) pop() symbol {
 func (t *markTracker) needsMark(offset int64) bool {
 	t.pop()
 	address := t.pop()
-	if address == t.frame && offset+maxStoreBytes <= t.pinnedBytes {
+	if address.base == t.frame.base && address.offset >= 0 && int64(address.offset)+offset+maxStoreBytes <= t.pinnedBytes {
 		return false
 	}
 	for _, earlier := range t.marks {

@@ -38,7 +38,6 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		firstScratch: int64(f.parameterCount + 1 + len(f.localTypes)),
 	}
 	in.emitLocalDeclarations(slices.Concat(f.localTypes, scratchTypes)...)
-	simplifyConditions(f.instructions)
 	functionCost, loopCosts := computeCosts(f)
 	in.emitEntry(functionCost)
 	for index, current := range f.instructions {
@@ -54,24 +53,6 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		}
 	}
 	return in.output
-}
-
-// simplifyConditions removes the negations and conversions between a comparison
-// and its branch, which keep the engine from fusing the two.
-func simplifyConditions(code []instruction) {
-	previous := &instruction{}
-	for index := range code {
-		current := &code[index]
-		negated, isComparison := previous.opcode.negateComparison()
-		switch {
-		case current.opcode == opI32Eqz && isComparison:
-			previous.opcode, current.opcode = negated, opNop
-		case current.opcode == opI32WrapI64 && previous.opcode == opI64ExtendI32U:
-			previous.opcode, current.opcode = opNop, opNop
-		default:
-			previous = current
-		}
-	}
 }
 
 // computeCosts counts the instructions of the function and of each loop,

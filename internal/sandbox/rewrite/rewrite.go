@@ -6,6 +6,9 @@
 // index, so that guest code cannot name what it adds; type checking is left to
 // the engine that compiles the output.
 //
+// Before that, restructure.go, frame.go and simplify.go optimize the code that
+// the Go compiler emits. Isolation and determinism do not depend on them.
+//
 // Any change to the fuel that a module consumes needs a new sandbox version.
 package rewrite
 
@@ -179,6 +182,8 @@ func (e *encoder) addFunctions() error {
 			body, e.replacesRandom = e.buildRandomFunction(), true
 		} else {
 			restructure(f)
+			expandBulkOperations(f)
+			simplifyConditions(f.instructions)
 			body = e.instrumentFunction(f, body)
 		}
 		e.addFunction(int(e.firstDepthType)+int(typeIndex), body)

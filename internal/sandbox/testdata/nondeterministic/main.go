@@ -179,8 +179,9 @@ func computeNaN(int64) string {
 		formatNumbers(int64(math.Copysign(1, nan)), int64(nan))
 }
 
-// collectGarbage allocates count MiB, and reveals the last address.
+// collectGarbage allocates count MiB on a stack that the collector can shrink, and reveals the last address.
 func collectGarbage(count int64) string {
+	recurse(1500)
 	retained = make([][]byte, 64)
 	var block []byte
 	for index := range 64 * count {

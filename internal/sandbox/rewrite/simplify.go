@@ -1,0 +1,73 @@
+package rewrite
+
+// maxExpandedBytes is the longest copy or fill that becomes loads and stores.
+const maxExpandedBytes = 256
+
+// expandBulkOperations replaces each short copy or fill of constant length,
+// which the Go compiler emits for every struct assignment, with 8-byte accesses.
+func expandBulkOperations(f *function) {
+	destination := int64(f.parameterCount + len(f.localTypes))
+	source := destination + 1
+	f.localTypes = append(f.localTypes, typeI32, typeI32)
+	output := make([]instruction, 0, len(f.instructions))
+	for _, current := range f.instructions {
+		last := len(output) - 1
+		if current.opcode != opMemoryCopy && current.opcode != opMemoryFill || last < 1 || output[last].opcode != opI32Const ||
+			output[last].immediate < maxStoreBytes || output[last].immediate > maxExpandedBytes {
+			output = append(output, current)
+			continue
+		}
+		switch offsets := listWordOffsets(output[last].immediate); {
+		case current.opcode == opMemoryCopy:
+			output = appendCopy(output[:last], destination, source, offsets)
+		case output[last-1] == instruction{opI32Const, 0}:
+			output = append(output[:last-1], instruction{opLocalSet, destination})
+			for _, offset := range offsets {
+				output = append(output, instruction{opLocalGet, destination}, instruction{opI64Const, 0}, instruction{opI64Store, offset})
+			}
+		default:
+			output = append(output, current)
+		}
+	}
+	f.instructions = output
+}
+
+// listWordOffsets covers length bytes from the top down, so that the first access proves the bounds of the others.
+func listWordOffsets(length int64) []int64 {
+	var offsets []int64
+	for offset := length - maxStoreBytes; offset > 0; offset -= maxStoreBytes {
+		offsets = append(offsets, offset)
+	}
+	return append(offsets, 0)
+}
+
+// appendCopy loads every word before it stores one, because the ranges may overlap.
+func appendCopy(output []instruction, destination, source int64, offsets []int64) []instruction {
+	output = append(output, instruction{opLocalSet, source}, instruction{opLocalTee, destination},
+		instruction{opI64Load, offsets[0]}, instruction{opDrop, 0})
+	for _, offset := range offsets {
+		output = append(output, instruction{opLocalGet, destination}, instruction{opLocalGet, source}, instruction{opI64Load, offset})
+	}
+	for index := range offsets {
+		output = append(output, instruction{opI64Store, offsets[len(offsets)-1-index]})
+	}
+	return output
+}
+
+// simplifyConditions removes the negations and conversions between a comparison
+// and its branch, which keep the engine from fusing the two.
+func simplifyConditions(code []instruction) {
+	previous := &instruction{}
+	for index := range code {
+		current := &code[index]
+		negated, isComparison := previous.opcode.negateComparison()
+		switch {
+		case current.opcode == opI32Eqz && isComparison:
+			previous.opcode, current.opcode = negated, opNop
+		case current.opcode == opI32WrapI64 && previous.opcode == opI64ExtendI32U:
+			previous.opcode, current.opcode = opNop, opNop
+		default:
+			previous = current
+		}
+	}
+}
