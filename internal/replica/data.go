@@ -137,6 +137,8 @@ func (r *Replica) scheduleRebuild(reason string) {
 // pendingWrite is a log write that is not yet durable.
 type pendingWrite struct {
 	startTime time.Duration
+	// commitTime is when a quorum of other disks committed the write's entries, or 0.
+	commitTime time.Duration
 	// lastIndex is the index of the write's last entry, or 0.
 	lastIndex uint64
 	// responses are released to node when the write is durable.

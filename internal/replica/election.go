@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
 const (
@@ -121,6 +123,14 @@ func (r *Replica) suspectNode(node group.NodeID) {
 	r.forgetLeader(m)
 	if r.isFitToLead() {
 		r.scheduleCampaign(m)
+	}
+}
+
+// announceResignation spares the followers their timeout when a leader that can
+// still send has stepped down because it receives nothing.
+func (r *Replica) announceResignation(m *member) {
+	for _, voter := range m.configuration.Voters {
+		r.send(voter, network.LaneUrgent, &replicapb.Envelope{Resignation: &replicapb.Resignation{Term: m.term}})
 	}
 }
 

@@ -4,13 +4,14 @@ package replica
 // fault that every machine shares moves nothing.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
 const (
-	// slowWriteDelay is the age at which a log write is slow, if a quorum has finished it already.
+	// slowWriteDelay is the least delay behind the quorum that makes a log write slow.
 	slowWriteDelay = 50 * time.Millisecond
 	// slowDiskScore is the evidence that marks a disk as slow. A tick with a slow write adds 2, any other subtracts 1.
 	slowDiskScore = 8
@@ -72,14 +73,30 @@ func (r *Replica) acceptsLeadership(m *member) bool {
 	return r.isFitToLead() && m.isCaughtUp && m.isApplyCurrent
 }
 
+// markCommittedWrites records the time at which unfinished writes were overtaken by commitIndex.
+func (r *Replica) markCommittedWrites(commitIndex uint64) {
+	for _, write := range slices.Backward(r.writes) {
+		if write.commitTime != 0 {
+			return
+		}
+		if write.lastIndex != 0 && write.lastIndex <= commitIndex {
+			write.commitTime = r.config.RaftLoop.GetElapsed()
+		}
+	}
+}
+
+// isSlow reports whether the write has taken slowWriteDelay more than twice the quorum's time.
+func (w *pendingWrite) isSlow(now time.Duration) bool {
+	return w.commitTime != 0 && now-w.startTime > slowWriteDelay+2*(w.commitTime-w.startTime)
+}
+
 // checkDisk compares this disk with the quorum's, so that load on all of them is not a fault.
 func (r *Replica) checkDisk() {
 	f := &r.fitness
 	if r.tickCount-f.lastHandoverTick > backoffResetTicks {
 		f.diskBackoffShift, f.returnBackoffShift = 0, 0
 	}
-	if r.member == nil || len(r.writes) == 0 || r.writes[0].lastIndex == 0 || r.writes[0].lastIndex > r.member.commitIndex ||
-		r.config.RaftLoop.GetElapsed()-r.writes[0].startTime < slowWriteDelay {
+	if len(r.writes) == 0 || !r.writes[0].isSlow(r.config.RaftLoop.GetElapsed()) {
 		f.diskScore = max(f.diskScore-1, 0)
 		return
 	}

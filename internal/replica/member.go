@@ -168,12 +168,16 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	term, leaderID := m.term, m.leaderID
 	if ready.HardState != nil {
 		term, m.commitIndex = ready.GetTerm(), ready.GetCommit()
+		r.markCommittedWrites(m.commitIndex)
 	}
 	if ready.SoftState != nil {
 		leaderID = ready.Lead
 	}
 	if term == m.term && leaderID == m.leaderID {
 		return
+	}
+	if m.leadership != nil && term == m.term {
+		r.announceResignation(m)
 	}
 	r.endLeadership()
 	m.term, m.leaderID = term, leaderID

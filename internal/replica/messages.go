@@ -54,6 +54,8 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 		r.handleSnapshotChunk(m, envelope.From, envelope.SnapshotChunk)
 	case isForMember && envelope.SnapshotAck != nil:
 		r.handleSnapshotAck(m, envelope.From, envelope.SnapshotAck)
+	case isForMember && envelope.Resignation.GetTerm() == m.term:
+		r.suspectNode(from)
 	default:
 		r.handleRecoveryMessage(envelope)
 	}

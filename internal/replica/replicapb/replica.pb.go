@@ -43,6 +43,7 @@ type Envelope struct {
 	Confirmation  *Confirmation  `protobuf:"bytes,14,opt,name=confirmation,proto3" json:"confirmation,omitempty"`
 	Begin         *Begin         `protobuf:"bytes,15,opt,name=begin,proto3" json:"begin,omitempty"`
 	Abort         *Abort         `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
+	Resignation   *Resignation   `protobuf:"bytes,17,opt,name=resignation,proto3" json:"resignation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *Envelope) GetBegin() *Begin {
 func (x *Envelope) GetAbort() *Abort {
 	if x != nil {
 		return x.Abort
+	}
+	return nil
+}
+
+func (x *Envelope) GetResignation() *Resignation {
+	if x != nil {
+		return x.Resignation
 	}
 	return nil
 }
@@ -368,6 +376,51 @@ func (x *RaftEntry) GetData() []byte {
 	return nil
 }
 
+// Resignation says that the leader of term has stepped down.
+type Resignation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resignation) Reset() {
+	*x = Resignation{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resignation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resignation) ProtoMessage() {}
+
+func (x *Resignation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
+func (*Resignation) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Resignation) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // Configuration is a complete membership. The top 16 bits of a Raft ID name its machine.
 type Configuration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -383,7 +436,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +448,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +461,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -452,7 +505,7 @@ type ConfigurationRecord struct {
 
 func (x *ConfigurationRecord) Reset() {
 	*x = ConfigurationRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +517,7 @@ func (x *ConfigurationRecord) String() string {
 func (*ConfigurationRecord) ProtoMessage() {}
 
 func (x *ConfigurationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +530,7 @@ func (x *ConfigurationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationRecord.ProtoReflect.Descriptor instead.
 func (*ConfigurationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ConfigurationRecord) GetVersion() uint32 {
@@ -512,7 +565,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +577,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +590,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochRecord) GetId() uint64 {
@@ -576,7 +629,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +641,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +654,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -652,7 +705,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +717,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +730,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotChunk) GetTerm() uint64 {
@@ -758,7 +811,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +823,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +836,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -836,7 +889,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +901,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +914,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 type JoinAnswer struct {
@@ -874,7 +927,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +939,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +952,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -925,7 +978,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +990,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1003,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -979,7 +1032,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1044,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1057,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1081,7 +1134,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1146,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1159,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1155,7 +1208,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1220,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1233,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1209,7 +1262,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1274,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1287,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -1260,7 +1313,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1325,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1338,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -1304,7 +1357,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1369,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1382,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -1352,7 +1405,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1417,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1430,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -1417,7 +1470,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1482,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1495,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -1456,7 +1509,7 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\xc2\x06\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\x85\a\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x14\n" +
@@ -1476,7 +1529,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aconfirm\x18\r \x01(\v2\x1b.quorate.replica.v1.ConfirmR\aconfirm\x12D\n" +
 	"\fconfirmation\x18\x0e \x01(\v2 .quorate.replica.v1.ConfirmationR\fconfirmation\x12/\n" +
 	"\x05begin\x18\x0f \x01(\v2\x19.quorate.replica.v1.BeginR\x05begin\x12/\n" +
-	"\x05abort\x18\x10 \x01(\v2\x19.quorate.replica.v1.AbortR\x05abort\"\xb9\x02\n" +
+	"\x05abort\x18\x10 \x01(\v2\x19.quorate.replica.v1.AbortR\x05abort\x12A\n" +
+	"\vresignation\x18\x11 \x01(\v2\x1f.quorate.replica.v1.ResignationR\vresignation\"\xb9\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -1493,7 +1547,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x82\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"!\n" +
+	"\vResignation\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\"\x82\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12'\n" +
@@ -1590,58 +1646,60 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*Envelope)(nil),            // 0: quorate.replica.v1.Envelope
 	(*RaftMessage)(nil),         // 1: quorate.replica.v1.RaftMessage
 	(*RaftEntry)(nil),           // 2: quorate.replica.v1.RaftEntry
-	(*Configuration)(nil),       // 3: quorate.replica.v1.Configuration
-	(*ConfigurationRecord)(nil), // 4: quorate.replica.v1.ConfigurationRecord
-	(*EpochRecord)(nil),         // 5: quorate.replica.v1.EpochRecord
-	(*Metadata)(nil),            // 6: quorate.replica.v1.Metadata
-	(*SnapshotChunk)(nil),       // 7: quorate.replica.v1.SnapshotChunk
-	(*SnapshotAck)(nil),         // 8: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 9: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 10: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 11: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 12: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 13: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 14: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 15: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 16: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 17: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 18: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 19: quorate.replica.v1.Abort
+	(*Resignation)(nil),         // 3: quorate.replica.v1.Resignation
+	(*Configuration)(nil),       // 4: quorate.replica.v1.Configuration
+	(*ConfigurationRecord)(nil), // 5: quorate.replica.v1.ConfigurationRecord
+	(*EpochRecord)(nil),         // 6: quorate.replica.v1.EpochRecord
+	(*Metadata)(nil),            // 7: quorate.replica.v1.Metadata
+	(*SnapshotChunk)(nil),       // 8: quorate.replica.v1.SnapshotChunk
+	(*SnapshotAck)(nil),         // 9: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 10: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 11: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 12: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 13: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 14: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 15: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 16: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 17: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 18: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 19: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 20: quorate.replica.v1.Abort
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	1,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
-	7,  // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	8,  // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	9,  // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	10, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	11, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	12, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	14, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	15, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	16, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	17, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	18, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	19, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
-	2,  // 13: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
-	3,  // 14: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 15: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
-	3,  // 16: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	3,  // 17: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	13, // 18: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	3,  // 19: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	13, // 20: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	3,  // 21: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 22: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	8,  // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
+	9,  // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	10, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	11, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	12, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	13, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	15, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	16, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	17, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	18, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	19, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	20, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	3,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
+	2,  // 14: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
+	4,  // 15: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 16: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
+	4,  // 17: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
+	4,  // 18: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	14, // 19: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	4,  // 20: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	14, // 21: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	4,  // 22: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 23: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1655,7 +1713,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
