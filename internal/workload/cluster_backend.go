@@ -1,0 +1,134 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+const (
+	// catchUpTimeout bounds the wait for a replica to reach a tree size.
+	catchUpTimeout  = 2 * time.Minute
+	catchUpInterval = 50 * time.Millisecond
+	// livenessTimeout is the time after which a node that gives no status counts as not running.
+	livenessTimeout = 10 * time.Second
+)
+
+// clusterBackend is the Backend of a real cluster.
+type clusterBackend struct {
+	client *client.Client
+	// topology is the status at creation; only its nodes and replica lists are used.
+	topology *client.Status
+	// runningNodeURLs gives the URL of each node that answered when the roots of partition 0 were last read.
+	runningNodeURLs map[string]string
+}
+
+// NewClusterRun prepares a run that sends through clusterClient.
+func NewClusterRun(ctx context.Context, clusterClient *client.Client, parameters Parameters) (*Run, error) {
+	if err := clusterClient.Connect(ctx); err != nil {
+		return nil, fmt.Errorf("connect to the cluster: %w", err)
+	}
+	status, err := clusterClient.GetStatus(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("get the cluster's status: %w", err)
+	}
+	return NewRun(&clusterBackend{client: clusterClient, topology: status}, parameters)
+}
+
+// GetPlacement implements Backend.
+func (b *clusterBackend) GetPlacement() Placement {
+	return Placement{
+		PartitionCount: len(b.topology.Partitions),
+		// The client is connected, so this does not wait.
+		GetPartition: func(entityID string) (int, error) { return b.client.GetPartition(context.Background(), entityID) },
+	}
+}
+
+// NewCommandID implements Backend.
+func (b *clusterBackend) NewCommandID() client.CommandID { return b.client.NewCommandID() }
+
+// Send implements Backend.
+func (b *clusterBackend) Send(ctx context.Context, request Request, done func(Answer, error)) {
+	convertResult := func(result *client.Result, err error) {
+		if err != nil {
+			done(Answer{}, err)
+			return
+		}
+		answer := Answer{Receipt: result.Receipt, Result: result}
+		if result.Rejection != nil {
+			answer.Rejection = result.Rejection.Code
+		}
+		done(answer, nil)
+	}
+	if request.ID.IsZero() {
+		b.client.QueryAsync(ctx, client.Query{Module: ModuleName, Name: request.Handler, Request: request.Body}, convertResult)
+		return
+	}
+	b.client.SubmitAsync(ctx, client.Command{ID: request.ID, Module: ModuleName, Name: request.Handler, Request: request.Body}, convertResult)
+}
+
+// VerifyProof implements Backend.
+func (b *clusterBackend) VerifyProof(ctx context.Context, receipt client.Receipt) error {
+	proof, err := b.client.GetProof(ctx, receipt)
+	if err != nil {
+		return err
+	}
+	return proof.Verify(receipt)
+}
+
+// ReadRoots implements Backend. It is not safe for concurrent use.
+func (b *clusterBackend) ReadRoots(ctx context.Context, partition int, treeSize uint64) (map[string]client.Hash, error) {
+	if b.runningNodeURLs == nil || (partition == 0 && treeSize == 0) {
+		b.findRunningNodes(ctx)
+	}
+	replicas := slices.DeleteFunc(slices.Clone(b.topology.Partitions[partition].Replicas),
+		func(node string) bool { return b.runningNodeURLs[node] == "" })
+	if treeSize == 0 {
+		for _, node := range replicas {
+			root, err := b.waitForRoot(ctx, node, partition, 0)
+			if err != nil {
+				return nil, err
+			}
+			treeSize = max(treeSize, root.TreeSize)
+		}
+	}
+	roots := map[string]client.Hash{}
+	for _, node := range replicas {
+		root, err := b.waitForRoot(ctx, node, partition, treeSize)
+		if err != nil {
+			return nil, err
+		}
+		roots[node] = root.AuditRoot
+	}
+	return roots, nil
+}
+
+func (b *clusterBackend) findRunningNodes(ctx context.Context) {
+	b.runningNodeURLs = map[string]string{}
+	for _, node := range b.topology.Nodes {
+		nodeContext, cancel := context.WithTimeout(ctx, livenessTimeout)
+		if _, err := b.client.GetLocalStatus(nodeContext, node.URL); err == nil {
+			b.runningNodeURLs[node.ID] = node.URL
+		}
+		cancel()
+	}
+}
+
+func (b *clusterBackend) waitForRoot(ctx context.Context, node string, partition int, treeSize uint64) (client.Root, error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	for {
+		root, err := b.client.GetRoot(ctx, b.runningNodeURLs[node], partition, treeSize)
+		if err == nil {
+			return root, nil
+		}
+		select {
+		case <-ctx.Done():
+			return root, fmt.Errorf("read the root of partition %d at tree size %d on %s: %w", partition, treeSize, node, err)
+		case <-time.After(catchUpInterval):
+		}
+	}
+}
