@@ -70,6 +70,7 @@ func (r *Replica) tickMember() {
 	} else {
 		r.tickFollower(m)
 	}
+	r.allowCompaction()
 	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
 	m.commitIndexAtLastTick = m.commitIndex
 }

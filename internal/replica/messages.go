@@ -111,8 +111,8 @@ func (m *member) isRepeatedAck(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgAppResp || message.GetReject() || message.GetIndex() == 0 {
 		return false
 	}
-	isRepeated := message.GetTerm() == m.lastAckTerm && message.GetIndex() == m.lastAcked
-	m.lastAckTerm, m.lastAcked = message.GetTerm(), message.GetIndex()
+	isRepeated := message.GetTerm() == m.lastAckTerm && message.GetIndex() == m.lastAckIndex
+	m.lastAckTerm, m.lastAckIndex = message.GetTerm(), message.GetIndex()
 	return isRepeated
 }
 
@@ -129,7 +129,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		}
 		m.election.recordContact(isCurrent)
 	case raftpb.MsgHeartbeat:
-		m.lastAcked = 0
+		m.lastAckIndex = 0
 		m.election.recordContact(isCurrent)
 	case raftpb.MsgVote:
 		m.election.recordVoteRequest(message.GetTerm() > m.term)

@@ -102,7 +102,7 @@ func (r *Replica) isObsolete(reply *replicapb.Envelope) bool {
 func (r *Replica) isColdStartDue() bool {
 	replies := r.poll.replies
 	for _, reply := range replies {
-		if hasLeader(reply) || reply.GetPollReply().GetIsBusy() {
+		if hasLeader(reply) || reply.GetPollReply().GetIsFrozen() {
 			return false
 		}
 	}

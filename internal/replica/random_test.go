@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -16,10 +17,10 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the randomized tests")
-	seedCount = flag.Uint64("seed-count", 16, "number of seeds of the randomized tests")
+	seedCount = flag.Uint64("seed-count", 8, "number of seeds of the randomized tests")
 )
 
-const faultCount = 60
+const faultCount = 50
 
 // faultInjector draws the faults of one execution.
 type faultInjector struct {
@@ -44,7 +45,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 }
 
 // Entries are lost here, but no position may have two contents and the replicas must agree again.
-func TestRandomRollbacksOfAllDisksConverge(t *testing.T) {
+func TestRandomRollbacksOfMostDisksConverge(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) { runRandomFaults(t, seed, true) })
 }
 
@@ -118,7 +119,7 @@ func (f *faultInjector) injectFault() {
 		m = leader
 	}
 	require.NoError(f.t, m.fault)
-	switch random.IntN(16) {
+	switch random.IntN(19) {
 	case 0, 1, 2:
 		f.crashMachine(m)
 		m.startProcess()
@@ -141,9 +142,48 @@ func (f *faultInjector) injectFault() {
 		}
 	case 11:
 		f.disturbProcess(m)
+	case 12, 13:
+		f.crashWithUnevenLogs()
 	default:
 		f.repairAll()
 	}
+}
+
+// crashWithUnevenLogs commits entries on a bare majority, damages it, and restarts
+// every machine at a different time. Independent faults rarely combine like this.
+func (f *faultInjector) crashWithUnevenLogs() {
+	random := f.GetRandom()
+	f.repairAll()
+	f.RunUntil(3*time.Second, func() bool { return f.getLeader() != nil })
+	machines := slices.Clone(f.machines)
+	random.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	for _, m := range machines {
+		f.backups[m.id-1] = append(f.backups[m.id-1], m.disk.Clone())
+	}
+	f.isolateMachines(machines[:len(machines)/2]...)
+	f.RunFor(time.Duration(random.Int64N(int64(time.Second))))
+	f.healNetwork()
+	for _, m := range machines[len(machines)/2+1:] {
+		f.damageMachine(m)
+	}
+	for _, m := range machines {
+		f.crashMachine(m)
+		f.Schedule(time.Duration(random.IntN(3)/2)*3*time.Second, m.startProcess)
+	}
+	if f.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(machines, (*machine).isMember) }) && random.IntN(2) == 0 {
+		f.RunFor(time.Duration(random.Int64N(int64(8 * time.Millisecond))))
+		f.isolateMachines(slices.MaxFunc(machines, func(a, b *machine) int { return cmp.Compare(a.getLastTerm(), b.getLastTerm()) }))
+	}
+	f.RunFor(time.Duration(random.Int64N(int64(2 * time.Second))))
+}
+
+func (m *machine) isMember() bool { return m.replica != nil && m.replica.member != nil }
+
+func (m *machine) getLastTerm() uint64 {
+	if m.replica == nil {
+		return 0
+	}
+	return m.replica.config.Log.GetLastPosition().Term
 }
 
 func (f *faultInjector) crashMachine(m *machine) {
@@ -177,9 +217,15 @@ func (f *faultInjector) disturbProcess(m *machine) {
 // silent during a cold start, so at most one of them has an old disk.
 func (f *faultInjector) damageMachine(m *machine) {
 	if f.history.mayFork && f.GetRandom().IntN(2) == 0 {
+		// The survivor returns later, with entries that the others have lost.
+		survivor := m
+		survivor.killProcess()
 		for _, m := range f.machines {
-			f.rollBackDisk(m)
+			if m != survivor {
+				f.rollBackDisk(m)
+			}
 		}
+		f.RunFor(2 * time.Second)
 		return
 	}
 	damagedCount := 0

@@ -97,7 +97,7 @@ func (r *Replica) handleRecoveryMessage(envelope *replicapb.Envelope) {
 		r.handleJoinRequest(envelope.From)
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:
 		r.handleJoinAnswer(envelope.Epoch, envelope.JoinAnswer)
-	case envelope.Poll != nil:
+	case envelope.Poll != nil && !r.isReplacingState:
 		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{PollReply: r.buildPollReply(envelope.Poll.Nonce)})
 	case envelope.PollReply != nil:
 		r.handlePollReply(envelope)
@@ -145,7 +145,7 @@ func (r *Replica) buildPollReply(nonce uint64) *replicapb.PollReply {
 	reply := &replicapb.PollReply{
 		Nonce:         nonce,
 		HasLeader:     r.hasLeader(),
-		IsBusy:        r.phase == PhaseFrozen || r.isReplacingState,
+		IsFrozen:      r.phase == PhaseFrozen,
 		Inventory:     r.buildInventory(),
 		HighestBallot: r.getHighestBallot(),
 	}

@@ -194,7 +194,9 @@ func TestRestartsDuringRecovery(t *testing.T) {
 func TestCompetingProposersBeginOneEpoch(t *testing.T) {
 	c := startCluster(t, 5)
 	killMachines(c.machines...)
-	c.dropMessage = func(_, to group.NodeID, envelope *replicapb.Envelope) bool { return to < 4 && envelope.PollReply != nil }
+	c.dropMessage = func(_, to group.NodeID, envelope *replicapb.Envelope) bool {
+		return to < 4 && envelope.PollReply != nil
+	}
 	startMachines(c.machines...)
 	c.RunFor(50 * time.Millisecond)
 	for _, m := range c.machines[3:] {
@@ -343,4 +345,30 @@ func TestMalformedMessagesAreIgnored(t *testing.T) {
 	leader.Receive(2, []byte{0xFF, 0xFF})
 	c.waitUntilHealthy()
 	require.Equal(t, term, c.getLeader().getStatus().Term)
+}
+
+func TestStuckDiskDoesNotBlockColdStart(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	startMachines(c.machines...)
+	stuck := c.machines[0]
+	stuck.disk.SetStuck(true)
+	c.waitForCommit()
+	require.True(t, stuck.replica.isReplacingState)
+	stuck.disk.SetStuck(false)
+	c.waitUntilHealthy()
+}
+
+func TestColdStartToleratesTwoOldDisks(t *testing.T) {
+	c := startCluster(t, 5)
+	backups := c.cloneDisks()
+	c.isolateMachines(c.machines[3:]...)
+	c.RunFor(200 * time.Millisecond)
+	killMachines(c.machines...)
+	c.healNetwork()
+	c.machines[0].replaceDisk(backups[0])
+	c.machines[1].replaceDisk(backups[1])
+	// The only holder of the last entries is late, but within the wait for all machines.
+	c.Schedule(stragglerTicks*tickPeriod/2, c.machines[2].startProcess)
+	startMachines(c.machines[0], c.machines[1], c.machines[3], c.machines[4])
+	c.waitUntilHealthy()
 }

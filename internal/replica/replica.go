@@ -54,6 +54,7 @@ type Config struct {
 	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
 	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
+
 	// The callbacks are optional, run on either loop, and must not block.
 
 	// OnCreated is called if Create is true, once the replica's initial state is durable.

@@ -1017,9 +1017,8 @@ type PollReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	HasLeader bool                   `protobuf:"varint,2,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	// The replica is frozen or is replacing its state.
-	IsBusy    bool       `protobuf:"varint,3,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
-	Inventory *Inventory `protobuf:"bytes,4,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	IsFrozen  bool                   `protobuf:"varint,3,opt,name=is_frozen,json=isFrozen,proto3" json:"is_frozen,omitempty"`
+	Inventory *Inventory             `protobuf:"bytes,4,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// The greatest ballot or term that the replica knows.
 	HighestBallot uint64 `protobuf:"fixed64,5,opt,name=highest_ballot,json=highestBallot,proto3" json:"highest_ballot,omitempty"`
 	// The remaining fields are set by a member of an epoch.
@@ -1074,9 +1073,9 @@ func (x *PollReply) GetHasLeader() bool {
 	return false
 }
 
-func (x *PollReply) GetIsBusy() bool {
+func (x *PollReply) GetIsFrozen() bool {
 	if x != nil {
-		return x.IsBusy
+		return x.IsFrozen
 	}
 	return false
 }
@@ -1596,12 +1595,12 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\x1c\n" +
 	"\x04Poll\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xd4\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xd8\x02\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\x02 \x01(\bR\thasLeader\x12\x17\n" +
-	"\ais_busy\x18\x03 \x01(\bR\x06isBusy\x12;\n" +
+	"has_leader\x18\x02 \x01(\bR\thasLeader\x12\x1b\n" +
+	"\tis_frozen\x18\x03 \x01(\bR\bisFrozen\x12;\n" +
 	"\tinventory\x18\x04 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\x12%\n" +
 	"\x0ehighest_ballot\x18\x05 \x01(\x06R\rhighestBallot\x12G\n" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12!\n" +

@@ -328,7 +328,7 @@ func (m *PollReply) CloneVT() *PollReply {
 	r := new(PollReply)
 	r.Nonce = m.Nonce
 	r.HasLeader = m.HasLeader
-	r.IsBusy = m.IsBusy
+	r.IsFrozen = m.IsFrozen
 	r.Inventory = m.Inventory.CloneVT()
 	r.HighestBallot = m.HighestBallot
 	r.Configuration = m.Configuration.CloneVT()
@@ -1464,9 +1464,9 @@ func (m *PollReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x22
 	}
-	if m.IsBusy {
+	if m.IsFrozen {
 		i--
-		if m.IsBusy {
+		if m.IsFrozen {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2206,7 +2206,7 @@ func (m *PollReply) SizeVT() (n int) {
 	if m.HasLeader {
 		n += 2
 	}
-	if m.IsBusy {
+	if m.IsFrozen {
 		n += 2
 	}
 	if m.Inventory != nil {
@@ -4641,7 +4641,7 @@ func (m *PollReply) UnmarshalVT(dAtA []byte) error {
 			m.HasLeader = bool(v != 0)
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFrozen", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4658,7 +4658,7 @@ func (m *PollReply) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsBusy = bool(v != 0)
+			m.IsFrozen = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)
@@ -7778,7 +7778,7 @@ func (m *PollReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.HasLeader = bool(v != 0)
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBusy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFrozen", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7795,7 +7795,7 @@ func (m *PollReply) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsBusy = bool(v != 0)
+			m.IsFrozen = bool(v != 0)
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Inventory", wireType)
