@@ -34,7 +34,7 @@ func newClaim(t testing.TB, module testModule, lineCount int, procedureCode stri
 }
 
 func TestLargestClaimsFitDefaultLimits(t *testing.T) {
-	module := loadModule(t, newLoader(t, sandbox.Options{}), buildClaims)
+	module := loadModule(t, sharedLoader, buildClaims)
 	host, in := setUpClaims(t, module), module.newInstance(t)
 	defer in.Close()
 	for _, procedureCode := range []string{"99213", strings.Repeat("9", 1000)} {
@@ -50,7 +50,7 @@ func TestLargestClaimsFitDefaultLimits(t *testing.T) {
 }
 
 func BenchmarkSubmitClaim(b *testing.B) {
-	module := loadModule(b, newLoader(b, sandbox.Options{}), buildClaims)
+	module := loadModule(b, sharedLoader, buildClaims)
 	for _, lineCount := range []int{1, 5, 10, 999} {
 		b.Run(fmt.Sprintf("lines=%d", lineCount), func(b *testing.B) {
 			benchmarkInvoke(b, module, newClaim(b, module, lineCount, "99213"), setUpClaims(b, module))
@@ -101,7 +101,7 @@ func benchmarkInvoke(b *testing.B, module testModule, invocation *execution.Invo
 func BenchmarkLoad(b *testing.B) {
 	artifact, err := buildClaims()
 	require.NoError(b, err)
-	require.NoError(b, newLoader(b, sandbox.Options{}).Verify(artifact))
+	require.NoError(b, sharedLoader.Verify(artifact))
 	for name, directory := range map[string]string{"compile": "", "cached": sharedCacheDirectory} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

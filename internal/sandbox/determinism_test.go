@@ -45,7 +45,7 @@ var scenarios = []struct {
 }
 
 func TestHandlersHaveExpectedOutcomes(t *testing.T) {
-	module := loadModule(t, newLoader(t, sandbox.Options{}), buildNondeterministic)
+	module := loadModule(t, sharedLoader, buildNondeterministic)
 	for _, scenario := range scenarios {
 		t.Run(scenario.handler, func(t *testing.T) {
 			invocation := module.newInvocation(t, scenario.handler, formatRequest(scenario.count))
@@ -65,7 +65,7 @@ func TestHandlersHaveExpectedOutcomes(t *testing.T) {
 
 // A fresh instance stands for a restarted replica, and the interpreter for another CPU.
 func TestReusedInstancesMatchFreshOnes(t *testing.T) {
-	module := loadModule(t, newLoader(t, sandbox.Options{}), buildNondeterministic)
+	module := loadModule(t, sharedLoader, buildNondeterministic)
 	reusedInstances := map[string]sandbox.Instance{}
 	for name, options := range map[string]sandbox.Options{
 		"card reset":  {},
@@ -95,7 +95,7 @@ func TestReusedInstancesMatchFreshOnes(t *testing.T) {
 }
 
 func TestRandomnessDependsOnSeed(t *testing.T) {
-	module := loadModule(t, newLoader(t, sandbox.Options{}), buildNondeterministic)
+	module := loadModule(t, sharedLoader, buildNondeterministic)
 	invokeWithSeed := func(handler string, seed byte) string {
 		invocation := module.newInvocation(t, handler, formatRequest(0))
 		invocation.Seed[31] = seed

@@ -21,8 +21,11 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// sharedCacheDirectory lets the tests compile each module once.
-var sharedCacheDirectory string
+// The shared cache and loader let the tests compile each module once.
+var (
+	sharedCacheDirectory string
+	sharedLoader         *sandbox.Loader
+)
 
 func TestMain(m *testing.M) {
 	var err error
@@ -30,6 +33,8 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(sharedCacheDirectory)
+	sharedLoader = sandbox.NewLoader(sandbox.Options{CacheDirectory: sharedCacheDirectory})
+	defer sharedLoader.Close()
 	m.Run()
 }
 

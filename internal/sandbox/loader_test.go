@@ -62,7 +62,7 @@ type panickingHost struct{ execution.Host }
 func (panickingHost) Put(_, _, _, _ []byte) error { panic("host bug") }
 
 func TestHostFailureIsAnError(t *testing.T) {
-	module := loadModule(t, newLoader(t, sandbox.Options{}), buildNondeterministic)
+	module := loadModule(t, sharedLoader, buildNondeterministic)
 	for _, handler := range []string{"use_globals", "get_output", "clear_outputs"} {
 		host := newMemoryHost()
 		host.err = errTestHost
@@ -77,7 +77,7 @@ func TestHostFailureIsAnError(t *testing.T) {
 }
 
 func TestConcurrentInvocationsAreIsolated(t *testing.T) {
-	module := loadModule(t, newLoader(t, sandbox.Options{}), buildNondeterministic)
+	module := loadModule(t, sharedLoader, buildNondeterministic)
 	invocation := module.newInvocation(t, "iterate_map", formatRequest(0))
 	expected, err := module.Invoke(invocation, newMemoryHost())
 	require.NoError(t, err)
@@ -105,7 +105,7 @@ func (yieldingHost) Put(_, _, _, _ []byte) error {
 
 func TestGuestLoopDoesNotBlockGarbageCollector(t *testing.T) {
 	build := buildVariant(t, func(artifact *wire.Artifact) { artifact.FuelLimit = 10_000_000_000 })
-	module := loadModule(t, newLoader(t, sandbox.Options{}), build)
+	module := loadModule(t, sharedLoader, build)
 	requireWorkingModule(t, module)
 	invocation := module.newInvocation(t, "loop_forever", formatRequest(0))
 	var isFinished atomic.Bool
@@ -133,7 +133,6 @@ func TestVerifyRefusesInvalidArtifacts(t *testing.T) {
 	replaceText := func(original, replacement string) func(*wire.Artifact) {
 		return func(a *wire.Artifact) { a.Wasm = bytes.ReplaceAll(a.Wasm, []byte(original), []byte(replacement)) }
 	}
-	loader := newLoader(t, sandbox.Options{})
 	for expectedMessage, modify := range map[string]func(*wire.Artifact){
 		"manifest differs":            func(a *wire.Artifact) { a.Manifest = a.Manifest[1:] },
 		"sandbox_version is 2":        func(a *wire.Artifact) { a.SandboxVersion = 2 },
@@ -146,10 +145,10 @@ func TestVerifyRefusesInvalidArtifacts(t *testing.T) {
 		"without -ldflags=-s":         replaceText("runtime.rand", "runtime.none"),
 	} {
 		artifact, _ := buildVariant(t, modify)()
-		err := loader.Verify(artifact)
+		err := sharedLoader.Verify(artifact)
 		require.ErrorIs(t, err, sandbox.ErrInvalidModule)
 		require.ErrorContains(t, err, expectedMessage)
-		require.False(t, loader.IsLoaded(execution.ComputeCodeHash(artifact)))
+		require.False(t, sharedLoader.IsLoaded(execution.ComputeCodeHash(artifact)))
 	}
 	for expectedMessage, modify := range map[string]func(*wire.Artifact){
 		"export quorate_warm is missing":                      replaceText("quorate_warm", "quorate_cold"),
