@@ -44,20 +44,21 @@ type Backend interface {
 }
 
 // sendUntilFinal repeats request until its answer is final or ctx ends. It
-// calls done on a goroutine of its own, with the time at which the answer arrived.
-func sendUntilFinal(ctx context.Context, backend Backend, request Request, done func(Answer, time.Time, error)) {
-	backend.Send(ctx, request, func(answer Answer, err error) {
+// calls done outside the Backend's goroutines, with the time at which the answer arrived.
+func (r *Run) sendUntilFinal(ctx context.Context, request Request, done func(Answer, time.Time, error)) {
+	r.backend.Send(ctx, request, func(answer Answer, err error) {
 		if err != nil && ctx.Err() == nil && client.GetCode(err).IsRetryable() {
-			time.AfterFunc(resendDelay, func() { sendUntilFinal(ctx, backend, request, done) })
+			time.AfterFunc(resendDelay, func() { r.sendUntilFinal(ctx, request, done) })
 			return
 		}
-		go done(answer, time.Now(), err)
+		answerTime := time.Now()
+		r.answerQueue.addTask(func() { done(answer, answerTime, err) })
 	})
 }
 
 // sendAll sends buildRequest(i) for each i below count, and passes each final
 // answer to handle, which must be safe for concurrent use. It stops at the first error.
-func sendAll(ctx context.Context, backend Backend, count int, buildRequest func(int) Request, handle func(int, Answer, error) error) error {
+func (r *Run) sendAll(ctx context.Context, count int, buildRequest func(int) Request, handle func(int, Answer, error) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var waitGroup sync.WaitGroup
@@ -66,7 +67,7 @@ func sendAll(ctx context.Context, backend Backend, count int, buildRequest func(
 		semaphore <- struct{}{}
 		waitGroup.Add(1)
 		request := buildRequest(index)
-		sendUntilFinal(ctx, backend, request, func(answer Answer, _ time.Time, err error) {
+		r.sendUntilFinal(ctx, request, func(answer Answer, _ time.Time, err error) {
 			defer waitGroup.Done()
 			if err := handle(index, answer, err); err != nil {
 				cancel(fmt.Errorf("%s: %w", request.Handler, err))

@@ -6,12 +6,19 @@ import (
 	"hash/maphash"
 	"math"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/workload/model"
 )
 
-const recordsPerChunk = 1 << 14
+const (
+	recordsPerChunk = 1 << 14
+	// maxChunkCount allows 2^32 records, or 256 GiB.
+	maxChunkCount    = 1 << 18
+	recordMutexCount = 1024
+)
 
 type recordState uint8
 
@@ -49,22 +56,32 @@ type record struct {
 	state         recordState
 }
 
-// recordTable grows without moving records.
+// recordTable grows without moving records. Its methods are safe for concurrent use.
 type recordTable struct {
-	chunks []*[recordsPerChunk]record
-	count  int
+	chunks [maxChunkCount]atomic.Pointer[[recordsPerChunk]record]
+	count  atomic.Int64
+	// mutexes guard the records, by index modulo their number, so that senders rarely wait.
+	mutexes [recordMutexCount]sync.Mutex
 }
 
-func (t *recordTable) appendRecord() (index int) {
-	if t.count == len(t.chunks)*recordsPerChunk {
-		t.chunks = append(t.chunks, new([recordsPerChunk]record))
-	}
-	t.count++
-	return t.count - 1
-}
+func (t *recordTable) appendRecord() (index int) { return int(t.count.Add(1) - 1) }
 
+func (t *recordTable) getCount() int { return int(t.count.Load()) }
+
+// getRecord is for callers that no answer can race with; others use lockRecord.
 func (t *recordTable) getRecord(index int) *record {
-	return &t.chunks[index/recordsPerChunk][index%recordsPerChunk]
+	chunk := &t.chunks[index/recordsPerChunk]
+	if chunk.Load() == nil {
+		chunk.CompareAndSwap(nil, new([recordsPerChunk]record))
+	}
+	return &chunk.Load()[index%recordsPerChunk]
+}
+
+// lockRecord returns a record and the mutex that the caller must unlock.
+func (t *recordTable) lockRecord(index int) (*record, *sync.Mutex) {
+	mutex := &t.mutexes[index%recordMutexCount]
+	mutex.Lock()
+	return t.getRecord(index), mutex
 }
 
 var digestSeed = maphash.MakeSeed()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -31,24 +32,26 @@ type Completion struct {
 // Run sends one workload to a cluster and keeps a record of every answer.
 // Its methods are safe for concurrent use, except SetUp and Verify.
 type Run struct {
-	backend    Backend
-	generator  *Generator
-	violations violationList
-	inFlight   sync.WaitGroup
-
-	mutex   sync.Mutex
-	records recordTable
+	backend     Backend
+	generator   *Generator
+	violations  violationList
+	answerQueue taskQueue
+	inFlight    sync.WaitGroup
+	records     recordTable
 	// memberLeafBounds holds, for each member, one above its latest acknowledged leaf.
-	memberLeafBounds []uint64
+	memberLeafBounds []atomic.Uint64
+	// identicalRetryCount and expiredRetryCount count the answers to commands that already had a receipt.
+	identicalRetryCount atomic.Int64
+	expiredRetryCount   atomic.Int64
+
+	// receiptMutex guards the fields below, and orders the writes to memberLeafBounds.
+	receiptMutex sync.Mutex
 	// latestReceipts holds each partition's receipt with the greatest tree size.
 	latestReceipts []client.Receipt
 	// sampledReceipts is a uniform sample of all receiptCount receipts.
 	sampledReceipts []client.Receipt
 	sampleRandom    randomStream
 	receiptCount    int
-	// identicalRetryCount and expiredRetryCount count the answers to commands that already had a receipt.
-	identicalRetryCount int
-	expiredRetryCount   int
 }
 
 // NewRun prepares a run whose entities are new to the cluster.
@@ -65,7 +68,7 @@ func NewRun(backend Backend, parameters Parameters) (*Run, error) {
 	return &Run{
 		backend:          backend,
 		generator:        generator,
-		memberLeafBounds: make([]uint64, parameters.MemberCount),
+		memberLeafBounds: make([]atomic.Uint64, parameters.MemberCount),
 		latestReceipts:   make([]client.Receipt, placement.PartitionCount),
 	}, nil
 }
@@ -83,7 +86,7 @@ func (r *Run) SetUp(ctx context.Context) error {
 		provider := map[string]string{"provider_id": r.generator.FormatProviderID(index), "bank_account": formatBankAccount(index)}
 		return Request{r.backend.NewCommandID(), "register_provider", encodeJSON(provider)}
 	}
-	return sendAll(ctx, r.backend, providerCount+r.generator.parameters.MemberCount, buildRequest, func(_ int, answer Answer, err error) error {
+	return r.sendAll(ctx, providerCount+r.generator.parameters.MemberCount, buildRequest, func(_ int, answer Answer, err error) error {
 		return decodeResult(answer, err, nil)
 	})
 }
@@ -95,17 +98,16 @@ func encodeJSON[T model.Enrollment | map[string]string](value T) []byte {
 }
 
 // SendNext sends the next operation and repeats it until its answer is final
-// or ctx ends. It then calls observe, from any goroutine. It blocks only while the Backend does.
+// or ctx ends. It then calls observe, which must not block, from any goroutine.
+// SendNext blocks only while the Backend does.
 func (r *Run) SendNext(ctx context.Context, intendedTime time.Time, observe func(Completion)) {
-	r.mutex.Lock()
 	index := r.records.appendRecord()
-	r.mutex.Unlock()
 	operation := r.generator.GenerateOperation(index)
 	if operation.Kind == KindRetry {
 		index = operation.ClaimIndex
 	}
 	r.inFlight.Add(1)
-	sendUntilFinal(ctx, r.backend, r.prepareRequest(index, operation), func(answer Answer, answerTime time.Time, err error) {
+	r.sendUntilFinal(ctx, r.prepareRequest(index, operation), func(answer Answer, answerTime time.Time, err error) {
 		defer r.inFlight.Done()
 		r.recordAnswer(index, operation, answer, err)
 		observe(Completion{Operation: operation, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err})
@@ -135,17 +137,17 @@ func (r *Run) WaitForAnswers() { r.inFlight.Wait() }
 // ResendCommands sends every command again under its ID. Each receipt and result must be unchanged.
 func (r *Run) ResendCommands(ctx context.Context) error {
 	var indexes []int
-	r.mutex.Lock()
-	for index := range r.records.count {
-		if !r.records.getRecord(index).commandID.IsZero() {
+	for index := range r.records.getCount() {
+		record, mutex := r.records.lockRecord(index)
+		if !record.commandID.IsZero() {
 			indexes = append(indexes, index)
 		}
+		mutex.Unlock()
 	}
-	r.mutex.Unlock()
 	buildRequest := func(position int) Request {
 		return r.prepareRequest(indexes[position], r.generator.GenerateOperation(indexes[position]))
 	}
-	return sendAll(ctx, r.backend, len(indexes), buildRequest, func(position int, answer Answer, err error) error {
+	return r.sendAll(ctx, len(indexes), buildRequest, func(position int, answer Answer, err error) error {
 		r.recordAnswer(indexes[position], r.generator.GenerateOperation(indexes[position]), answer, err)
 		return nil
 	})
@@ -154,11 +156,10 @@ func (r *Run) ResendCommands(ctx context.Context) error {
 // prepareRequest builds the request whose answer goes to the record at index.
 func (r *Run) prepareRequest(index int, operation Operation) (request Request) {
 	request.Handler, request.Body = r.generator.EncodeRequest(operation)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	record := r.records.getRecord(index)
+	record, mutex := r.records.lockRecord(index)
+	defer mutex.Unlock()
 	if operation.Kind.IsRead() {
-		record.leafIndex = r.memberLeafBounds[operation.MemberIndex]
+		record.leafIndex = r.memberLeafBounds[operation.MemberIndex].Load()
 	} else if record.commandID.IsZero() {
 		record.commandID = r.backend.NewCommandID()
 	}
@@ -178,14 +179,13 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 	}
 	receiptDigest := computeDigest(answer.Receipt)
 
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	record := r.records.getRecord(index)
+	record, mutex := r.records.lockRecord(index)
+	defer mutex.Unlock()
 	switch {
 	case operation.Kind.IsRead():
 		record.outcome, record.state = decoded, stateAnswered
 	case isTooOld && record.state == stateAnswered:
-		r.expiredRetryCount++
+		r.expiredRetryCount.Add(1)
 	case isTooOld:
 		record.state = stateTooOld
 	case record.state != stateAnswered:
@@ -196,11 +196,11 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 		r.violations.addf("operation %d: a retry returned another receipt or result: leaf %d, then leaf %d; %+v, then %+v",
 			index, record.leafIndex, answer.Receipt.LeafIndex, record.outcome, decoded)
 	default:
-		r.identicalRetryCount++
+		r.identicalRetryCount.Add(1)
 	}
 }
 
-// recordReceipt checks and notes a command's first receipt. The caller holds the mutex.
+// recordReceipt checks and notes a command's first receipt. The caller holds the record's mutex.
 func (r *Run) recordReceipt(index int, operation Operation, receipt client.Receipt) {
 	commandID := r.records.getRecord(index).commandID
 	if receipt.CommandID != commandID || receipt.Partition != operation.HomePartition || receipt.LeafIndex >= receipt.TreeSize {
@@ -208,7 +208,10 @@ func (r *Run) recordReceipt(index int, operation Operation, receipt client.Recei
 			index, receipt, commandID, operation.HomePartition)
 		return
 	}
-	r.memberLeafBounds[operation.MemberIndex] = max(r.memberLeafBounds[operation.MemberIndex], receipt.LeafIndex+1)
+	r.receiptMutex.Lock()
+	defer r.receiptMutex.Unlock()
+	leafBound := &r.memberLeafBounds[operation.MemberIndex]
+	leafBound.Store(max(leafBound.Load(), receipt.LeafIndex+1))
 	if receipt.TreeSize > r.latestReceipts[receipt.Partition].TreeSize {
 		r.latestReceipts[receipt.Partition] = receipt
 	}

@@ -87,10 +87,10 @@ func (r *Run) Verify(ctx context.Context, options VerifyOptions) (Report, error)
 	v := &verifier{
 		Run:              r,
 		options:          options,
-		report:           Report{IdenticalRetryCount: r.identicalRetryCount, ExpiredRetryCount: r.expiredRetryCount},
+		report:           Report{IdenticalRetryCount: int(r.identicalRetryCount.Load()), ExpiredRetryCount: int(r.expiredRetryCount.Load())},
 		model:            model.New(r.generator.fees),
 		providers:        make([]providerState, r.generator.parameters.ProviderCount),
-		modelPayoutCents: make([]uint32, r.records.count),
+		modelPayoutCents: make([]uint32, r.records.getCount()),
 		reversalTargets:  map[int]bool{},
 		unorderedMembers: map[int]bool{},
 		memberYears:      map[memberYear]string{},
@@ -140,7 +140,7 @@ func (v *verifier) queryAll(ctx context.Context, operations []Operation, handle 
 		request.Handler, request.Body = v.generator.EncodeRequest(operations[index])
 		return request
 	}
-	return sendAll(ctx, v.backend, len(operations), buildRequest, func(index int, answer Answer, err error) error {
+	return v.sendAll(ctx, len(operations), buildRequest, func(index int, answer Answer, err error) error {
 		if err != nil {
 			return err
 		}

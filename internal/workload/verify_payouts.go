@@ -88,7 +88,7 @@ func (v *verifier) readLedgers(ctx context.Context) error {
 
 // checkCallLog checks every call of the run against the claim that it pays.
 func (v *verifier) checkCallLog(ctx context.Context) error {
-	payouts := make([]payoutState, v.records.count)
+	payouts := make([]payoutState, v.records.getCount())
 	runSuffix := []byte("-" + v.generator.runID + `"`)
 	err := gatewaystub.ReadCallLog(v.options.CallLogPath, func(logged *gatewaystub.Call) error {
 		if !bytes.Contains(logged.Body, runSuffix) {
@@ -115,7 +115,7 @@ func (v *verifier) checkCall(call *gatewayCall, payouts []payoutState) error {
 		return errors.New("a payout was sent while delivery was paused")
 	}
 	index, err := strconv.Atoi(strings.TrimPrefix(call.Body.ClaimID, "C"))
-	if err != nil || index < 0 || index >= v.records.count {
+	if err != nil || index < 0 || index >= v.records.getCount() {
 		return errors.New("a payout has no committed claim")
 	}
 	record, operation := v.records.getRecord(index), v.generator.GenerateOperation(index)

@@ -26,7 +26,7 @@ func getMemberYear(operation Operation) memberYear {
 func (v *verifier) resolveTooOldCommands(ctx context.Context) error {
 	var indexes []int
 	reversedClaims := map[int]bool{}
-	for index := range v.records.count {
+	for index := range v.records.getCount() {
 		record, operation := v.records.getRecord(index), v.generator.GenerateOperation(index)
 		switch {
 		case record.state == stateTooOld || record.state == stateRanWithoutReceipt:
@@ -43,7 +43,7 @@ func (v *verifier) resolveTooOldCommands(ctx context.Context) error {
 		claim := v.generator.GenerateClaim(v.generator.GenerateOperation(indexes[position]))
 		return Request{Handler: "get_claim", Body: encodeJSON(map[string]string{"claim_id": claim.ClaimID, "member_id": claim.MemberID})}
 	}
-	err := sendAll(ctx, v.backend, len(indexes), buildRequest, func(position int, answer Answer, err error) error {
+	err := v.sendAll(ctx, len(indexes), buildRequest, func(position int, answer Answer, err error) error {
 		if err == nil && model.Rejection(answer.Rejection) == model.UnknownClaim {
 			return nil
 		}
@@ -114,7 +114,7 @@ func (v *verifier) replayCommands(ctx context.Context) error {
 // groupOperations returns the indexes of the operations that ran.
 func (v *verifier) groupOperations() (partitionCommands [][]int, unorderedCommands, eligibilityReads []int) {
 	partitionCommands = make([][]int, v.generator.GetPartitionCount())
-	for index := range v.records.count {
+	for index := range v.records.getCount() {
 		record, operation := v.records.getRecord(index), v.generator.GenerateOperation(index)
 		if record.state == stateUnanswered {
 			continue
