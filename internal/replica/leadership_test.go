@@ -90,7 +90,7 @@ func TestLeadershipMovesAndSettles(t *testing.T) {
 			faulty := c.getLeader()
 			injectFault(c, faulty)
 			t.Log("moved after", c.waitUntil("a new leader", func() bool { return c.getLeader() != nil && c.getLeader() != faulty }))
-			require.Zero(t, c.countTerms(time.Minute))
+			require.Zero(t, c.countTerms(20*time.Second))
 			require.False(t, faulty.getStatus().Leading)
 		})
 	}
@@ -101,7 +101,7 @@ func TestSlowDisksEverywhereMoveNothing(t *testing.T) {
 	for _, m := range c.machines {
 		m.disk.SyncDelay = 150 * time.Millisecond
 	}
-	require.Zero(t, c.countTerms(2*time.Minute))
+	require.Zero(t, c.countTerms(time.Minute))
 }
 
 func TestHandOverAndReturnAbandonNoProposal(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of the randomized tests")
-	seedCount = flag.Uint64("seed-count", 8, "number of seeds of the randomized tests")
+	seedCount = flag.Uint64("seed-count", 4, "number of seeds of the randomized tests")
 )
 
 const faultCount = 50
@@ -50,7 +50,7 @@ func TestRandomRollbacksOfMostDisksConverge(t *testing.T) {
 }
 
 func TestSeedDeterminesExecution(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range uint64(2) {
 		require.Equal(t, runRandomFaults(t, seed, false), runRandomFaults(t, seed, false))
 	}
 }

@@ -372,3 +372,23 @@ func TestColdStartToleratesTwoOldDisks(t *testing.T) {
 	startMachines(c.machines[0], c.machines[1], c.machines[3], c.machines[4])
 	c.waitUntilHealthy()
 }
+
+// The others enter the epoch but never receive its first entry, so they must begin another one.
+func TestNoElectionWithoutEpochEntry(t *testing.T) {
+	c := startCluster(t, 5)
+	killMachines(c.machines...)
+	var winner group.NodeID
+	var lostEpoch uint64
+	c.dropMessage = func(from, _ group.NodeID, envelope *replicapb.Envelope) bool {
+		if begin := envelope.Begin; begin != nil && winner == 0 {
+			winner, lostEpoch = getNodeID(begin.Winner), begin.Epoch.Id
+		}
+		return from == winner && envelope.Begin == nil
+	}
+	startMachines(c.machines...)
+	c.waitForCommit()
+	require.Len(t, c.history.epochs, 2)
+	require.Greater(t, c.history.epochs[1].ID, lostEpoch)
+	c.healNetwork()
+	c.waitUntilHealthy()
+}
