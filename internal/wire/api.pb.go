@@ -1538,6 +1538,8 @@ func (x *RequestBatch) GetRequests() []*Request {
 	return nil
 }
 
+// Within a batch, a CODE_OK response without a session token has the token of
+// the one before it. A node sends a batch, empty if need be, at once and then every 200 ms.
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`

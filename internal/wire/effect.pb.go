@@ -435,8 +435,10 @@ type OutboxState struct {
 	// If not zero, commands from this log time on may have been lost after they
 	// paid. Every intent then counts as possibly sent at this time.
 	ReconcileSinceUnixNanos int64 `protobuf:"varint,10,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// No leader has sent an intent beyond the window that this sequence opens.
+	ReservedSequence uint64 `protobuf:"varint,11,opt,name=reserved_sequence,json=reservedSequence,proto3" json:"reserved_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -535,6 +537,13 @@ func (x *OutboxState) GetPaused() bool {
 func (x *OutboxState) GetReconcileSinceUnixNanos() int64 {
 	if x != nil {
 		return x.ReconcileSinceUnixNanos
+	}
+	return 0
+}
+
+func (x *OutboxState) GetReservedSequence() uint64 {
+	if x != nil {
+		return x.ReservedSequence
 	}
 	return 0
 }
@@ -766,7 +775,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x123\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xaa\x03\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xd7\x03\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -778,7 +787,8 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x0edeclined_count\x18\b \x01(\x04R\rdeclinedCount\x12\x16\n" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\n" +
-	" \x01(\x03R\x17reconcileSinceUnixNanos\"\xc2\x01\n" +
+	" \x01(\x03R\x17reconcileSinceUnixNanos\x12+\n" +
+	"\x11reserved_sequence\x18\v \x01(\x04R\x10reservedSequence\"\xc2\x01\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +

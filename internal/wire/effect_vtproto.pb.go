@@ -93,6 +93,7 @@ func (m *OutboxState) CloneVT() *OutboxState {
 	r.DeclinedCount = m.DeclinedCount
 	r.Paused = m.Paused
 	r.ReconcileSinceUnixNanos = m.ReconcileSinceUnixNanos
+	r.ReservedSequence = m.ReservedSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -380,6 +381,11 @@ func (m *OutboxState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedSequence))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ReconcileSinceUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReconcileSinceUnixNanos))
@@ -738,6 +744,9 @@ func (m *OutboxState) SizeVT() (n int) {
 	}
 	if m.ReconcileSinceUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReconcileSinceUnixNanos))
+	}
+	if m.ReservedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1634,6 +1643,25 @@ func (m *OutboxState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReconcileSinceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedSequence", wireType)
+			}
+			m.ReservedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2959,6 +2987,25 @@ func (m *OutboxState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReconcileSinceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedSequence", wireType)
+			}
+			m.ReservedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservedSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -179,6 +179,7 @@ type Item struct {
 	//	*Item_EffectOperation
 	//	*Item_StageModule
 	//	*Item_ActivateModule
+	//	*Item_Reservation
 	Operation     isItem_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -284,6 +285,15 @@ func (x *Item) GetActivateModule() *wire.ActivateModule {
 	return nil
 }
 
+func (x *Item) GetReservation() *Reservation {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_Reservation); ok {
+			return x.Reservation
+		}
+	}
+	return nil
+}
+
 type isItem_Operation interface {
 	isItem_Operation()
 }
@@ -317,6 +327,10 @@ type Item_ActivateModule struct {
 	ActivateModule *wire.ActivateModule `protobuf:"bytes,7,opt,name=activate_module,json=activateModule,proto3,oneof"`
 }
 
+type Item_Reservation struct {
+	Reservation *Reservation `protobuf:"bytes,8,opt,name=reservation,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -331,6 +345,61 @@ func (*Item_StageModule) isItem_Operation() {}
 
 func (*Item_ActivateModule) isItem_Operation() {}
 
+func (*Item_Reservation) isItem_Operation() {}
+
+// Reservation raises an outbox's reserved_sequence.
+type Reservation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Reservation) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Reservation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
 // ChannelCursor is a point in a channel: a message count and the running hash there.
 type ChannelCursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +411,7 @@ type ChannelCursor struct {
 
 func (x *ChannelCursor) Reset() {
 	*x = ChannelCursor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +423,7 @@ func (x *ChannelCursor) String() string {
 func (*ChannelCursor) ProtoMessage() {}
 
 func (x *ChannelCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +436,7 @@ func (x *ChannelCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelCursor.ProtoReflect.Descriptor instead.
 func (*ChannelCursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChannelCursor) GetSequence() uint64 {
@@ -407,7 +476,7 @@ type ChannelBatch struct {
 
 func (x *ChannelBatch) Reset() {
 	*x = ChannelBatch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +488,7 @@ func (x *ChannelBatch) String() string {
 func (*ChannelBatch) ProtoMessage() {}
 
 func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +501,7 @@ func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBatch.ProtoReflect.Descriptor instead.
 func (*ChannelBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChannelBatch) GetSender() uint32 {
@@ -504,7 +573,7 @@ type ChannelMessage struct {
 
 func (x *ChannelMessage) Reset() {
 	*x = ChannelMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +585,7 @@ func (x *ChannelMessage) String() string {
 func (*ChannelMessage) ProtoMessage() {}
 
 func (x *ChannelMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +598,7 @@ func (x *ChannelMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelMessage.ProtoReflect.Descriptor instead.
 func (*ChannelMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChannelMessage) GetBody() isChannelMessage_Body {
@@ -596,7 +665,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +677,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +690,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -693,7 +762,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +774,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +787,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Read) GetKey() []byte {
@@ -760,7 +829,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +841,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +854,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Row) GetKey() []byte {
@@ -824,7 +893,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +905,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +918,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -955,7 +1024,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1036,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1049,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -1058,7 +1127,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1139,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1152,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -1128,7 +1197,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1209,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1222,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -1196,7 +1265,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1277,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1290,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1254,7 +1323,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1335,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1348,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -1335,7 +1404,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1416,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1429,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -1391,7 +1460,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1472,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1485,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -1459,7 +1528,7 @@ type RootReport struct {
 
 func (x *RootReport) Reset() {
 	*x = RootReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1540,7 @@ func (x *RootReport) String() string {
 func (*RootReport) ProtoMessage() {}
 
 func (x *RootReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1553,7 @@ func (x *RootReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootReport.ProtoReflect.Descriptor instead.
 func (*RootReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RootReport) GetEpoch() uint64 {
@@ -1520,7 +1589,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xc5\x03\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\x87\x04\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -1528,8 +1597,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\reffect_result\x18\x04 \x01(\v2\x18.quorate.v1.EffectResultH\x00R\feffectResult\x12H\n" +
 	"\x10effect_operation\x18\x05 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x06 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
-	"\x0factivate_module\x18\a \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModuleB\v\n" +
-	"\toperation\"?\n" +
+	"\x0factivate_module\x18\a \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x12@\n" +
+	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservationB\v\n" +
+	"\toperation\"C\n" +
+	"\vReservation\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xc6\x02\n" +
@@ -1649,71 +1722,73 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(*Entry)(nil),                // 1: quorate.core.v1.Entry
 	(*Item)(nil),                 // 2: quorate.core.v1.Item
-	(*ChannelCursor)(nil),        // 3: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 4: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 5: quorate.core.v1.ChannelMessage
-	(*Attempt)(nil),              // 6: quorate.core.v1.Attempt
-	(*Read)(nil),                 // 7: quorate.core.v1.Read
-	(*Row)(nil),                  // 8: quorate.core.v1.Row
-	(*Outcome)(nil),              // 9: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 10: quorate.core.v1.Metadata
-	(*Epoch)(nil),                // 11: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 12: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 13: quorate.core.v1.Hold
-	(*Channel)(nil),              // 14: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 15: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 16: quorate.core.v1.PeerMessage
-	(*RootReport)(nil),           // 17: quorate.core.v1.RootReport
-	(*wire.Command)(nil),         // 18: quorate.v1.Command
-	(*wire.Query)(nil),           // 19: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 20: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 21: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 22: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 23: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 24: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 25: quorate.v1.Intent
-	(*wire.Receipt)(nil),         // 26: quorate.v1.Receipt
+	(*Reservation)(nil),          // 3: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),        // 4: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),         // 5: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),       // 6: quorate.core.v1.ChannelMessage
+	(*Attempt)(nil),              // 7: quorate.core.v1.Attempt
+	(*Read)(nil),                 // 8: quorate.core.v1.Read
+	(*Row)(nil),                  // 9: quorate.core.v1.Row
+	(*Outcome)(nil),              // 10: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 11: quorate.core.v1.Metadata
+	(*Epoch)(nil),                // 12: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 13: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 14: quorate.core.v1.Hold
+	(*Channel)(nil),              // 15: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 16: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 17: quorate.core.v1.PeerMessage
+	(*RootReport)(nil),           // 18: quorate.core.v1.RootReport
+	(*wire.Command)(nil),         // 19: quorate.v1.Command
+	(*wire.Query)(nil),           // 20: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 21: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 22: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 23: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 24: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 25: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 26: quorate.v1.Intent
+	(*wire.Receipt)(nil),         // 27: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	18, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	19, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	4,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	20, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	21, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	22, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	23, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	3,  // 8: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	3,  // 9: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	6,  // 10: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	9,  // 11: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	18, // 12: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	7,  // 13: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	7,  // 14: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	8,  // 15: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 16: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	7,  // 17: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	24, // 18: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	8,  // 19: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	25, // 20: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	26, // 21: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	24, // 22: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	6,  // 23: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	3,  // 24: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	3,  // 25: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	3,  // 26: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 27: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	17, // 28: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	19, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	20, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	5,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	21, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	22, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	23, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	24, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	3,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	4,  // 9: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 10: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 11: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	10, // 12: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	19, // 13: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	8,  // 14: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	8,  // 15: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	9,  // 16: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 17: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	8,  // 18: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	25, // 19: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	9,  // 20: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	26, // 21: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	27, // 22: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	25, // 23: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	7,  // 24: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	4,  // 25: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 26: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 27: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	5,  // 28: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	18, // 29: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -1729,8 +1804,9 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_EffectOperation)(nil),
 		(*Item_StageModule)(nil),
 		(*Item_ActivateModule)(nil),
+		(*Item_Reservation)(nil),
 	}
-	file_internal_core_corepb_core_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_core_corepb_core_proto_msgTypes[5].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
 		(*ChannelMessage_Outcome)(nil),
 	}
@@ -1740,7 +1816,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,141 @@
+package core
+
+import (
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// call is a request that has been validated against one module version.
+type call struct {
+	// command.Id is empty for a query.
+	command *wire.Command
+	version *moduleVersion
+	handler *schema.Handler
+	// declared are the declared entities; the first is the home.
+	declared []schema.Access
+}
+
+func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
+
+// getLastEntity returns the entity on whose partition the handler runs.
+func (c *call) getLastEntity() string { return c.declared[len(c.declared)-1].Entity }
+
+// resolveCall validates command against version. If it fails, the Result is the refusal.
+func resolveCall(command *wire.Command, version *moduleVersion) (call, Result) {
+	if version == nil {
+		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "module is not deployed")
+	}
+	expectedKind, kindName := wire.HandlerKind_HANDLER_KIND_COMMAND, "command"
+	if len(command.Id) == 0 {
+		expectedKind, kindName = wire.HandlerKind_HANDLER_KIND_QUERY, "query"
+	}
+	handler := version.GetHandler(command.Handler)
+	if handler == nil || handler.Kind != expectedKind {
+		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "the active version of module %s has no such %s", version.Manifest.Module, kindName)
+	}
+	declared, err := handler.Resolve(command.Payload)
+	if err != nil {
+		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+	}
+	if declared[0].Entity != command.Home {
+		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
+	}
+	return call{command, version, handler, declared}, Result{}
+}
+
+// resolveActiveCall is resolveCall on the home partition, with the active version.
+func (m *Machine) resolveActiveCall(command *wire.Command) (call, Result) {
+	if !m.isLocal(command.Home) {
+		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", m.config.Partition)
+	}
+	return resolveCall(command, m.getActiveVersion(command.Module))
+}
+
+func (m *Machine) getPartition(entity string) group.ID {
+	return m.config.Placement.GetPartition(entity)
+}
+
+func (m *Machine) isLocal(entity string) bool { return m.getPartition(entity) == m.config.Partition }
+
+func (m *Machine) areAllLocal(accesses []schema.Access) bool {
+	for _, access := range accesses {
+		if !m.isLocal(access.Entity) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Machine) applyCommand(command *wire.Command) Result {
+	// Dedup precedes validation, so that a retry works across a deployment.
+	identity := m.identifyCommand(command)
+	if result, found := m.findEarlierResult(identity); found {
+		return result
+	}
+	return m.beginCall(command, identity)
+}
+
+func convertQuery(query *wire.Query) *wire.Command {
+	return &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home}
+}
+
+func (m *Machine) applyQuery(query *wire.Query) Result {
+	return m.beginCall(convertQuery(query), requestIdentity{})
+}
+
+// beginCall runs command here if it needs no other partition, and otherwise begins an attempt.
+func (m *Machine) beginCall(command *wire.Command, identity requestIdentity) Result {
+	resolved, refusal := m.resolveActiveCall(command)
+	if refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
+	var discovered []*corepb.Read
+	if m.areAllLocal(resolved.declared[1:]) {
+		seed := m.deriveSeed()
+		outcome := m.execute(&resolved, nil, m.metadata.LogUnixNanos, seed)
+		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
+			return m.finishCall(&resolved, identity, outcome, seed, m.workspace.lockedEntity)
+		}
+		discovered = []*corepb.Read{outcome.MissingRead}
+	}
+	return m.beginAttempt(&resolved, identity, discovered, 0)
+}
+
+// finishCall turns the final outcome of a call into its answer, on the home partition.
+func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.Outcome, seed audit.Hash, lockedEntity string) Result {
+	switch {
+	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD:
+		// Without a record, a retry could run after a deployment had changed its decider.
+		m.addDedupRecord(identity, &corepb.DedupRecord{})
+		return refuseBeforeFence()
+	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
+		return Result{Conflict: true, LockedEntity: lockedEntity}
+	case c.isQuery():
+		receipt := &wire.Receipt{CodeHash: c.version.codeHash[:]}
+		return Result{Record: &corepb.DedupRecord{Result: outcome.Result, Rejection: outcome.Rejection, Receipt: receipt}}
+	}
+	return m.commitRequest(identity, &leafInput{
+		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
+	})
+}
+
+// RunQuery runs query on this replica's state and changes nothing. Of the
+// Result's receipt, only the code hash is set. It returns false if the query
+// needs another partition, and so must be proposed. Check Err afterwards.
+func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (Result, bool) {
+	resolved, refusal := m.resolveActiveCall(convertQuery(query))
+	if refusal.Code != wire.Code_CODE_OK {
+		return refusal, true
+	}
+	if !m.areAllLocal(resolved.declared[1:]) {
+		return Result{}, false
+	}
+	outcome := m.execute(&resolved, nil, max(unixNanos, m.metadata.LogUnixNanos), seed)
+	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
+		return Result{}, false
+	}
+	return m.finishCall(&resolved, requestIdentity{}, outcome, seed, m.workspace.lockedEntity), true
+}

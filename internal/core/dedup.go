@@ -1,0 +1,185 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	nanosPerMillisecond = 1_000_000
+	// idToleranceNanos is how far a command ID may be ahead of log time.
+	idToleranceNanos = 1000 * nanosPerMillisecond
+	// The floor rises by retention/collectionsPerRetention, and at least by
+	// minCollectionNanos, between two deletions of dedup records.
+	collectionsPerRetention = 1024
+	minCollectionNanos      = 1000 * nanosPerMillisecond
+	commandIDBytes          = 16
+)
+
+var (
+	stepReplay      = probe.NewStep("core.replay_receipt")
+	stepJoinAttempt = probe.NewStep("core.join_attempt")
+	stepBelowFloor  = probe.NewStep("core.refuse_below_floor")
+	stepBeforeFence = probe.NewStep("core.refuse_before_fence")
+	stepCollect     = probe.NewStep("core.collect_dedup_records")
+)
+
+// requestIdentity is what dedup knows of a request.
+type requestIdentity struct {
+	id []byte
+	// dedupKey is the store key of the request's record.
+	dedupKey    string
+	requestHash audit.Hash
+}
+
+func makeDedupKey(id []byte, home string) string {
+	return string(rune(dedupPrefix)) + string(id) + home
+}
+
+func (m *Machine) identifyCommand(command *wire.Command) requestIdentity {
+	requestHash := m.digester.AddString(command.Module).AddString(command.Handler).AddBytes(command.Payload).Sum()
+	return requestIdentity{command.Id, makeDedupKey(command.Id, command.Home), requestHash}
+}
+
+// getIDMillis returns the timestamp of a UUIDv7.
+func getIDMillis(id []byte) int64 { return int64(binary.BigEndian.Uint64(id) >> 16) }
+
+func isStampedBefore(id []byte, unixNanos int64) bool {
+	return getIDMillis(id) < unixNanos/nanosPerMillisecond
+}
+
+// findEarlierResult returns the answer to a request that must not run, and whether there is one.
+func (m *Machine) findEarlierResult(identity requestIdentity) (Result, bool) {
+	id := identity.id
+	if len(id) != commandIDBytes || id[6]>>4 != 7 {
+		return refuse(wire.Code_CODE_INVALID_REQUEST, "command ID is not a UUIDv7"), true
+	}
+	// Pending attempts come first: the floor may have passed them.
+	if pending := m.holds.byDedupKey[identity.dedupKey]; pending != nil {
+		if pending.identity.requestHash != identity.requestHash {
+			return refuseIDConflict(), true
+		}
+		stepJoinAttempt.Record()
+		return Result{PendingAttempt: pending.Attempt.Number, Replayed: true}, true
+	}
+	if isStampedBefore(id, m.metadata.FloorUnixNanos) {
+		stepBelowFloor.Record()
+		return refuse(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
+	}
+	if record := m.readDedupRecord(identity.dedupKey); record != nil {
+		switch {
+		case !bytes.Equal(record.RequestHash, identity.requestHash[:]):
+			return refuseIDConflict(), true
+		case record.Receipt == nil:
+			return refuseBeforeFence(), true
+		}
+		stepReplay.Record()
+		return Result{Record: record, Replayed: true}, true
+	}
+	if m.isBeforeFence(id) {
+		return refuseBeforeFence(), true
+	}
+	if aheadMillis := getIDMillis(id) - m.metadata.LogUnixNanos/nanosPerMillisecond; aheadMillis > idToleranceNanos/nanosPerMillisecond {
+		return refuse(wire.Code_CODE_CLOCK_SKEW, "command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
+	}
+	return Result{}, false
+}
+
+// isBeforeFence reports whether a command with id may have run in history that this partition has lost.
+func (m *Machine) isBeforeFence(id []byte) bool {
+	return isStampedBefore(id, m.metadata.FenceUnixNanos)
+}
+
+func refuseIDConflict() Result {
+	return refuse(wire.Code_CODE_ID_CONFLICT, "command ID was used with a different request")
+}
+
+func refuseBeforeFence() Result {
+	stepBeforeFence.Record()
+	return refuse(wire.Code_CODE_TOO_OLD, "command ID is older than the last cold start of a partition that it needs")
+}
+
+func (m *Machine) readDedupRecord(dedupKey string) *corepb.DedupRecord {
+	if record := m.entry.records[dedupKey]; record != nil {
+		return record
+	}
+	m.keyBuffer = append(m.keyBuffer[:0], dedupKey...)
+	value := m.store.Get(m.keyBuffer)
+	if value == nil {
+		return nil
+	}
+	record := &corepb.DedupRecord{}
+	m.decodeRecord(m.keyBuffer, value, record)
+	return record
+}
+
+// addDedupRecord makes record the answer to identity from now on.
+func (m *Machine) addDedupRecord(identity requestIdentity, record *corepb.DedupRecord) {
+	record.RequestHash = bytes.Clone(identity.requestHash[:])
+	m.entry.records[identity.dedupKey] = record
+	m.entry.recordKeys = append(m.entry.recordKeys, identity.dedupKey)
+}
+
+// storeDedupRecords completes the entry's receipts with its root, and stores them.
+func (m *Machine) storeDedupRecords() {
+	for _, dedupKey := range m.entry.recordKeys {
+		record := m.entry.records[dedupKey]
+		delete(m.entry.records, dedupKey)
+		if record.Receipt != nil {
+			record.Receipt.TreeSize, record.Receipt.AuditRoot = m.tree.GetSize(), m.tree.GetRoot()
+		}
+		m.keyBuffer = append(m.keyBuffer[:0], dedupKey...)
+		// A record below the floor would never be read or collected.
+		if !isStampedBefore(m.keyBuffer[1:], m.metadata.FloorUnixNanos) {
+			m.writeRecord(m.keyBuffer, record)
+			m.metadata.DedupRecordCount++
+		}
+	}
+	m.entry.recordKeys = m.entry.recordKeys[:0]
+}
+
+// advanceFloor lets the floor follow log time, but by no more than
+// elapsedNanos, so that a clock that jumps ahead cannot expire live IDs.
+func (m *Machine) advanceFloor(elapsedNanos, retentionNanos int64) {
+	metadata := m.metadata
+	target := metadata.LogUnixNanos - retentionNanos
+	if metadata.FloorUnixNanos == 0 {
+		metadata.FloorUnixNanos = max(target, 1)
+		metadata.CollectedUnixNanos = metadata.FloorUnixNanos
+	}
+	metadata.FloorUnixNanos = max(metadata.FloorUnixNanos, min(target, metadata.FloorUnixNanos+elapsedNanos))
+	if metadata.FloorUnixNanos-metadata.CollectedUnixNanos >= GetCollectionIntervalNanos(retentionNanos) {
+		m.collectDedupRecords()
+	}
+}
+
+// GetCollectionIntervalNanos returns how far the floor rises between two deletions.
+func GetCollectionIntervalNanos(retentionNanos int64) int64 {
+	return max(retentionNanos/collectionsPerRetention, minCollectionNanos)
+}
+
+// HasDedupRecords reports whether a rise of the floor could free storage.
+func (m *Machine) HasDedupRecords() bool { return m.metadata.DedupRecordCount > 0 }
+
+func (m *Machine) collectDedupRecords() {
+	makeBound := func(unixNanos int64) []byte {
+		return binary.BigEndian.AppendUint64([]byte{dedupPrefix}, uint64(unixNanos/nanosPerMillisecond)<<16)
+	}
+	start, end := makeBound(m.metadata.CollectedUnixNanos), makeBound(m.metadata.FloorUnixNanos)
+	m.metadata.CollectedUnixNanos = m.metadata.FloorUnixNanos
+	var recordCount uint64
+	m.store.Scan(start, end, func(_, _ []byte) bool {
+		recordCount++
+		return true
+	})
+	if recordCount > 0 {
+		stepCollect.Record()
+		m.store.DeleteRange(start, end)
+		m.metadata.DedupRecordCount -= recordCount
+	}
+}

@@ -1,0 +1,94 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+var (
+	stepLockConflict = probe.NewStep("core.lock_conflict")
+	stepMissingRead  = probe.NewStep("core.missing_read")
+)
+
+// The errors with which a workspace ends a handler.
+var (
+	errLocked      = errors.New("entity is locked")
+	errMissingRead = errors.New("row is on another partition")
+)
+
+// ruleError is a handler's violation of a rule or limit. It is a committed result.
+type ruleError string
+
+func (e ruleError) Error() string { return string(e) }
+
+func newRuleError(format string, arguments ...any) error {
+	return ruleError(fmt.Sprintf(format, arguments...))
+}
+
+// execute runs a handler over the local rows and those in fetched. It changes
+// nothing: the outcome holds the writes and intents of every partition.
+func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	space := &m.workspace
+	space.reset(m, c, fetched)
+	space.invocation = execution.Invocation{HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed}
+	copy(space.invocation.CommandID[:], c.command.Id)
+
+	var returned execution.Outcome
+	program, err := m.config.Loader.Load(c.version.codeHash, func() (*wire.Artifact, error) { return m.readArtifact(c.version) })
+	if err == nil {
+		returned, err = program.Invoke(&space.invocation, space)
+	}
+	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: unixNanos}
+	switch {
+	case err != nil:
+		m.describeInterruption(outcome, err)
+	case returned.Rejection != nil:
+		outcome.Rejection = returned.Rejection
+	default:
+		outcome.Result, outcome.Writes, outcome.Intents = returned.Result, space.writes, space.intents
+	}
+	return outcome
+}
+
+// describeInterruption fills outcome for a handler that err has ended.
+func (m *Machine) describeInterruption(outcome *corepb.Outcome, err error) {
+	if violation, isViolation := errors.AsType[ruleError](err); isViolation {
+		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: string(violation)}
+		return
+	}
+	outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT
+	switch {
+	case errors.Is(err, errLocked):
+		stepLockConflict.Record()
+	case errors.Is(err, errMissingRead):
+		stepMissingRead.Record()
+		outcome.Status, outcome.MissingRead = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, m.workspace.missingRead
+	default:
+		m.recordFault(fmt.Errorf("run a handler at log index %d: %w", m.appliedIndex, err))
+	}
+}
+
+// performRead returns the local rows that read selects. A range read stops
+// early once it has passed the handler's limit on bytes read.
+func (m *Machine) performRead(read *corepb.Read) []*corepb.Row {
+	if read.Limit == 0 {
+		if value := m.store.Get(read.Key); value != nil {
+			return []*corepb.Row{{Value: value}}
+		}
+		return nil
+	}
+	var rows []*corepb.Row
+	byteCount := 0
+	m.store.Scan(read.Key, read.End, func(key, value []byte) bool {
+		rows = append(rows, &corepb.Row{Key: append([]byte(nil), key...), Value: append([]byte(nil), value...)})
+		byteCount += len(key) + len(value)
+		return len(rows) < int(read.Limit) && byteCount <= maxReadBytes
+	})
+	return rows
+}

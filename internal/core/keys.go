@@ -1,0 +1,119 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// The first byte of each key, followed by: the rest of the key -> the value.
+// Integers are big-endian, and 0 is a NUL separator.
+const (
+	activePrefix   = 'a' // module -> ActivateModule
+	channelPrefix  = 'c' // peer -> Channel
+	dedupPrefix    = 'd' // command ID, home entity -> DedupRecord
+	epochPrefix    = 'e' // epoch ID -> Epoch
+	manifestPrefix = 'f' // code hash -> Manifest
+	holdPrefix     = 'h' // home partition, attempt number -> Hold
+	pendingPrefix  = 'i' // gateway, 0, sequence -> pending Intent
+	parkedPrefix   = 'j' // gateway, 0, sequence -> Intent in any other state
+	metadataKey    = 'm' // -> Metadata
+	outboxPrefix   = 'o' // gateway -> OutboxState
+	positionsKey   = 'p' // -> session vector
+	messagePrefix  = 'q' // peer, sequence -> StoredMessage
+	rowPrefix      = 'r' // entity, 0, table, 0, row key -> rowFormat, row
+	callbackPrefix = 'w' // entity, 0, key of a parked intent -> that key
+)
+
+// The second byte of keys under kv.LedgerPrefix, besides the audit tree's.
+const (
+	ledgerArtifactPrefix = 'a' // code hash -> compressed Artifact
+	ledgerEntryPrefix    = 'e' // log index, suffix -> Entry or Epoch
+	ledgerItemsSuffix    = 'i'
+	ledgerEpochSuffix    = 'e'
+)
+
+// rowFormat begins every stored row, so that an empty row has a value.
+const rowFormat = 1
+
+// effectKeyTable holds the effect keys that an entity has emitted. No module can name it.
+const effectKeyTable = ""
+
+type text interface{ string | []byte }
+
+func appendRowKey[T text](buffer []byte, entity, table, key T) []byte {
+	buffer = append(append(append(buffer, rowPrefix), entity...), 0)
+	return append(append(append(buffer, table...), 0), key...)
+}
+
+// makeLockKey returns the key of a row that never exists. Reading it locks entity.
+func makeLockKey(entity string) []byte { return appendRowKey(nil, entity, effectKeyTable, "") }
+
+// getRowEntity returns the entity in a row's key.
+func getRowEntity(key []byte) string { return string(key[1:bytes.IndexByte(key, 0)]) }
+
+func makeLedgerKey(index uint64, suffix byte) []byte {
+	key := append(make([]byte, 0, 11), kv.LedgerPrefix, ledgerEntryPrefix)
+	return append(binary.BigEndian.AppendUint64(key, index), suffix)
+}
+
+func makeArtifactKey(codeHash []byte) []byte {
+	return append([]byte{kv.LedgerPrefix, ledgerArtifactPrefix}, codeHash...)
+}
+
+func makeChannelKey(peer group.ID) []byte {
+	return binary.BigEndian.AppendUint16([]byte{channelPrefix}, uint16(peer))
+}
+
+// makeSequenceKey returns the key of a channel message or of a hold.
+func makeSequenceKey(prefix byte, partition group.ID, sequence uint64) []byte {
+	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, 11), prefix), uint16(partition))
+	return binary.BigEndian.AppendUint64(key, sequence)
+}
+
+func makeIntentKey(prefix byte, gateway string, sequence uint64) []byte {
+	key := append(append(make([]byte, 0, 10+len(gateway)), prefix), gateway...)
+	return binary.BigEndian.AppendUint64(append(key, 0), sequence)
+}
+
+type decodable interface {
+	UnmarshalVT(encoded []byte) error
+}
+
+func (m *Machine) decodeRecord(key, value []byte, record decodable) {
+	if err := record.UnmarshalVT(value); err != nil {
+		m.recordFault(fmt.Errorf("decode %T under key prefix %q: %w", record, key[0], err))
+	}
+}
+
+// readRecord decodes the value of key into record, and reports whether key exists.
+func (m *Machine) readRecord(key []byte, record decodable) bool {
+	value := m.store.Get(key)
+	if value != nil {
+		m.decodeRecord(key, value, record)
+	}
+	return value != nil
+}
+
+func (m *Machine) writeRecord(key []byte, record wire.Message) {
+	m.store.Set(key, wire.Marshal(record))
+}
+
+// readAll decodes every value under prefix, in key order.
+func readAll[T any, P interface {
+	*T
+	decodable
+}](m *Machine, prefix byte) []P {
+	var records []P
+	m.store.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
+		record := P(new(T))
+		m.decodeRecord(key, value, record)
+		records = append(records, record)
+		return true
+	})
+	return records
+}

@@ -1,0 +1,96 @@
+package core
+
+import (
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// leafInput is what one audit leaf binds.
+type leafInput struct {
+	kind        audit.LeafKind
+	commandID   []byte
+	codeHash    []byte
+	requestHash audit.Hash
+	seed        audit.Hash
+	unixNanos   int64
+	// outcome holds the result and the changes; nil if there are none.
+	outcome *corepb.Outcome
+}
+
+// deriveSeed returns the entry's next seed. One seed reveals nothing about another.
+func (m *Machine) deriveSeed() audit.Hash {
+	m.entry.seedCount++
+	return m.digester.AddBytes(m.entry.seed).AddUint64(m.entry.seedCount).Sum()
+}
+
+func (m *Machine) appendLeaf(input *leafInput) (uint64, audit.Hash) {
+	leaf := audit.Leaf{
+		Kind:      input.kind,
+		Partition: uint16(m.config.Partition),
+		Epoch:     m.GetEpoch(),
+		LogIndex:  m.appliedIndex,
+		UnixNanos: input.unixNanos,
+	}
+	copy(leaf.CommandID[:], input.commandID)
+	copy(leaf.CodeHash[:], input.codeHash)
+	salt := m.digester.AddString("salt").AddBytes(input.seed[:]).Sum()
+	copy(leaf.Salt[:], salt[:])
+
+	outcome := input.outcome
+	leaf.RequestDigest = m.digester.AddBytes(leaf.Salt[:]).AddBytes(input.requestHash[:]).Sum()
+	leaf.ResultDigest = m.digester.AddBytes(leaf.Salt[:]).AddBytes(outcome.GetResult()).
+		AddString(outcome.GetRejection().GetCode()).AddString(outcome.GetRejection().GetMessage()).Sum()
+	m.digester.AddBytes(input.seed[:]).AddUint64(uint64(len(outcome.GetWrites())))
+	for _, write := range outcome.GetWrites() {
+		m.digester.AddBytes(write.Key).AddBytes(write.Value)
+	}
+	for _, intent := range outcome.GetIntents() {
+		m.digester.AddString(intent.Key).AddString(intent.Gateway).AddBytes(intent.Payload)
+	}
+	leaf.ChangeDigest = m.digester.Sum()
+
+	if leafHash := outcome.GetDeciderLeafHash(); len(leafHash) > 0 {
+		leaf.Decision = audit.LeafReference{Partition: uint16(outcome.Decider), LeafIndex: outcome.DeciderLeafIndex}
+		copy(leaf.Decision.LeafHash[:], leafHash)
+	}
+	return m.tree.Append(&leaf)
+}
+
+// commitOutcome appends the leaf of input, applies its changes and returns the leaf's index.
+func (m *Machine) commitOutcome(input *leafInput) uint64 {
+	leafIndex, _ := m.appendLeaf(input)
+	m.applyChanges(input.outcome, input.codeHash, leafIndex)
+	return leafIndex
+}
+
+func (m *Machine) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafIndex uint64) {
+	for _, write := range outcome.GetWrites() {
+		if len(write.Value) == 0 {
+			m.store.Delete(write.Key)
+		} else {
+			m.store.Set(write.Key, write.Value)
+		}
+	}
+	for _, intent := range outcome.GetIntents() {
+		m.addIntent(intent, codeHash, leafIndex)
+	}
+}
+
+// commitRequest commits a deduplicated request and returns its answer.
+func (m *Machine) commitRequest(identity requestIdentity, input *leafInput) Result {
+	input.commandID, input.requestHash = identity.id, identity.requestHash
+	record := &corepb.DedupRecord{
+		Result:    input.outcome.GetResult(),
+		Rejection: input.outcome.GetRejection(),
+		Receipt: &wire.Receipt{
+			Partition: uint32(m.config.Partition),
+			Epoch:     m.GetEpoch(),
+			LogIndex:  m.appliedIndex,
+			LeafIndex: m.commitOutcome(input),
+			CodeHash:  input.codeHash,
+		},
+	}
+	m.addDedupRecord(identity, record)
+	return Result{Record: record}
+}

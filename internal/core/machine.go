@@ -1,0 +1,261 @@
+// Package core is a partition's deterministic state machine: dedup, locks,
+// transactions, channels, the outbox and the audit tree.
+//
+// Its state is a function of the log alone. It has no network, disk or clock:
+// time and randomness come from entries. Whatever a Machine keeps in memory is
+// written to its store by the end of each entry, and Open rebuilds it.
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Version is the version of the entry semantics and of the stored state.
+const Version = 1
+
+// Config is fixed for the life of a partition.
+type Config struct {
+	Partition group.ID
+	Placement *placement.Table
+	Store     kv.Store
+	Loader    execution.Loader
+}
+
+// Result is what became of one item, attempt or query. With CODE_OK, exactly
+// one of Record, PendingAttempt and Conflict is set, except for items without an answer.
+type Result struct {
+	Code    wire.Code
+	Message string
+	// Record is the answer. Its receipt is complete once Apply has returned.
+	Record   *corepb.DedupRecord
+	Replayed bool
+	// PendingAttempt is the number under which a later Completion reports the result.
+	PendingAttempt uint64
+	// Conflict means that nothing was executed and that another try may succeed.
+	Conflict bool
+	// LockedEntity is the cause of a Conflict, if it is on this partition.
+	LockedEntity string
+}
+
+// Completion ends an attempt whose home is this partition.
+type Completion struct {
+	Attempt uint64
+	Result  Result
+}
+
+// Applied describes one entry. It is valid until the next Apply.
+type Applied struct {
+	// Results has one element for each item.
+	Results     []Result
+	Completions []Completion
+	// ChangedChannels are the peers whose channel has changed.
+	ChangedChannels []group.ID
+}
+
+// Machine is one replica's state machine. It is not safe for concurrent use.
+type Machine struct {
+	config       Config
+	store        kv.Store
+	appliedIndex uint64
+	metadata     *corepb.Metadata
+	// epochs is the lineage, oldest first.
+	epochs []*corepb.Epoch
+	// positions holds the newest known position of other partitions.
+	positions session.Vector
+	tree      *audit.Tree
+	modules   moduleTable
+	holds     holdTable
+	channels  map[group.ID]*corepb.Channel
+	// mismatchedPeers is not empty once the partition has halted.
+	mismatchedPeers []group.ID
+	// outboxes is sorted by gateway.
+	outboxes []*wire.OutboxState
+
+	// fault is the first fault of the host; the Machine is then unusable.
+	fault     error
+	entry     entryState
+	workspace workspace
+	digester  audit.Digester
+	keyBuffer []byte
+}
+
+// entryState lives from the beginning to the end of one Apply.
+type entryState struct {
+	applied   Applied
+	seed      []byte
+	seedCount uint64
+	// records await the entry's root before they are stored.
+	records          map[string]*corepb.DedupRecord
+	recordKeys       []string
+	outboxesChanged  bool
+	positionsChanged bool
+}
+
+// Open returns the Machine whose store holds the entries up to appliedIndex.
+func Open(config Config, appliedIndex uint64) (*Machine, error) {
+	m := &Machine{
+		config:       config,
+		store:        config.Store,
+		appliedIndex: appliedIndex,
+		metadata:     &corepb.Metadata{Version: Version},
+		channels:     map[group.ID]*corepb.Channel{},
+		entry:        entryState{records: map[string]*corepb.DedupRecord{}},
+	}
+	m.readRecord([]byte{metadataKey}, m.metadata)
+	if m.metadata.Version != Version {
+		return nil, fmt.Errorf("partition state has version %d, expected %d", m.metadata.Version, Version)
+	}
+	var positionsErr, treeErr error
+	m.positions, positionsErr = session.Decode(m.store.Get([]byte{positionsKey}))
+	m.tree, treeErr = audit.OpenTree(m.store, m.metadata.TreeSize)
+	m.epochs = readAll[corepb.Epoch](m, epochPrefix)
+	m.outboxes = readAll[wire.OutboxState](m, outboxPrefix)
+	m.loadModules()
+	m.loadHolds()
+	m.loadChannels()
+	return m, errors.Join(m.Err(), positionsErr, treeErr)
+}
+
+// Err returns the first fault of the host. After one, nothing that the Machine returned may be released.
+func (m *Machine) Err() error {
+	if err := m.store.Err(); err != nil {
+		return err
+	}
+	return m.fault
+}
+
+func (m *Machine) recordFault(err error) {
+	if m.fault == nil {
+		m.fault = err
+	}
+}
+
+// Apply applies the next entry. An error is a fault of the host.
+func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
+	m.appliedIndex = entry.Index
+	applied := &m.entry.applied
+	clear(applied.Results)
+	clear(applied.Completions)
+	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0]}
+	switch {
+	case entry.Epoch != nil:
+		m.beginEpoch(entry.Epoch)
+	case len(entry.Data) > 0:
+		m.applyItems(entry.Data)
+	default:
+		return applied, m.Err()
+	}
+	m.finishEntry()
+	return applied, m.Err()
+}
+
+func (m *Machine) applyItems(data []byte) {
+	entry := &corepb.Entry{}
+	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+		m.recordFault(fmt.Errorf("decode entry %d: %w", m.appliedIndex, err))
+		return
+	}
+	if entry.Version != Version {
+		m.recordFault(fmt.Errorf("entry %d has version %d, expected %d", m.appliedIndex, entry.Version, Version))
+		return
+	}
+	m.store.Set(makeLedgerKey(m.appliedIndex, ledgerItemsSuffix), data)
+	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
+	m.entry.seed, m.entry.seedCount = entry.Seed, 0
+	m.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	for _, item := range entry.Items {
+		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item))
+	}
+}
+
+func (m *Machine) applyItem(item *corepb.Item) Result {
+	if m.IsHalted() && item.GetChannelBatch() == nil {
+		return refuse(wire.Code_CODE_UNAVAILABLE, "%s", m.GetHaltReason())
+	}
+	switch operation := item.Operation.(type) {
+	case *corepb.Item_Command:
+		return m.applyCommand(operation.Command)
+	case *corepb.Item_Query:
+		return m.applyQuery(operation.Query)
+	case *corepb.Item_ChannelBatch:
+		m.applyChannelBatch(operation.ChannelBatch)
+	case *corepb.Item_EffectResult:
+		m.applyEffectResult(operation.EffectResult)
+	case *corepb.Item_Reservation:
+		outbox := m.changeOutbox(operation.Reservation.Gateway)
+		outbox.ReservedSequence = max(outbox.ReservedSequence, operation.Reservation.Sequence)
+	case *corepb.Item_EffectOperation:
+		return m.applyEffectOperation(operation.EffectOperation)
+	case *corepb.Item_StageModule:
+		return m.stageModule(operation.StageModule)
+	case *corepb.Item_ActivateModule:
+		return m.activateModule(operation.ActivateModule)
+	default:
+		m.recordFault(fmt.Errorf("entry %d has an item of an unknown kind", m.appliedIndex))
+	}
+	return Result{}
+}
+
+// finishEntry computes the entry's root and stores everything that changed in memory.
+func (m *Machine) finishEntry() {
+	m.tree.Commit()
+	m.storeDedupRecords()
+	for _, peer := range m.entry.applied.ChangedChannels {
+		m.writeRecord(makeChannelKey(peer), m.channels[peer])
+	}
+	if m.entry.outboxesChanged {
+		for _, outbox := range m.outboxes {
+			m.writeRecord(append([]byte{outboxPrefix}, outbox.Gateway...), outbox)
+		}
+	}
+	if m.entry.positionsChanged {
+		m.store.Set([]byte{positionsKey}, m.positions.Encode())
+	}
+	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
+	m.metadata.TreeSize = m.tree.GetSize()
+	m.writeRecord([]byte{metadataKey}, m.metadata)
+}
+
+// GetTree returns the audit tree, for reading.
+func (m *Machine) GetTree() *audit.Tree { return m.tree }
+
+// GetStatus describes the replicated state.
+func (m *Machine) GetStatus() *wire.PartitionStatus {
+	status := &wire.PartitionStatus{
+		Partition:           uint32(m.config.Partition),
+		Epoch:               m.GetEpoch(),
+		AppliedIndex:        m.appliedIndex,
+		TreeSize:            m.tree.GetSize(),
+		AuditRoot:           m.tree.GetRoot(),
+		LogUnixNanos:        m.metadata.LogUnixNanos,
+		DedupFloorUnixNanos: m.metadata.FloorUnixNanos,
+		DedupRecordCount:    m.metadata.DedupRecordCount,
+		FenceUnixNanos:      m.metadata.FenceUnixNanos,
+		HaltReason:          m.GetHaltReason(),
+		LockCount:           uint64(len(m.holds.lockedEntities)),
+		LockedEntityTypes:   m.listLockedEntityTypes(),
+		PendingAttemptCount: uint64(m.holds.homeCount),
+		ActiveCodeHashes:    map[string][]byte{},
+	}
+	for _, outbox := range m.outboxes {
+		status.Outboxes = append(status.Outboxes, outbox.CloneVT())
+	}
+	for name, active := range m.modules.active {
+		status.ActiveCodeHashes[name] = active.CodeHash
+	}
+	return status
+}
+
+func refuse(code wire.Code, format string, arguments ...any) Result {
+	return Result{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}

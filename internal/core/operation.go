@@ -1,0 +1,56 @@
+package core
+
+import (
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// applyEffectOperation performs an operator's action once, and audits it.
+func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
+	identity := requestIdentity{
+		id:       operation.OperationId,
+		dedupKey: makeDedupKey(operation.OperationId, ""),
+		requestHash: m.digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
+			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
+	}
+	if result, found := m.findEarlierResult(identity); found {
+		return result
+	}
+	switch operation.Action {
+	case wire.EffectAction_EFFECT_ACTION_PAUSE:
+		m.changeOutbox(operation.Gateway).Paused = true
+	case wire.EffectAction_EFFECT_ACTION_RESUME:
+		m.changeOutbox(operation.Gateway).Paused = false
+	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
+		m.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
+	default:
+		if refusal := m.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
+			return refusal
+		}
+	}
+	return m.commitRequest(identity, &leafInput{
+		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: m.deriveSeed(), unixNanos: m.metadata.LogUnixNanos,
+	})
+}
+
+func (m *Machine) resolveParkedIntent(operation *wire.EffectOperation) Result {
+	intent := m.readIntent(makeIntentKey(parkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
+	if intent == nil {
+		return refuse(wire.Code_CODE_NOT_FOUND, "no intent with sequence %d and that key awaits an operator", operation.Sequence)
+	}
+	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
+	switch {
+	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED:
+		m.removeIntent(intent)
+		m.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, operation.Note)
+	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
+		m.removeIntent(intent)
+		m.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
+	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED && operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:
+		m.removeIntent(intent)
+		m.runCallback(intent)
+	default:
+		return refuse(wire.Code_CODE_INVALID_REQUEST, "action %s does not apply to an intent in state %s", operation.Action, intent.State)
+	}
+	return Result{}
+}

@@ -1,0 +1,133 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// changeOutbox returns the outbox of gateway, which is stored at the end of the entry.
+func (m *Machine) changeOutbox(gateway string) *wire.OutboxState {
+	m.entry.outboxesChanged = true
+	index, found := slices.BinarySearchFunc(m.outboxes, gateway, func(outbox *wire.OutboxState, name string) int {
+		return strings.Compare(outbox.Gateway, name)
+	})
+	if !found {
+		created := &wire.OutboxState{Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: m.metadata.ReconcileSinceUnixNanos}
+		m.outboxes = slices.Insert(m.outboxes, index, created)
+	}
+	return m.outboxes[index]
+}
+
+// beginReconciliation records that commands after the present log time may have paid and then been lost.
+func (m *Machine) beginReconciliation() {
+	since := max(m.metadata.LogUnixNanos, 1)
+	if m.metadata.ReconcileSinceUnixNanos == 0 {
+		m.metadata.ReconcileSinceUnixNanos = since
+	}
+	for _, outbox := range m.outboxes {
+		if outbox.ReconcileSinceUnixNanos == 0 {
+			outbox.ReconcileSinceUnixNanos, m.entry.outboxesChanged = since, true
+		}
+	}
+}
+
+func (m *Machine) addIntent(intent *wire.Intent, codeHash []byte, leafIndex uint64) {
+	outbox := m.changeOutbox(intent.Gateway)
+	outbox.LastSequence++
+	intent.Sequence, intent.CodeHash, intent.LeafIndex = outbox.LastSequence, codeHash, leafIndex
+	intent.CreatedUnixNanos = m.metadata.LogUnixNanos
+	m.insertIntent(intent)
+}
+
+func getIntentKey(intent *wire.Intent) []byte {
+	if intent.State == wire.IntentState_INTENT_STATE_PENDING {
+		return makeIntentKey(pendingPrefix, intent.Gateway, intent.Sequence)
+	}
+	return makeIntentKey(parkedPrefix, intent.Gateway, intent.Sequence)
+}
+
+// getStateCount returns the counter of intent's gateway and state.
+func (m *Machine) getStateCount(intent *wire.Intent) *uint64 {
+	outbox := m.changeOutbox(intent.Gateway)
+	switch intent.State {
+	case wire.IntentState_INTENT_STATE_PENDING:
+		return &outbox.PendingCount
+	case wire.IntentState_INTENT_STATE_NEEDS_REVIEW:
+		return &outbox.NeedsReviewCount
+	case wire.IntentState_INTENT_STATE_CALLBACK_PENDING:
+		return &outbox.CallbackPendingCount
+	default:
+		return &outbox.CallbackFailedCount
+	}
+}
+
+func (m *Machine) insertIntent(intent *wire.Intent) {
+	m.writeRecord(getIntentKey(intent), intent)
+	*m.getStateCount(intent)++
+}
+
+func (m *Machine) removeIntent(intent *wire.Intent) {
+	m.store.Delete(getIntentKey(intent))
+	*m.getStateCount(intent)--
+}
+
+// readIntent returns nil unless the intent under storeKey has the idempotency key effectKey.
+func (m *Machine) readIntent(storeKey []byte, effectKey string) *wire.Intent {
+	intent := &wire.Intent{}
+	if !m.readRecord(storeKey, intent) || intent.Key != effectKey {
+		return nil
+	}
+	return intent
+}
+
+// ListOutboxes returns the outboxes, for reading, sorted by gateway.
+func (m *Machine) ListOutboxes() []*wire.OutboxState { return m.outboxes }
+
+// pointReadIntentCount is how many of the newest intents ScanIntents reads by
+// key: they are in the store's cache, where that is cheaper than an ordered scan.
+const pointReadIntentCount = 256
+
+// ScanIntents visits, from firstSequence on, the intents of gateway that are
+// pending, or else those that are not, until visit returns false or the host has a fault.
+func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64, visit func(*wire.Intent) bool) {
+	index := slices.IndexFunc(m.outboxes, func(outbox *wire.OutboxState) bool { return outbox.Gateway == gateway })
+	if index < 0 {
+		return
+	}
+	prefix := byte(parkedPrefix)
+	if pending {
+		prefix = pendingPrefix
+	}
+	visitRecord := func(key, value []byte) bool {
+		intent := &wire.Intent{}
+		m.decodeRecord(key, value, intent)
+		return m.Err() == nil && visit(intent)
+	}
+	lastSequence := m.outboxes[index].LastSequence
+	if lastSequence > pointReadIntentCount && firstSequence < lastSequence-pointReadIntentCount {
+		start := makeIntentKey(prefix, gateway, firstSequence)
+		m.store.Scan(start, kv.GetPrefixEnd(start[:len(start)-8]), visitRecord)
+		return
+	}
+	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
+		key := makeIntentKey(prefix, gateway, sequence)
+		if value := m.store.Get(key); value != nil && !visitRecord(key, value) {
+			return
+		}
+	}
+}
+
+// EncodePayload returns the JSON body of intent. It uses the manifest of the
+// version that emitted intent, so a deployment never changes the body.
+func (m *Machine) EncodePayload(intent *wire.Intent) ([]byte, error) {
+	version := m.getVersion(intent.CodeHash)
+	if version == nil || version.GetEffect(intent.Effect) == nil {
+		return nil, fmt.Errorf("version %x with effect %s is not staged", intent.CodeHash, intent.Effect)
+	}
+	return schema.DecodeToJSON(version.GetEffect(intent.Effect).Payload, intent.Payload)
+}

@@ -1,0 +1,254 @@
+package core
+
+// Linear two-phase commit. An attempt travels along its route. Each partition
+// before the last locks its entities, adds their rows and passes the attempt
+// on. The last one, the decider, runs the handler and commits in one entry, so
+// it never holds a lock. It then sends the outcome to all the others.
+//
+// Nothing waits for a lock: a partition that meets one ends the attempt
+// instead of passing it on. Exactly one partition thus ends each attempt, and
+// channels deliver its outcome exactly once.
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// maxRestartCount suffices for every read and lock that a handler may discover.
+	maxRestartCount = maxUndeclaredReadCount + maxEntityCount
+	// maxAttemptBytes bounds an attempt with its rows. Only rows that grow
+	// between restarts, or that are declared and never read, can reach it.
+	maxAttemptBytes = 4 * maxReadBytes
+)
+
+var (
+	stepBeginAttempt   = probe.NewStep("core.begin_attempt")
+	stepRestartAttempt = probe.NewStep("core.restart_attempt")
+	stepPassAttempt    = probe.NewStep("core.pass_attempt")
+	stepDecide         = probe.NewStep("core.decide")
+	stepAbortAttempt   = probe.NewStep("core.abort_attempt")
+	stepApplyOutcome   = probe.NewStep("core.apply_outcome")
+)
+
+// listReads returns every read of an attempt, with at least one for each entity.
+func listReads(c *call, discovered []*corepb.Read) []*corepb.Read {
+	var reads []*corepb.Read
+	for _, access := range c.declared {
+		if len(access.Rows) == 0 {
+			reads = append(reads, &corepb.Read{Key: makeLockKey(access.Entity)})
+		}
+		for _, row := range access.Rows {
+			key := make([]byte, 0, 3+len(access.Entity)+len(row.Table)+len(row.Key))
+			reads = append(reads, &corepb.Read{Key: appendRowKey(key, access.Entity, row.Table, row.Key)})
+		}
+	}
+	return append(reads, discovered...)
+}
+
+// planRoute returns the home, the other partitions in order of their first use, and the decider.
+func (m *Machine) planRoute(c *call, discovered []*corepb.Read) []uint32 {
+	decider := uint32(m.getPartition(c.getLastEntity()))
+	route := append(make([]uint32, 0, 2), uint32(m.config.Partition))
+	addEntity := func(entity string) {
+		if partition := uint32(m.getPartition(entity)); partition != decider && !slices.Contains(route, partition) {
+			route = append(route, partition)
+		}
+	}
+	for _, access := range c.declared {
+		addEntity(access.Entity)
+	}
+	for _, read := range discovered {
+		addEntity(getRowEntity(read.Key))
+	}
+	return append(route, decider)
+}
+
+// beginAttempt runs on the home. The attempt keeps c's version through every restart.
+func (m *Machine) beginAttempt(c *call, identity requestIdentity, discovered []*corepb.Read, restartCount uint32) Result {
+	route := m.planRoute(c, discovered)
+	if refusal := m.admitAttempt(route); refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
+	attempt := &corepb.Attempt{
+		Route:        route,
+		Number:       m.metadata.LastAttemptNumber + 1,
+		Command:      c.command,
+		CodeHash:     c.version.codeHash[:],
+		Discovered:   discovered,
+		RestartCount: restartCount,
+	}
+	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
+		return Result{Conflict: true, LockedEntity: lockedEntity}
+	}
+	stepBeginAttempt.Record()
+	m.metadata.LastAttemptNumber++
+	return Result{PendingAttempt: attempt.Number}
+}
+
+// passAttempt locks the local entities of attempt and sends it, with their
+// rows, from the partition at routeIndex to the next. If it cannot, it changes
+// nothing and returns the locked entity that is the cause, if there is one.
+func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, identity requestIdentity) (bool, string) {
+	fetched := attempt.Fetched
+	var entities []string
+	// A home that also decides reads its entities when the attempt returns.
+	if attempt.Route[routeIndex] != attempt.Route[len(attempt.Route)-1] {
+		for _, read := range listReads(c, attempt.Discovered) {
+			entity := getRowEntity(read.Key)
+			if !m.isLocal(entity) {
+				continue
+			}
+			if m.IsLocked(entity) {
+				stepLockConflict.Record()
+				return false, entity
+			}
+			if !slices.Contains(entities, entity) {
+				entities = append(entities, entity)
+			}
+			fetched = append(fetched, &corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit, Rows: m.performRead(read)})
+		}
+	}
+	attempt.Fetched, attempt.UnixNanos = fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos)
+	if attempt.SizeVT() > maxAttemptBytes {
+		return false, ""
+	}
+	m.sendMessage(group.ID(attempt.Route[routeIndex+1]), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}})
+	attempt.Fetched = nil
+	m.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
+	return true, ""
+}
+
+// applyPrepare handles an attempt that arrives from the previous partition of its route.
+func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
+	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.config.Partition))
+	identity := m.identifyCommand(attempt.Command)
+	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
+	resolved, refusal := resolveCall(attempt.Command, m.getVersion(attempt.CodeHash))
+	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
+	switch {
+	case refusal.Code != wire.Code_CODE_OK:
+	case routeIndex < len(attempt.Route)-1:
+		if passed, _ := m.passAttempt(attempt, routeIndex, &resolved, identity); passed {
+			stepPassAttempt.Record()
+			return
+		}
+	case !resolved.isQuery() && m.isBeforeFence(attempt.Command.Id):
+		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
+	default:
+		outcome = m.decide(attempt, &resolved, identity)
+	}
+	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
+		stepAbortAttempt.Record()
+	}
+	m.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
+}
+
+// decide runs the handler and commits the decider's share of its changes.
+func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
+	seed := m.deriveSeed()
+	outcome := m.execute(c, attempt.Fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos), seed)
+	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
+		return outcome
+	}
+	stepDecide.Record()
+	leafIndex, leafHash := m.appendLeaf(&leafInput{
+		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
+		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
+	})
+	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(m.config.Partition), leafIndex, leafHash[:]
+	// A home that also decides applies its share with the outcome, later in this item.
+	if group.ID(attempt.Route[0]) != m.config.Partition {
+		m.applyChanges(m.selectShare(outcome, m.config.Partition), attempt.CodeHash, leafIndex)
+	}
+	return outcome
+}
+
+// selectShare returns outcome with only the changes on partition, and without the result.
+func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *corepb.Outcome {
+	share := &corepb.Outcome{
+		Status: outcome.Status, UnixNanos: outcome.UnixNanos,
+		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
+	}
+	for _, write := range outcome.Writes {
+		if m.getPartition(getRowEntity(write.Key)) == partition {
+			share.Writes = append(share.Writes, write)
+		}
+	}
+	for _, intent := range outcome.Intents {
+		if m.getPartition(intent.Entity) == partition {
+			share.Intents = append(share.Intents, intent)
+		}
+	}
+	return share
+}
+
+// distributeOutcome ends attempt on holders, of which the first is the home.
+func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, outcome *corepb.Outcome) {
+	// The home is last: if it is this partition, it may begin the next attempt,
+	// which must follow the outcomes on their channels.
+	for index, holder := range slices.Backward(holders) {
+		share := m.selectShare(outcome, group.ID(holder))
+		share.Home, share.Number = holders[0], attempt.Number
+		if index == 0 {
+			share.Result, share.Rejection, share.MissingRead = outcome.Result, outcome.Rejection, outcome.MissingRead
+		}
+		if group.ID(holder) == m.config.Partition {
+			m.applyOutcome(share)
+		} else {
+			m.sendMessage(group.ID(holder), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}})
+		}
+	}
+}
+
+// applyOutcome applies this partition's share of an attempt and releases its locks.
+func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
+	held := m.holds.byAttempt[attemptID{group.ID(outcome.Home), outcome.Number}]
+	if held == nil {
+		// Only lost history removes a hold early, and the channel that carried its attempt reports that.
+		return
+	}
+	stepApplyOutcome.Record()
+	m.removeHold(held)
+	for _, write := range outcome.Writes {
+		write.Value = bytes.Clone(write.Value) // A cached row must not retain the whole entry.
+	}
+	attempt := held.Attempt
+	if group.ID(outcome.Home) == m.config.Partition {
+		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
+		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
+	} else if len(outcome.DeciderLeafHash) > 0 {
+		m.commitOutcome(&leafInput{
+			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash, requestHash: held.identity.requestHash,
+			seed: m.deriveSeed(), unixNanos: outcome.UnixNanos, outcome: outcome,
+		})
+	}
+	for _, entity := range held.LockedEntities {
+		m.runPendingCallbacks(entity)
+	}
+}
+
+// finishAttempt runs on the home. It answers the command, or restarts it with one more read.
+func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
+	attempt := held.Attempt
+	resolved, refusal := resolveCall(attempt.Command, m.getVersion(attempt.CodeHash))
+	if refusal.Code != wire.Code_CODE_OK {
+		m.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
+		return refusal
+	}
+	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount {
+		if resolved.isQuery() || !m.isBeforeFence(attempt.Command.Id) {
+			stepRestartAttempt.Record()
+			return m.beginAttempt(&resolved, held.identity, append(attempt.Discovered, outcome.MissingRead), attempt.RestartCount+1)
+		}
+		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
+	}
+	return m.finishCall(&resolved, held.identity, outcome, m.deriveSeed(), "")
+}

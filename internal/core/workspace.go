@@ -1,0 +1,344 @@
+package core
+
+import (
+	"bytes"
+	"encoding/base32"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Limits of one handler run. None depends on placement, so neither does a result.
+const (
+	maxEntityCount = 16
+	// maxUndeclaredReadCount bounds the reads that could each cost another
+	// attempt: those that are not declared and not on the last declared entity.
+	maxUndeclaredReadCount = 64
+	maxRowKeyBytes         = 512
+	maxValueBytes          = 256 << 10
+	maxScanRowCount        = 1000
+	maxReadBytes           = 4 << 20
+	maxWrittenBytes        = 4 << 20
+	maxIntentCount         = 64
+	effectKeyHashBytes     = 20
+)
+
+var effectKeyEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
+
+// touchedEntity is an entity that the handler has accessed.
+type touchedEntity struct {
+	name       string
+	entityType string
+	local      bool
+}
+
+// workspace is the execution.Host of one handler run. It buffers writes and intents.
+type workspace struct {
+	machine    *Machine
+	call       *call
+	invocation execution.Invocation
+	// fetched are the reads that other partitions made under their locks.
+	fetched []*corepb.Read
+
+	entities []touchedEntity
+	// writes has one element for each key, in the order of the first writes.
+	writes       []*corepb.Row
+	writeIndexes map[string]int
+	intents      []*wire.Intent
+
+	undeclaredReadCount, readBytes, writtenBytes int
+
+	// The cause of errLocked or errMissingRead.
+	lockedEntity string
+	missingRead  *corepb.Read
+
+	// key is the store key of the current access.
+	key []byte
+}
+
+func (w *workspace) reset(m *Machine, c *call, fetched []*corepb.Read) {
+	*w = workspace{machine: m, call: c, fetched: fetched, entities: w.entities[:0], key: w.key}
+}
+
+// openEntity admits the handler to an entity.
+func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
+	for _, entity := range w.entities {
+		if entity.name == string(name) {
+			return entity, nil
+		}
+	}
+	entity := touchedEntity{name: string(name)}
+	entityType, id := placement.ParseEntity(entity.name)
+	entity.entityType = entityType
+	if err := placement.ValidateEntityID(id); err != nil {
+		return entity, ruleError(err.Error())
+	}
+	switch {
+	case !slices.ContainsFunc(w.call.version.Manifest.EntityTypes, func(t *wire.EntityType) bool { return t.Name == entityType }):
+		return entity, newRuleError("entity type is not in the module's manifest")
+	case len(w.entities) == maxEntityCount:
+		return entity, newRuleError("handler accessed more than %d entities", maxEntityCount)
+	case w.call.handler.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.command.Home:
+		return entity, newRuleError("a callback may access only the entity of its intent")
+	}
+	entity.local = w.machine.isLocal(entity.name)
+	if entity.local && w.machine.IsLocked(entity.name) {
+		w.lockedEntity = entity.name
+		return entity, errLocked
+	}
+	w.entities = append(w.entities, entity)
+	return entity, nil
+}
+
+// openRow admits the handler to a row, and sets w.key.
+func (w *workspace) openRow(entityName, table, key []byte) (touchedEntity, error) {
+	entity, err := w.openEntity(entityName)
+	switch {
+	case err != nil:
+		return entity, err
+	case !w.call.version.HasTable(entity.entityType, string(table)):
+		return entity, newRuleError("table is not in the manifest of entity type %s", entity.entityType)
+	case len(key) > maxRowKeyBytes:
+		return entity, newRuleError("row key has %d bytes, limit is %d", len(key), maxRowKeyBytes)
+	}
+	w.key = appendRowKey(w.key[:0], entityName, table, key)
+	return entity, nil
+}
+
+// Get implements execution.Host.
+func (w *workspace) Get(entityName, table, key []byte) ([]byte, bool, error) {
+	entity, err := w.openRow(entityName, table, key)
+	if err != nil {
+		return nil, false, err
+	}
+	stored, err := w.readKey(entity, w.isDeclared(entity.name, table, key))
+	if err != nil || len(stored) == 0 {
+		return nil, false, err
+	}
+	return stored[1:], true, nil
+}
+
+func (w *workspace) isDeclared(entity string, table, key []byte) bool {
+	return slices.ContainsFunc(w.call.declared, func(access schema.Access) bool {
+		return access.Entity == entity && slices.ContainsFunc(access.Rows, func(row schema.RowKey) bool {
+			return row.Table == string(table) && row.Key == string(key)
+		})
+	})
+}
+
+// readKey returns the stored form of the row at w.key, or nothing.
+func (w *workspace) readKey(entity touchedEntity, declared bool) ([]byte, error) {
+	if index := w.findWrite(); index >= 0 {
+		return w.writes[index].Value, nil
+	}
+	if err := w.countRead(entity, declared); err != nil {
+		return nil, err
+	}
+	var stored []byte
+	if entity.local {
+		stored = w.machine.store.Get(w.key)
+	} else if rows, err := w.findFetchedRows(&corepb.Read{Key: w.key}); err != nil {
+		return nil, err
+	} else if len(rows) > 0 {
+		stored = rows[0].Value
+	}
+	return stored, w.countReadBytes(len(w.key) + len(stored))
+}
+
+func (w *workspace) countRead(entity touchedEntity, declared bool) error {
+	if declared || entity.name == w.call.getLastEntity() {
+		return nil
+	}
+	if w.undeclaredReadCount++; w.undeclaredReadCount > maxUndeclaredReadCount {
+		return newRuleError("handler made more than %d undeclared reads outside its last declared entity", maxUndeclaredReadCount)
+	}
+	return nil
+}
+
+func (w *workspace) countReadBytes(byteCount int) error {
+	if w.readBytes += byteCount; w.readBytes > maxReadBytes {
+		return newRuleError("handler read more than %d bytes", maxReadBytes)
+	}
+	return nil
+}
+
+// findFetchedRows returns the rows of a read on another partition, or errMissingRead.
+func (w *workspace) findFetchedRows(read *corepb.Read) ([]*corepb.Row, error) {
+	for _, fetched := range w.fetched {
+		if fetched.Limit == read.Limit && bytes.Equal(fetched.Key, read.Key) && bytes.Equal(fetched.End, read.End) {
+			return fetched.Rows, nil
+		}
+	}
+	w.missingRead = read.CloneVT()
+	return nil, errMissingRead
+}
+
+// Scan implements execution.Host.
+func (w *workspace) Scan(entityName, table, start, end []byte, limit int) ([]execution.Row, error) {
+	entity, err := w.openRow(entityName, table, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A cursor is the last key of a page and one more byte.
+	if limit < 1 || limit > maxScanRowCount || max(len(start), len(end)) > maxRowKeyBytes+1 {
+		return nil, newRuleError("scan has limit %d and bounds of %d and %d bytes, expected 1 to %d rows and at most %d bytes",
+			limit, len(start), len(end), maxScanRowCount, maxRowKeyBytes+1)
+	}
+	read := &corepb.Read{Key: slices.Concat(w.key, start), End: slices.Concat(w.key, end), Limit: uint32(limit)}
+	if len(end) == 0 {
+		read.End = kv.GetPrefixEnd(w.key)
+	}
+	if bytes.Compare(read.Key, read.End) >= 0 {
+		return nil, nil
+	}
+	rows, err := w.readRange(entity, read)
+	if err != nil {
+		return nil, err
+	}
+	page := make([]execution.Row, min(limit, len(rows)))
+	for index := range page {
+		page[index] = execution.Row{Key: string(rows[index].Key[len(w.key):]), Value: rows[index].Value[1:]}
+	}
+	return page, nil
+}
+
+// readRange returns at least the first read.Limit rows of a range, with the buffered writes applied.
+func (w *workspace) readRange(entity touchedEntity, read *corepb.Read) ([]*corepb.Row, error) {
+	if err := w.countRead(entity, false); err != nil {
+		return nil, err
+	}
+	var rows []*corepb.Row
+	for _, write := range w.writes {
+		if bytes.Compare(write.Key, read.Key) >= 0 && bytes.Compare(write.Key, read.End) < 0 {
+			rows = append(rows, write)
+			if len(write.Value) == 0 {
+				read.Limit++ // The deleted row may be among the stored ones.
+			}
+		}
+	}
+	var stored []*corepb.Row
+	var err error
+	if entity.local {
+		stored = w.machine.performRead(read)
+	} else if stored, err = w.findFetchedRows(read); err != nil {
+		return nil, err
+	}
+	// The buffered writes are charged too, since each scan visits them all.
+	byteCount := len(read.Key) + len(w.writes)
+	rows = append(rows, stored...)
+	for _, row := range rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	// The stable sort keeps each write ahead of the stored row that it replaces.
+	slices.SortStableFunc(rows, func(a, b *corepb.Row) int { return bytes.Compare(a.Key, b.Key) })
+	rows = slices.CompactFunc(rows, func(a, b *corepb.Row) bool { return bytes.Equal(a.Key, b.Key) })
+	return slices.DeleteFunc(rows, func(row *corepb.Row) bool { return len(row.Value) == 0 }), w.countReadBytes(byteCount)
+}
+
+// Put implements execution.Host.
+func (w *workspace) Put(entityName, table, key, value []byte) error {
+	entity, err := w.openRow(entityName, table, key)
+	if err != nil {
+		return err
+	}
+	if len(value) > maxValueBytes {
+		return newRuleError("row has %d bytes, limit is %d", len(value), maxValueBytes)
+	}
+	return w.writeKey(entity, append(append(make([]byte, 0, 1+len(value)), rowFormat), value...))
+}
+
+// Delete implements execution.Host.
+func (w *workspace) Delete(entityName, table, key []byte) error {
+	entity, err := w.openRow(entityName, table, key)
+	if err != nil {
+		return err
+	}
+	return w.writeKey(entity, nil)
+}
+
+// maxUnindexedWriteCount is the number of writes up to which a linear search beats a map.
+const maxUnindexedWriteCount = 16
+
+// findWrite returns the index of the write to w.key, or -1.
+func (w *workspace) findWrite() int {
+	if index, found := w.writeIndexes[string(w.key)]; found {
+		return index
+	}
+	unindexed := w.writes[:min(len(w.writes), maxUnindexedWriteCount)]
+	return slices.IndexFunc(unindexed, func(write *corepb.Row) bool { return bytes.Equal(write.Key, w.key) })
+}
+
+// writeKey buffers stored as the value of w.key; nil deletes the row.
+func (w *workspace) writeKey(entity touchedEntity, stored []byte) error {
+	if w.call.isQuery() {
+		return newRuleError("a query may not write or emit")
+	}
+	if err := w.countWrittenBytes(len(w.key) + len(stored)); err != nil {
+		return err
+	}
+	if !entity.local && !slices.ContainsFunc(w.fetched, func(read *corepb.Read) bool { return getRowEntity(read.Key) == entity.name }) {
+		w.missingRead = &corepb.Read{Key: makeLockKey(entity.name)}
+		return errMissingRead
+	}
+	if index := w.findWrite(); index >= 0 {
+		w.writes[index].Value = stored
+		return nil
+	}
+	if len(w.writes) >= maxUnindexedWriteCount {
+		if w.writeIndexes == nil {
+			w.writeIndexes = map[string]int{}
+		}
+		w.writeIndexes[string(w.key)] = len(w.writes)
+	}
+	w.writes = append(w.writes, &corepb.Row{Key: bytes.Clone(w.key), Value: stored})
+	return nil
+}
+
+func (w *workspace) countWrittenBytes(byteCount int) error {
+	if w.writtenBytes += byteCount; w.writtenBytes > maxWrittenBytes {
+		return newRuleError("handler wrote more than %d bytes", maxWrittenBytes)
+	}
+	return nil
+}
+
+// Emit implements execution.Host. The key is remembered as a row of the
+// entity, so that it is read, locked and written wherever the entity lives.
+func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) error {
+	entity, err := w.openEntity(entityName)
+	effect := w.call.version.GetEffect(string(effectName))
+	switch {
+	case err != nil:
+		return err
+	case effect == nil:
+		return newRuleError("effect is not in the module's manifest")
+	case len(w.intents) == maxIntentCount:
+		return newRuleError("handler emitted more than %d intents", maxIntentCount)
+	case len(payload) > maxValueBytes:
+		return newRuleError("payload has %d bytes, limit is %d", len(payload), maxValueBytes)
+	}
+	keyHash := w.machine.digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
+	w.key = appendRowKey(w.key[:0], entityName, []byte(effectKeyTable), keyHash[:effectKeyHashBytes])
+	stored, err := w.readKey(entity, false)
+	if err != nil {
+		return err
+	}
+	if len(stored) > 0 {
+		return newRuleError("effect %s has already been emitted with this business key", effect.Name)
+	}
+	if err := w.writeKey(entity, []byte{rowFormat}); err != nil {
+		return err
+	}
+	w.intents = append(w.intents, &wire.Intent{
+		Gateway: effect.Gateway,
+		Key:     effectKeyEncoding.EncodeToString(keyHash[:effectKeyHashBytes]),
+		Effect:  effect.Name,
+		Entity:  entity.name,
+		Payload: bytes.Clone(payload),
+	})
+	return w.countWrittenBytes(len(payload))
+}

@@ -1,0 +1,182 @@
+package partition
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// maxProposalsInFlight bounds the entries that are proposed and not yet
+	// applied. Whatever arrives meanwhile forms the next batch.
+	maxProposalsInFlight = 3
+	// An entry takes up to maxItemsPerEntry internal items and as many requests,
+	// and no more of either once it has maxEntryBytes.
+	maxItemsPerEntry = 128
+	maxEntryBytes    = 1 << 20
+)
+
+// leader is a Partition's state for one term of leadership.
+type leader struct {
+	*Partition
+	term uint64
+
+	admission admissionQueue
+	// internalItems finish work that has been admitted, so they precede new
+	// requests and are never refused. Their senders' windows bound them.
+	internalItems []*corepb.Item
+	// lastStampTime is the monotonic time of this term's last proposal.
+	lastStampTime  time.Duration
+	triggerPropose func()
+
+	channels channelTable
+	roots    rootTable
+	// executor is nil while the partition is halted.
+	executor *executor.Executor
+}
+
+func newLeader(p *Partition) *leader {
+	l := &leader{Partition: p, term: p.status.Term}
+	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
+	l.openChannels()
+	if !p.machine.IsHalted() {
+		l.executor = p.config.NewExecutor(p.loop, l)
+	}
+	return l
+}
+
+func (l *leader) isStopped() bool { return l.leader != l }
+
+func (l *leader) stop() {
+	l.stopExecutor()
+	l.redirectQueued()
+}
+
+func (l *leader) stopExecutor() {
+	if l.executor != nil {
+		l.executor.Stop()
+		l.executor = nil
+	}
+}
+
+func (l *leader) notifyApplied(applied *core.Applied) {
+	for _, peer := range applied.ChangedChannels {
+		l.markChannelChanged(peer)
+	}
+	if l.machine.IsHalted() {
+		l.stopExecutor()
+	}
+	l.confirmRoots()
+	l.triggerPropose()
+}
+
+// runTick reports whether there is work for another tick.
+func (l *leader) runTick() bool {
+	l.shedQueuedRequests()
+	l.triggerPropose()
+	return l.tickChannels() || len(l.internalItems) > 0
+}
+
+func (l *leader) addInternalItem(item *corepb.Item) {
+	l.internalItems = append(l.internalItems, item)
+	l.triggerPropose()
+	l.armBusyTick()
+}
+
+func (l *leader) proposeEntries() {
+	for !l.isStopped() && len(l.proposals) < maxProposalsInFlight && !l.status.HandingOver {
+		l.shedQueuedRequests()
+		if len(l.internalItems) == 0 && l.admission.isEmpty() || !l.proposeEntry() {
+			return
+		}
+	}
+}
+
+// proposeEntry proposes whatever waits, if the clock permits it.
+func (l *leader) proposeEntry() bool {
+	unixNanos, trusted := l.config.ReadTrustedClock()
+	if !trusted {
+		return false
+	}
+	now, seed := l.loop.GetElapsed(), l.generateSeed()
+	entry := &corepb.Entry{
+		Version:             core.Version,
+		UnixNanos:           unixNanos,
+		DedupRetentionNanos: int64(l.config.Cluster.DedupRetention),
+		Seed:                seed[:],
+	}
+	// A new leader counts from when it applied its predecessor's last entry, which is later than that entry's stamp.
+	if l.lastStampTime == 0 {
+		l.lastStampTime = l.lastEntryTime
+	}
+	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
+
+	byteCount := 0
+	for len(entry.Items) < min(len(l.internalItems), maxItemsPerEntry) && byteCount < maxEntryBytes {
+		item := l.internalItems[len(entry.Items)]
+		entry.Items = append(entry.Items, item)
+		byteCount += item.SizeVT()
+	}
+	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
+
+	proposed := &proposal{term: l.term}
+	for len(proposed.requests) < maxItemsPerEntry && byteCount < maxEntryBytes {
+		r := l.admission.pop()
+		if r == nil {
+			break
+		}
+		r.inLog = true
+		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
+		byteCount += r.byteCount
+	}
+	l.proposals = append(l.proposals, proposed)
+	l.config.Replica.Propose(l.term, wire.Marshal(entry))
+	return true
+}
+
+func makeItem(message *wire.Request) *corepb.Item {
+	item := &corepb.Item{}
+	switch operation := message.Operation.(type) {
+	case *wire.Request_Command:
+		item.Operation = &corepb.Item_Command{Command: operation.Command}
+	case *wire.Request_Query:
+		item.Operation = &corepb.Item_Query{Query: operation.Query}
+	case *wire.Request_EffectOperation:
+		item.Operation = &corepb.Item_EffectOperation{EffectOperation: operation.EffectOperation}
+	case *wire.Request_StageModule:
+		item.Operation = &corepb.Item_StageModule{StageModule: operation.StageModule}
+	case *wire.Request_ActivateModule:
+		item.Operation = &corepb.Item_ActivateModule{ActivateModule: operation.ActivateModule}
+	}
+	return item
+}
+
+// proposeHousekeeping lets an idle partition delete acknowledged messages and expired dedup records.
+func (l *leader) proposeHousekeeping() {
+	if len(l.proposals) > 0 || len(l.internalItems) > 0 || l.status.HandingOver || l.machine.IsHalted() {
+		return
+	}
+	l.proposeAcknowledgements()
+	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
+	if l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval {
+		l.proposeEntry()
+	}
+}
+
+func (p *Partition) generateSeed() (seed [32]byte) {
+	for offset := 0; offset < len(seed); offset += 8 {
+		binary.LittleEndian.PutUint64(seed[offset:], p.loop.GetRandom().Uint64())
+	}
+	return seed
+}
+
+func (p *Partition) hasGateway(name string) bool {
+	return slices.ContainsFunc(p.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
+}

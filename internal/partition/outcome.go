@@ -1,0 +1,182 @@
+package partition
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// A request that met a lock on another partition is retried after a random
+	// delay of up to baseConflictBackoff << conflictCount, within maxConflictBackoff.
+	baseConflictBackoff = 2 * time.Millisecond
+	maxConflictBackoff  = 64 * time.Millisecond
+	// maxWokenCommandCount bounds the commands that one unlock returns to the
+	// log, since all but the first may meet the next lock.
+	maxWokenCommandCount = 4
+	compilePollInterval  = 50 * time.Millisecond
+)
+
+var (
+	stepProposalLost = probe.NewStep("partition.proposal_lost")
+	stepWaitForLock  = probe.NewStep("partition.wait_for_lock")
+)
+
+// proposal is an entry that this replica has proposed.
+type proposal struct {
+	term uint64
+	// requests belong to the entry's last items, in order.
+	requests []*request
+}
+
+// submit queues r for the log, behind the requests that wait for its home.
+func (p *Partition) submit(r *request) {
+	if stage := r.GetStageModule(); stage != nil && p.machine.IsStaged(stage.CodeHash) {
+		p.answerWhenCompiled(r)
+	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
+		r.conflictCount++
+		p.lockWaiters.add(home, r)
+	} else {
+		p.enqueue(r)
+	}
+}
+
+func (p *Partition) enqueue(r *request) {
+	if p.leader == nil || p.status.HandingOver {
+		p.redirect(r)
+	} else if !r.isAnswered() {
+		p.leader.admit(r)
+	}
+}
+
+// answerEntry passes the results of an applied entry to the requests that wait for them.
+func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
+	// A proposal that an entry of a later term has overtaken can never commit.
+	for len(p.proposals) > 0 && p.proposals[0].term < entry.Term {
+		stepProposalLost.Record()
+		for _, r := range p.popProposal().requests {
+			r.inLog = false
+			p.enqueue(r)
+		}
+	}
+	if len(p.proposals) > 0 && p.proposals[0].term == entry.Term && len(entry.Data) > 0 {
+		requests := p.popProposal().requests
+		for index, result := range applied.Results[len(applied.Results)-len(requests):] {
+			p.handleResult(requests[index], result)
+		}
+	}
+	for _, completion := range applied.Completions {
+		waiters := p.attemptWaiters[completion.Attempt]
+		delete(p.attemptWaiters, completion.Attempt)
+		for _, r := range waiters {
+			result := completion.Result
+			result.Replayed = r.joinedAttempt
+			p.handleResult(r, result)
+		}
+	}
+}
+
+func (p *Partition) popProposal() *proposal {
+	first := p.proposals[0]
+	p.proposals = slices.Delete(p.proposals, 0, 1)
+	return first
+}
+
+func (p *Partition) handleResult(r *request, result core.Result) {
+	switch {
+	case r.isAnswered():
+	case result.PendingAttempt != 0:
+		r.joinedAttempt = result.Replayed
+		waiters := slices.DeleteFunc(p.attemptWaiters[result.PendingAttempt], (*request).isAnswered)
+		p.attemptWaiters[result.PendingAttempt] = append(waiters, r)
+	case result.Conflict:
+		r.inLog = false
+		p.retryAfterConflict(r, result.LockedEntity)
+	case result.Code == wire.Code_CODE_OK && r.GetStageModule() != nil:
+		p.answerWhenCompiled(r)
+	default:
+		p.answerResult(r, result)
+	}
+}
+
+func (p *Partition) retryAfterConflict(r *request, lockedEntity string) {
+	r.conflictCount++
+	if lockedEntity != "" {
+		stepWaitForLock.Record()
+		p.lockWaiters.add(lockedEntity, r)
+		return
+	}
+	backoff := min(baseConflictBackoff<<min(r.conflictCount, 16), maxConflictBackoff)
+	p.loop.PostAfter(time.Duration(p.loop.GetRandom().Int64N(int64(backoff))), func() { p.enqueue(r) })
+}
+
+func (p *Partition) answerWhenCompiled(r *request) {
+	if r.isAnswered() {
+		return
+	}
+	if p.machine.PreloadVersion(r.GetStageModule().CodeHash) {
+		p.answer(r, &wire.Response{})
+	} else {
+		p.loop.PostAfter(compilePollInterval, func() { p.answerWhenCompiled(r) })
+	}
+}
+
+// lockWaiters holds, for each locked entity, its requests in order of arrival.
+type lockWaiters struct {
+	byEntity map[string][]*request
+	// entities lists the keys of byEntity in a deterministic order.
+	entities []string
+}
+
+func (w *lockWaiters) add(entity string, r *request) {
+	if w.byEntity == nil {
+		w.byEntity = map[string][]*request{}
+	}
+	waiters, found := w.byEntity[entity]
+	if !found {
+		w.entities = append(w.entities, entity)
+	}
+	waiters = slices.DeleteFunc(waiters, (*request).isAnswered)
+	index, _ := slices.BinarySearchFunc(waiters, r.arrival+1, func(waiter *request, arrival time.Duration) int {
+		return cmp.Compare(waiter.arrival, arrival)
+	})
+	w.byEntity[entity] = slices.Insert(waiters, index, r)
+}
+
+// wakeLockWaiters resumes the queries, and the oldest commands, of each entity that is no longer locked.
+func (p *Partition) wakeLockWaiters() {
+	var woken []*request
+	waiting := &p.lockWaiters
+	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
+		locked, commandCount := p.machine.IsLocked(entity), 0
+		remaining := slices.DeleteFunc(waiting.byEntity[entity], func(r *request) bool {
+			if r.isAnswered() {
+				return true
+			}
+			if r.GetQuery() == nil {
+				commandCount++
+			}
+			if locked || r.GetQuery() == nil && commandCount > maxWokenCommandCount {
+				return false
+			}
+			woken = append(woken, r)
+			return true
+		})
+		if waiting.byEntity[entity] = remaining; len(remaining) == 0 {
+			delete(waiting.byEntity, entity)
+		}
+		return len(remaining) == 0
+	})
+	for _, r := range woken {
+		if r.GetQuery() != nil {
+			p.runQuery(r)
+		} else {
+			p.enqueue(r)
+		}
+	}
+}

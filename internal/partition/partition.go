@@ -1,0 +1,288 @@
+// Package partition serves one replica of a partition. It runs the state
+// machine and, while it leads, admits and batches requests, feeds the
+// channels and drives the executor.
+//
+// Nothing here is replicated: a new leader starts from the machine's state alone.
+package partition
+
+import (
+	"cmp"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// busyTickInterval is the period of timeouts, resends and root reports while any is due.
+	busyTickInterval = 20 * time.Millisecond
+	// idleTickInterval is the period of the same work otherwise.
+	idleTickInterval = 500 * time.Millisecond
+	// maxQueuedPeerBytes bounds the peer messages that wait for the apply loop.
+	maxQueuedPeerBytes = 2 * network.MaxPayloadBytes
+)
+
+// Config holds the dependencies of a Partition.
+type Config struct {
+	ID      group.ID
+	NodeID  group.NodeID
+	Cluster *config.Cluster
+	// Loop is the group's apply loop.
+	Loop    loop.Loop
+	Store   kv.Store
+	Replica group.Replica
+	Network network.Network
+	Loader  execution.Loader
+	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
+	ReadTrustedClock func() (unixNanos int64, trusted bool)
+	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
+	GetLeader   func(group.ID) group.NodeID
+	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
+	// OnFault reports a fault of the host that occurred outside Apply.
+	OnFault func(error)
+	Logger  *slog.Logger
+}
+
+// Partition implements group.Application and group.Service.
+type Partition struct {
+	config Config
+	loop   loop.Loop
+
+	// Any goroutine may use these.
+	inbox           inbox
+	ready           atomic.Bool
+	queuedPeerBytes atomic.Int64
+
+	// machine is nil before the first Restore and after a fault.
+	machine *core.Machine
+	status  group.Status
+	// leader is nil unless status.Leading.
+	leader *leader
+	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
+	lastEntryTime time.Duration
+	// sessionToken caches the token of the applied position.
+	sessionToken []byte
+
+	// unanswered holds every accepted request in order of arrival, and some answered ones.
+	unanswered []*request
+	// proposals are the entries that this replica has proposed and not yet applied.
+	// They outlive its leadership, because they may still commit.
+	proposals []*proposal
+	// attemptWaiters are the requests that wait for each undecided attempt.
+	attemptWaiters map[uint64][]*request
+	lockWaiters    lockWaiters
+	// sessionWaiters wait for this replica to reach their session's position.
+	sessionWaiters []*request
+
+	reportedTreeSize uint64
+	busyTickArmed    bool
+}
+
+// New returns a Partition that serves once its replica has restored it.
+func New(configuration Config) *Partition {
+	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
+	loop.PostEvery(p.loop, idleTickInterval, p.runIdleTick)
+	return p
+}
+
+// IsReady reports whether this replica is current and could serve a new
+// command if it led. It is safe for concurrent use.
+func (p *Partition) IsReady() bool { return p.ready.Load() }
+
+// Restore implements group.Application.
+func (p *Partition) Restore(appliedIndex uint64) error {
+	p.dropMachine()
+	machine, err := core.Open(core.Config{
+		Partition: p.config.ID,
+		Placement: &p.config.Cluster.Placement,
+		Store:     p.config.Store,
+		Loader:    p.config.Loader,
+	}, appliedIndex)
+	if err != nil {
+		return err
+	}
+	p.machine, p.lastEntryTime = machine, p.loop.GetElapsed()
+	machine.PreloadActiveVersions()
+	p.armBusyTick()
+	return machine.Err()
+}
+
+// dropMachine forgets the state, and with it the fate of everything proposed.
+func (p *Partition) dropMachine() {
+	p.stopLeading()
+	p.machine, p.sessionToken, p.reportedTreeSize = nil, nil, 0
+	p.ready.Store(false)
+	for _, pending := range p.unanswered {
+		p.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
+	}
+	p.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
+	clear(p.attemptWaiters)
+}
+
+// checkMachine reports whether what the machine has returned outside Apply may be released.
+func (p *Partition) checkMachine() bool { return p.checkRead(nil) }
+
+// checkRead is checkMachine after a read of the audit tree that returned readErr.
+func (p *Partition) checkRead(readErr error) bool {
+	if p.machine == nil {
+		return false
+	}
+	err := cmp.Or(p.machine.Err(), readErr)
+	if err != nil {
+		p.dropMachine()
+		p.config.OnFault(err)
+	}
+	return err == nil
+}
+
+// Apply implements group.Application.
+func (p *Partition) Apply(entry group.Entry) error {
+	if p.machine == nil {
+		return errStopped
+	}
+	wasHalted := p.machine.IsHalted()
+	applied, err := p.machine.Apply(entry)
+	if err != nil {
+		p.dropMachine()
+		return err
+	}
+	p.sessionToken = nil
+	if len(entry.Data) > 0 {
+		p.lastEntryTime = p.loop.GetElapsed()
+	}
+	if entry.Epoch != nil || p.machine.IsHalted() {
+		p.ready.Store(false)
+	}
+	if p.machine.IsHalted() && !wasHalted {
+		p.config.Logger.Error("partition halted", "partition", p.config.ID, "reason", p.machine.GetHaltReason())
+	}
+	p.answerEntry(entry, applied)
+	p.wakeLockWaiters()
+	p.wakeSessionWaiters()
+	if p.leader != nil {
+		p.leader.notifyApplied(applied)
+	}
+	p.armBusyTick()
+	return nil
+}
+
+// UpdateStatus implements group.Application.
+func (p *Partition) UpdateStatus(status group.Status) {
+	if p.leader != nil && (!status.Leading || status.Term != p.leader.term) {
+		p.stopLeading()
+	}
+	if status.Leader != p.status.Leader || status.Term != p.status.Term {
+		p.reportedTreeSize = 0
+	}
+	p.status = status
+	if !status.CaughtUp {
+		p.ready.Store(false)
+	}
+	if status.Leading && p.leader == nil && p.machine != nil {
+		p.leader = newLeader(p)
+	}
+	if p.leader != nil && status.HandingOver {
+		p.leader.redirectQueued()
+	}
+	p.armBusyTick()
+}
+
+func (p *Partition) stopLeading() {
+	if stopped := p.leader; stopped != nil {
+		p.leader = nil
+		stopped.stop()
+	}
+}
+
+// Receive accepts the payload of a network.KindPartition message. It is safe for concurrent use.
+func (p *Partition) Receive(from group.NodeID, payload []byte) {
+	byteCount := int64(len(payload))
+	if p.queuedPeerBytes.Add(byteCount) > maxQueuedPeerBytes {
+		p.queuedPeerBytes.Add(-byteCount)
+		return
+	}
+	p.loop.Post(func() {
+		p.queuedPeerBytes.Add(-byteCount)
+		message := &corepb.PeerMessage{}
+		if p.leader == nil || message.UnmarshalVTUnsafe(payload) != nil {
+			return
+		}
+		switch {
+		case message.ChannelBatch != nil:
+			p.leader.receiveChannelBatch(from, message)
+		case message.RootReport != nil:
+			p.leader.receiveRootReport(from, message.RootReport)
+		}
+	})
+}
+
+func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
+	return p.config.Network.Send(node, network.LaneNormal, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
+}
+
+func (p *Partition) armBusyTick() {
+	if !p.busyTickArmed {
+		p.busyTickArmed = true
+		p.loop.PostAfter(busyTickInterval-p.loop.GetElapsed()%busyTickInterval, p.runBusyTick)
+	}
+}
+
+func (p *Partition) runBusyTick() {
+	p.busyTickArmed = false
+	p.expireRequests()
+	if p.machine == nil {
+		return
+	}
+	p.updateReadiness()
+	p.reportRoot()
+	p.wakeLockWaiters()
+	p.wakeSessionWaiters()
+	leaderIsBusy := p.leader != nil && p.leader.runTick()
+	if !p.checkMachine() {
+		return
+	}
+	if leaderIsBusy || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
+		p.armBusyTick()
+	}
+}
+
+func (p *Partition) runIdleTick() {
+	if p.machine == nil {
+		return
+	}
+	p.reportedTreeSize = 0 // The last report may have been lost.
+	p.reportRoot()
+	if p.leader != nil {
+		p.leader.proposeHousekeeping()
+	}
+}
+
+func (p *Partition) updateReadiness() {
+	if !p.IsReady() && p.status.CaughtUp && p.getUnavailableReason() == "" && p.machine.PreloadActiveVersions() {
+		p.ready.Store(true)
+	}
+}
+
+// getUnavailableReason says why this replica may not stamp a new command, or is empty.
+func (p *Partition) getUnavailableReason() string {
+	unixNanos, trusted := p.config.ReadTrustedClock()
+	switch {
+	case p.machine.IsHalted():
+		return p.machine.GetHaltReason()
+	case !trusted:
+		return "the leader's clock is not trusted"
+	case unixNanos <= p.machine.GetFenceUnixNanos():
+		return "the partition has had a cold start and waits for its fence to pass"
+	}
+	return ""
+}

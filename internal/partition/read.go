@@ -1,0 +1,177 @@
+package partition
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// sessionWaitTimeout is how long a replica that is behind a session waits before the leader is asked.
+	sessionWaitTimeout   = 100 * time.Millisecond
+	defaultListedEffects = 100
+	maxListedEffects     = 1000
+	maxListedEffectBytes = 4 << 20
+)
+
+var (
+	stepStrongRead   = probe.NewStep("partition.strong_read")
+	stepSessionRead  = probe.NewStep("partition.session_read")
+	stepProposeQuery = probe.NewStep("partition.propose_query")
+)
+
+// runWhenCurrent calls read once this replica has applied everything that was acknowledged before r arrived.
+func (p *Partition) runWhenCurrent(r *request, read func()) {
+	if p.leader == nil {
+		p.redirect(r)
+		return
+	}
+	p.config.Replica.ConfirmRead(func(confirmed bool) {
+		if !confirmed {
+			p.redirect(r)
+		} else if !r.isAnswered() {
+			read()
+		}
+	})
+}
+
+func (p *Partition) beginQuery(r *request) {
+	switch {
+	case r.GetQuery().SessionConsistency && p.machine.CheckSession(r.session) == core.SessionReached:
+		stepSessionRead.Record()
+		p.runQuery(r)
+	case r.GetQuery().SessionConsistency && p.leader == nil:
+		p.sessionWaiters = append(p.sessionWaiters, r)
+	default:
+		p.runWhenCurrent(r, func() {
+			if p.machine.CheckSession(r.session) != core.SessionReached {
+				p.refuseLostSession(r)
+				return
+			}
+			stepStrongRead.Record()
+			p.runQuery(r)
+		})
+	}
+}
+
+func (p *Partition) wakeSessionWaiters() {
+	waiters := p.sessionWaiters
+	p.sessionWaiters = nil
+	for _, r := range waiters {
+		switch {
+		case r.isAnswered():
+		case p.loop.GetElapsed()-r.arrival > sessionWaitTimeout:
+			p.redirect(r)
+		default:
+			p.dispatchRequest(r)
+		}
+	}
+}
+
+// runQuery requires that this replica is current enough for r.
+func (p *Partition) runQuery(r *request) {
+	if r.isAnswered() {
+		return
+	}
+	if p.machine.IsHalted() {
+		p.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", p.machine.GetHaltReason())
+		return
+	}
+	unixNanos, trusted := p.config.ReadTrustedClock()
+	if !trusted {
+		unixNanos = 0 // The machine then uses log time.
+	}
+	result, local := p.machine.RunQuery(r.GetQuery(), unixNanos, p.generateSeed())
+	switch {
+	case !p.checkMachine():
+	case !local:
+		stepProposeQuery.Record()
+		p.enqueue(r)
+	default:
+		p.handleResult(r, result)
+	}
+}
+
+// runAtTreeSize calls read with the tree size to use: treeSize or, if that is 0, the current one.
+func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSize uint64) (*wire.Response, error)) {
+	currentSize := p.machine.GetTree().GetSize()
+	if treeSize > currentSize {
+		p.refuse(r, wire.Code_CODE_NOT_FOUND, "tree_size is %d, but partition %d has %d leaves", treeSize, p.config.ID, currentSize)
+		return
+	}
+	if treeSize == 0 {
+		treeSize = currentSize
+	}
+	if response, err := read(treeSize); p.checkRead(err) {
+		p.answer(r, response)
+	}
+}
+
+func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
+	serve := func() {
+		p.runAtTreeSize(r, operation.TreeSize, func(treeSize uint64) (*wire.Response, error) {
+			if operation.LeafIndex >= treeSize {
+				return wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", operation.LeafIndex, treeSize), nil
+			}
+			proof, err := p.machine.GetTree().Prove(operation.LeafIndex, treeSize)
+			return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
+		})
+	}
+	if operation.TreeSize != 0 && operation.TreeSize <= p.machine.GetTree().GetSize() {
+		serve()
+	} else {
+		p.runWhenCurrent(r, serve)
+	}
+}
+
+// serveRoot waits briefly for tree_size, since a follower applies an entry a moment after the leader.
+func (p *Partition) serveRoot(r *request, operation *wire.RootRequest) {
+	if r.isAnswered() {
+		return
+	}
+	if operation.TreeSize > p.machine.GetTree().GetSize() && p.loop.GetElapsed()-r.arrival < requestTimeout/2 {
+		p.loop.PostAfter(busyTickInterval, func() { p.serveRoot(r, operation) })
+		return
+	}
+	p.runAtTreeSize(r, operation.TreeSize, func(treeSize uint64) (*wire.Response, error) {
+		root, err := p.machine.GetTree().ReadRoot(treeSize)
+		return &wire.Response{Detail: &wire.Response_Root{Root: &wire.Root{TreeSize: treeSize, AuditRoot: root}}}, err
+	})
+}
+
+func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusRequest) {
+	if p.leader == nil && !operation.Local {
+		p.redirect(r)
+		return
+	}
+	status := p.machine.GetStatus()
+	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
+	for _, node := range p.status.CurrentNodes {
+		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
+	}
+	p.answer(r, &wire.Response{Detail: &wire.Response_PartitionStatus{PartitionStatus: status}})
+}
+
+func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsRequest) {
+	if operation.Limit > maxListedEffects {
+		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "limit is %d, expected at most %d", operation.Limit, maxListedEffects)
+		return
+	}
+	limit := int(operation.Limit)
+	if limit == 0 {
+		limit = defaultListedEffects
+	}
+	p.runWhenCurrent(r, func() {
+		list, byteCount := &wire.EffectList{}, 0
+		p.machine.ScanIntents(operation.Gateway, operation.Pending, operation.FirstSequence, func(intent *wire.Intent) bool {
+			list.Intents = append(list.Intents, intent)
+			byteCount += len(intent.Payload)
+			return len(list.Intents) < limit && byteCount < maxListedEffectBytes
+		})
+		if p.checkMachine() {
+			p.answer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
+		}
+	})
+}

@@ -1,0 +1,200 @@
+package partition
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// requestTimeout is the time within which every request is answered.
+	requestTimeout = 1400 * time.Millisecond
+	// Bounds on the requests that have been accepted and not answered.
+	maxUnansweredCount = 16_384
+	maxUnansweredBytes = 64 << 20
+)
+
+var errStopped = errors.New("the partition has stopped after a fault")
+
+var stepOutcomeUnknown = probe.NewStep("partition.outcome_unknown")
+
+// request is an accepted wire.Request.
+type request struct {
+	*wire.Request
+	// respond is nil once the request has been answered.
+	respond   func(*wire.Response)
+	arrival   time.Duration
+	byteCount int
+	session   session.Vector
+	// queueTime is when the request last entered an admission queue.
+	queueTime time.Duration
+	// inLog is true from the proposal until the log shows that the request did not execute.
+	inLog bool
+	// joinedAttempt is true if the request waits for an attempt that another one began.
+	joinedAttempt bool
+	conflictCount int
+}
+
+func (r *request) isAnswered() bool { return r.respond == nil }
+
+// inbox passes requests from any goroutine to the apply loop, and bounds them until they are answered.
+type inbox struct {
+	mutex                   sync.Mutex
+	arrived                 []*request
+	requestCount, byteCount int
+}
+
+// Handle implements group.Service.
+func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
+	accepted := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT()}
+	box := &p.inbox
+	box.mutex.Lock()
+	full := box.requestCount >= maxUnansweredCount || box.byteCount+accepted.byteCount > maxUnansweredBytes
+	if !full {
+		box.arrived = append(box.arrived, accepted)
+		box.requestCount++
+		box.byteCount += accepted.byteCount
+	}
+	first := len(box.arrived) == 1
+	box.mutex.Unlock()
+	if full {
+		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "partition %d has too many unanswered requests", p.config.ID))
+	} else if first {
+		p.loop.Post(p.drainInbox)
+	}
+}
+
+func (p *Partition) drainInbox() {
+	p.inbox.mutex.Lock()
+	arrived := p.inbox.arrived
+	p.inbox.arrived = nil
+	p.inbox.mutex.Unlock()
+	for _, accepted := range arrived {
+		p.unanswered = append(p.unanswered, accepted)
+		p.dispatchRequest(accepted)
+	}
+	p.armBusyTick()
+}
+
+func (p *Partition) dispatchRequest(r *request) {
+	var err error
+	if r.session, err = session.Decode(r.SessionToken); err != nil {
+		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		return
+	}
+	if p.machine == nil || !p.status.CaughtUp {
+		p.redirect(r)
+		return
+	}
+	if p.machine.CheckSession(r.session) == core.SessionLost {
+		p.refuseLostSession(r)
+		return
+	}
+	switch operation := r.Operation.(type) {
+	case *wire.Request_Command, *wire.Request_EffectOperation, *wire.Request_StageModule, *wire.Request_ActivateModule:
+		p.submit(r)
+	case *wire.Request_Query:
+		p.beginQuery(r)
+	case *wire.Request_Proof:
+		p.serveProof(r, operation.Proof)
+	case *wire.Request_Root:
+		p.serveRoot(r, operation.Root)
+	case *wire.Request_PartitionStatus:
+		p.serveStatus(r, operation.PartitionStatus)
+	case *wire.Request_ListEffects:
+		p.serveEffectList(r, operation.ListEffects)
+	default:
+		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "request has no operation that a partition performs")
+	}
+}
+
+// answer responds to r, unless it has been answered.
+func (p *Partition) answer(r *request, response *wire.Response) {
+	respond := r.respond
+	if respond == nil {
+		return
+	}
+	r.respond = nil
+	p.inbox.mutex.Lock()
+	p.inbox.requestCount--
+	p.inbox.byteCount -= r.byteCount
+	p.inbox.mutex.Unlock()
+	respond(response)
+}
+
+// refuse tells the client that r did not execute. An answered request is never proposed.
+func (p *Partition) refuse(r *request, code wire.Code, format string, arguments ...any) {
+	if !r.isAnswered() {
+		p.answer(r, wire.NewErrorResponse(code, format, arguments...))
+	}
+}
+
+func (p *Partition) redirect(r *request) {
+	p.refuse(r, wire.Code_CODE_NOT_LEADER, "this replica of partition %d cannot serve the request", p.config.ID)
+}
+
+func (p *Partition) refuseLostSession(r *request) {
+	p.refuse(r, wire.Code_CODE_SESSION_LOST, "session token names history that partition %d has discarded", p.config.ID)
+}
+
+// abandon stops waiting for r. It refuses r with code only if r can never execute.
+func (p *Partition) abandon(r *request, code wire.Code, reason string) {
+	if r.inLog && r.GetQuery() == nil && !r.isAnswered() {
+		stepOutcomeUnknown.Record()
+		code = wire.Code_CODE_OUTCOME_UNKNOWN
+	}
+	p.refuse(r, code, "partition %d: %s", p.config.ID, reason)
+}
+
+func (p *Partition) expireRequests() {
+	now := p.loop.GetElapsed()
+	for len(p.unanswered) > 0 {
+		oldest := p.unanswered[0]
+		if !oldest.isAnswered() && now-oldest.arrival < requestTimeout {
+			return
+		}
+		if oldest.conflictCount > 0 {
+			p.abandon(oldest, wire.Code_CODE_OVERLOADED, "an entity of the request stayed locked until the timeout")
+		} else {
+			p.abandon(oldest, wire.Code_CODE_UNAVAILABLE, "no result before the timeout")
+		}
+		p.unanswered[0] = nil
+		p.unanswered = p.unanswered[1:]
+	}
+}
+
+// answerResult responds with a final result of the machine.
+func (p *Partition) answerResult(r *request, result core.Result) {
+	if result.Code != wire.Code_CODE_OK {
+		p.refuse(r, result.Code, "%s", result.Message)
+		return
+	}
+	response := &wire.Response{Replayed: result.Replayed, SessionToken: p.makeSessionToken(r)}
+	if record := result.Record; record != nil {
+		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
+		if command := r.GetCommand(); command != nil {
+			stored := record.Receipt
+			response.Receipt = &wire.Receipt{
+				CommandId: command.Id, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
+				LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
+			}
+		}
+	}
+	p.answer(r, response)
+}
+
+// makeSessionToken covers r's session and everything that this replica has applied.
+func (p *Partition) makeSessionToken(r *request) []byte {
+	if len(r.session) > 0 {
+		return r.session.Merge(p.machine.GetPositions()).Encode()
+	}
+	if p.sessionToken == nil {
+		p.sessionToken = p.machine.GetPositions().Encode()
+	}
+	return p.sessionToken
+}
