@@ -1,0 +1,139 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/bench"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/workload"
+)
+
+// maxCPUNumber is the greatest CPU that an affinity mask can name.
+const maxCPUNumber = 1023
+
+type benchCommand struct {
+	Rate      int           `placeholder:"N" help:"Operations a second to offer. Without it, search for the highest rate that meets --p99."`
+	P99       time.Duration `name:"p99" default:"50ms" help:"Latency limit of the search."`
+	StartRate int           `default:"2000" help:"First rate of the search."`
+	Duration  time.Duration `default:"10s" help:"Measured time at each rate."`
+	Warmup    time.Duration `default:"2s" help:"Unmeasured time before it."`
+	Payouts   string        `enum:"deliver,pause" default:"deliver" help:"deliver payouts, or pause their delivery."`
+	JSON      bool          `help:"Print JSON, with every trial."`
+
+	Cluster   string    `placeholder:"FILE" group:"Existing cluster" help:"The cluster.json of a running cluster. Without it, a temporary cluster is started."`
+	CallLog   string    `placeholder:"FILE" group:"Existing cluster" help:"The gateway stub's call log, if cluster.json does not name it."`
+	Size      sizeFlags `embed:"" group:"Temporary cluster"`
+	NodeCPUs  string    `name:"node-cpus" placeholder:"LIST" group:"Temporary cluster" help:"Pin the nodes to these CPUs, such as 0-11 or 0,2,4 (Linux)."`
+	DataDir   string    `placeholder:"DIR" group:"Temporary cluster" help:"Keep the cluster's files and logs in this directory."`
+	Profiling bool      `group:"Temporary cluster" help:"Serve /debug/pprof/ on the nodes."`
+
+	Workload workloadFlags `embed:"" group:"Workload"`
+}
+
+type workloadFlags struct {
+	Providers      int     `default:"${providers}" help:"Number of providers."`
+	ProviderSkew   float64 `default:"${provider_skew}" help:"Zipf exponent of the providers; 0 is uniform."`
+	Members        int     `default:"${members}" help:"Number of members."`
+	MemberSkew     float64 `default:"${member_skew}" help:"Zipf exponent of the members of a partition."`
+	MinLines       int     `default:"${min_lines}" help:"Fewest lines in a claim."`
+	MaxLines       int     `default:"${max_lines}" help:"Most lines in a claim."`
+	CrossPartition float64 `default:"${cross_partition}" help:"Share of claims whose member and provider are on different partitions."`
+	Retries        float64 `default:"${retries}" help:"Share of operations that repeat an earlier claim under its ID."`
+	Reversals      float64 `default:"${reversals}" help:"Share of operations that reverse an earlier claim."`
+	Reads          float64 `default:"0" help:"Share of operations that are strong reads."`
+	seedFlag
+}
+
+func (f *workloadFlags) getParameters() workload.Parameters {
+	return workload.Parameters{
+		Seed:          f.chooseSeed(),
+		ProviderCount: f.Providers, ProviderSkew: f.ProviderSkew,
+		MemberCount: f.Members, MemberSkew: f.MemberSkew,
+		MinLineCount: f.MinLines, MaxLineCount: f.MaxLines,
+		CrossPartitionShare: f.CrossPartition, RetryShare: f.Retries, ReversalShare: f.Reversals, ReadShare: f.Reads,
+	}
+}
+
+func (c *benchCommand) Run(ctx context.Context) error {
+	catchBrokenPipe()
+	options := bench.Options{
+		Workload:       c.Workload.getParameters(),
+		Scenario:       bench.NewSearchScenario(c.StartRate, c.P99),
+		Warmup:         c.Warmup,
+		Duration:       c.Duration,
+		PayoutsPaused:  c.Payouts == "pause",
+		ReportProgress: func(line string) { fmt.Fprintln(os.Stderr, line) },
+	}
+	if c.Rate != 0 {
+		options.Scenario = bench.NewFixedRateScenario(c.Rate)
+	}
+	if rate := cmp.Or(c.Rate, c.StartRate); rate < 1 || rate > bench.MaxRate {
+		return newUsageError("the rate is %d, expected 1 to %d", rate, bench.MaxRate)
+	}
+	if err := options.Workload.Validate(); err != nil {
+		return newUsageError("%w", err)
+	}
+	if err := c.selectCluster(&options); err != nil {
+		return err
+	}
+	result, err := bench.Run(ctx, options)
+	switch {
+	case result == nil || ctx.Err() != nil:
+		return err
+	case result.Best == nil:
+		err = errors.Join(err, fmt.Errorf("no rate had a p99 of at most %s", c.P99))
+	}
+	if c.JSON {
+		return errors.Join(err, printJSON(result))
+	}
+	fmt.Print(result.FormatText())
+	return err
+}
+
+func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
+	if c.Cluster == "" {
+		options.LocalCluster.Directory = c.DataDir
+		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling = c.Profiling }
+		options.LocalCluster.NodeCPUs, err = parseCPUList(c.NodeCPUs)
+		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster))
+	}
+	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling {
+		return newUsageError("--cluster cannot be combined with the flags of a temporary cluster")
+	}
+	if options.ClusterFile, err = client.LoadClusterFile(c.Cluster); err != nil {
+		return err
+	}
+	gateway := &options.ClusterFile.Gateway
+	gateway.CallLog = cmp.Or(c.CallLog, gateway.CallLog)
+	if _, err := os.Stat(gateway.CallLog); err != nil {
+		return fmt.Errorf("checking the payouts requires the gateway stub's call log; set --call-log: %w", err)
+	}
+	return nil
+}
+
+// parseCPUList parses the list format of taskset, such as "0-3,8".
+func parseCPUList(list string) (cpus []int, err error) {
+	for item := range strings.FieldsFuncSeq(list, func(character rune) bool { return character == ',' }) {
+		firstText, lastText, isRange := strings.Cut(item, "-")
+		if !isRange {
+			lastText = firstText
+		}
+		first, firstErr := strconv.Atoi(firstText)
+		last, lastErr := strconv.Atoi(lastText)
+		if firstErr != nil || lastErr != nil || first > last || last > maxCPUNumber {
+			return nil, newUsageError("--node-cpus has the item %q, expected a CPU from 0 to %d or a range such as 0-11", item, maxCPUNumber)
+		}
+		for cpu := first; cpu <= last; cpu++ {
+			cpus = append(cpus, cpu)
+		}
+	}
+	return cpus, nil
+}

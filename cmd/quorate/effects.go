@@ -1,0 +1,179 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+const effectPageSize = 1000
+
+type effectsCommand struct {
+	List              effectsListCommand              `cmd:"" help:"List the effects that need an operator, or the pending ones."`
+	Pause             effectsPauseCommand             `cmd:"" help:"Stop sending effects. Commands continue, and their effects queue."`
+	Resume            effectsResumeCommand            `cmd:"" help:"Send effects again."`
+	Resolve           effectsResolveCommand           `cmd:"" help:"Record the outcome of an effect that needs review, or run its failed callback again."`
+	EndReconciliation effectsEndReconciliationCommand `cmd:"" help:"Stop looking up every effect before it is sent, after a cold start."`
+}
+
+// outboxFlags select outboxes.
+type outboxFlags struct {
+	Gateway   string `default:"${gateway_name}" help:"Name of the gateway."`
+	Partition *int   `placeholder:"N" help:"Only this partition."`
+	clientFlags
+}
+
+// useOutboxes calls action with the selected partitions.
+func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*client.Client, []int) error) error {
+	return f.useClient(func(clusterClient *client.Client) error {
+		status, err := clusterClient.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		var partitions []int
+		for _, partition := range status.Partitions {
+			if f.Partition == nil || *f.Partition == partition.ID {
+				partitions = append(partitions, partition.ID)
+			}
+		}
+		if len(partitions) == 0 {
+			return newUsageError("--partition is %d, expected 0 to %d", *f.Partition, len(status.Partitions)-1)
+		}
+		return action(clusterClient, partitions)
+	})
+}
+
+// iterateIntents ends after the first error.
+func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.Client, partitions []int, pending bool) iter.Seq2[client.Intent, error] {
+	return func(yield func(client.Intent, error) bool) {
+		for _, partition := range partitions {
+			filter := client.EffectFilter{Partition: partition, Gateway: f.Gateway, Pending: pending, Limit: effectPageSize}
+			for {
+				intents, err := clusterClient.ListEffects(ctx, filter)
+				if err != nil {
+					yield(client.Intent{}, fmt.Errorf("partition %d: %w", partition, err))
+					return
+				}
+				if len(intents) == 0 {
+					break
+				}
+				for _, intent := range intents {
+					if !yield(intent, nil) {
+						return
+					}
+					filter.FirstSequence = intent.Sequence + 1
+				}
+			}
+		}
+	}
+}
+
+type effectsListCommand struct {
+	Pending bool `help:"List the effects that wait for delivery."`
+	Limit   uint `default:"100" help:"Greatest number of effects; 0 lists all."`
+	JSON    bool `help:"Print JSON Lines."`
+	outboxFlags
+}
+
+func (c *effectsListCommand) Run(ctx context.Context) error {
+	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) (err error) {
+		var intents table
+		if !c.JSON {
+			intents = newTable("PARTITION", "SEQUENCE", "KEY", "EFFECT", "CREATED", "STATE", "DETAIL")
+			defer func() { err = errors.Join(err, intents.Flush()) }()
+		}
+		var count uint
+		for intent, err := range c.iterateIntents(ctx, clusterClient, partitions, c.Pending) {
+			switch count++; {
+			case err != nil:
+			case c.Limit > 0 && count > c.Limit:
+				fmt.Fprintf(os.Stderr, "Showing the first %d effects; raise --limit for more.\n", c.Limit)
+				return nil
+			case c.JSON:
+				err = printJSON(intent)
+			default:
+				intents.addRow(intent.Partition, intent.Sequence, intent.Key, intent.Effect,
+					intent.CreatedAt.Format(time.RFC3339), intent.State, cmp.Or(intent.CallbackError, intent.Detail))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// operationFlags describe an operator's action.
+type operationFlags struct {
+	Note string `placeholder:"TEXT" help:"Reason, which the audit log records."`
+	outboxFlags
+}
+
+// operateOutboxes applies action on every selected partition, also if one of them fails.
+func (f *operationFlags) operateOutboxes(ctx context.Context, action client.EffectAction, description string) error {
+	return f.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
+		var failures []error
+		for _, partition := range partitions {
+			operation := client.EffectOperation{Partition: partition, Gateway: f.Gateway, Action: action, Note: f.Note}
+			if err := clusterClient.OperateEffects(ctx, operation); err != nil {
+				failures = append(failures, fmt.Errorf("partition %d: %w", partition, err))
+			}
+		}
+		fmt.Printf("%s gateway %s on %d of %d partitions.\n", description, f.Gateway, len(partitions)-len(failures), len(partitions))
+		return errors.Join(failures...)
+	})
+}
+
+type effectsPauseCommand struct{ operationFlags }
+
+func (c *effectsPauseCommand) Run(ctx context.Context) error {
+	return c.operateOutboxes(ctx, client.EffectPause, "Paused")
+}
+
+type effectsResumeCommand struct{ operationFlags }
+
+func (c *effectsResumeCommand) Run(ctx context.Context) error {
+	return c.operateOutboxes(ctx, client.EffectResume, "Resumed")
+}
+
+type effectsEndReconciliationCommand struct{ operationFlags }
+
+func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
+	return c.operateOutboxes(ctx, client.EffectEndReconciliation, "Ended the reconciliation with")
+}
+
+type effectsResolveCommand struct {
+	Key        string `arg:"" help:"Idempotency key, as 'effects list' shows it."`
+	Resolution string `arg:"" enum:"applied,declined,retry-callback" help:"applied or declined, as the gateway's records show; or retry-callback."`
+	operationFlags
+}
+
+func (c *effectsResolveCommand) Run(ctx context.Context) error {
+	action := map[string]client.EffectAction{
+		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "retry-callback": client.EffectRetryCallback,
+	}[c.Resolution]
+	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
+		for intent, err := range c.iterateIntents(ctx, clusterClient, partitions, false) {
+			if err != nil {
+				return err
+			}
+			if intent.Key != c.Key {
+				continue
+			}
+			if err := clusterClient.OperateEffects(ctx, client.EffectOperation{
+				Partition: intent.Partition, Gateway: c.Gateway, Action: action, Sequence: intent.Sequence, Key: c.Key, Note: c.Note,
+			}); err != nil {
+				return err
+			}
+			fmt.Printf("Recorded %s for effect %s on partition %d.\n", c.Resolution, c.Key, intent.Partition)
+			return nil
+		}
+		return fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key)
+	})
+}

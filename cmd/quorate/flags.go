@@ -1,0 +1,172 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/workload"
+)
+
+const defaultBasePort = 7100
+
+// getDefaultVariables returns the defaults that flags name as ${variable}.
+func getDefaultVariables() kong.Vars {
+	standard := workload.GetStandardParameters(0)
+	variables := kong.Vars{}
+	for name, value := range map[string]any{
+		"nodes":           localcluster.DefaultNodeCount,
+		"partitions":      localcluster.DefaultPartitionCount,
+		"replicas":        localcluster.DefaultReplicaCount,
+		"dedup_retention": localcluster.DefaultDedupRetention,
+		"base_port":       defaultBasePort,
+
+		"gateway_address":       gatewaystub.DefaultAddress,
+		"gateway_name":          localcluster.DefaultGatewayName,
+		"gateway_key_retention": localcluster.DefaultGatewayKeyRetention,
+		"gateway_timeout":       localcluster.DefaultGatewayRequestTimeout,
+		"gateway_rate":          localcluster.DefaultGatewayRequestsPerSecond,
+		"gateway_concurrency":   localcluster.DefaultGatewayMaxConcurrency,
+
+		"providers":       standard.ProviderCount,
+		"provider_skew":   standard.ProviderSkew,
+		"members":         standard.MemberCount,
+		"member_skew":     standard.MemberSkew,
+		"min_lines":       standard.MinLineCount,
+		"max_lines":       standard.MaxLineCount,
+		"cross_partition": standard.CrossPartitionShare,
+		"retries":         standard.RetryShare,
+		"reversals":       standard.ReversalShare,
+	} {
+		variables[name] = fmt.Sprint(value)
+	}
+	return variables
+}
+
+// clientFlags select the cluster of a client command.
+type clientFlags struct {
+	Cluster string        `required:"" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"The cluster.json that 'dev' or 'cluster create' wrote."`
+	Timeout time.Duration `default:"30s" help:"Time limit of each request, retries included."`
+}
+
+func (f *clientFlags) loadClusterFile() (*client.ClusterFile, error) {
+	file, err := client.LoadClusterFile(f.Cluster)
+	if err != nil {
+		return nil, fmt.Errorf("--cluster: %w ('quorate dev' writes this file once its cluster serves)", err)
+	}
+	return file, nil
+}
+
+// useClient calls action with a client of the cluster.
+func (f *clientFlags) useClient(action func(*client.Client) error) error {
+	if f.Timeout <= 0 {
+		return newUsageError("--timeout is %s, expected above 0", f.Timeout)
+	}
+	file, err := f.loadClusterFile()
+	if err != nil {
+		return err
+	}
+	clientConfig := file.GetConfig()
+	clientConfig.RequestTimeout = f.Timeout
+	clusterClient, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer clusterClient.Close()
+	return action(clusterClient)
+}
+
+// findNodeURL returns the URL of the node with a name such as "n1".
+func (f *clientFlags) findNodeURL(name string) (string, error) {
+	file, err := f.loadClusterFile()
+	if err != nil {
+		return "", err
+	}
+	var names []string
+	for _, node := range file.Nodes {
+		if node.ID == name {
+			return node.URL, nil
+		}
+		names = append(names, node.ID)
+	}
+	return "", newUsageError("node is %q, expected one of %v", name, names)
+}
+
+// The flags below are pointers, because a resumed cluster must tell an omitted flag from a given one.
+
+// sizeFlags give the size of a cluster on this machine.
+type sizeFlags struct {
+	Nodes *int `placeholder:"${nodes}" help:"Number of nodes."`
+	replicationFlags
+}
+
+type replicationFlags struct {
+	Partitions     *int           `placeholder:"${partitions}" help:"Number of partitions."`
+	Replicas       *int           `placeholder:"${replicas}" help:"Replicas of each partition; by default at most the number of nodes."`
+	DedupRetention *time.Duration `placeholder:"${dedup_retention}" help:"How long a command ID returns its receipt."`
+}
+
+// gatewayFlags say how nodes call the gateway.
+type gatewayFlags struct {
+	GatewayName         string         `placeholder:"${gateway_name}" help:"Name by which modules' effects select the gateway."`
+	GatewayKeyRetention *time.Duration `placeholder:"${gateway_key_retention}" help:"How long the gateway remembers an idempotency key."`
+	GatewayTimeout      *time.Duration `placeholder:"${gateway_timeout}" help:"Time limit of one call to the gateway."`
+	GatewayRate         *int           `placeholder:"${gateway_rate}" help:"Calls a second to the gateway, from the whole cluster."`
+	GatewayConcurrency  *int           `placeholder:"${gateway_concurrency}" help:"Concurrent calls to the gateway, from the whole cluster."`
+}
+
+func (f *sizeFlags) fillOptions(options *localcluster.Options) error {
+	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount), f.replicationFlags.fillOptions(options))
+}
+
+func (f *replicationFlags) fillOptions(options *localcluster.Options) error {
+	return errors.Join(
+		copyPositive("partitions", f.Partitions, &options.PartitionCount),
+		copyPositive("replicas", f.Replicas, &options.ReplicaCount),
+		copyPositive("dedup-retention", f.DedupRetention, &options.DedupRetention),
+	)
+}
+
+func (f *gatewayFlags) fillGateway(gateway *config.Gateway) error {
+	gateway.Name = f.GatewayName
+	return errors.Join(
+		copyPositive("gateway-key-retention", f.GatewayKeyRetention, (*time.Duration)(&gateway.KeyRetention)),
+		copyPositive("gateway-timeout", f.GatewayTimeout, (*time.Duration)(&gateway.RequestTimeout)),
+		copyPositive("gateway-rate", f.GatewayRate, &gateway.RequestsPerSecond),
+		copyPositive("gateway-concurrency", f.GatewayConcurrency, &gateway.MaxConcurrency),
+	)
+}
+
+// copyPositive stores the flag's value in target, if the flag was given.
+func copyPositive[T int | time.Duration](flag string, value, target *T) error {
+	if value == nil {
+		return nil
+	}
+	if *value <= 0 {
+		return newUsageError("--%s is %v, expected above 0", flag, *value)
+	}
+	*target = *value
+	return nil
+}
+
+type seedFlag struct {
+	Seed *uint64 `placeholder:"N" help:"Seed of the workload; random by default."`
+}
+
+func (f seedFlag) chooseSeed() uint64 {
+	if f.Seed != nil {
+		return *f.Seed
+	}
+	return uint64(rand.Uint32())
+}
+
+func newUsageError(format string, arguments ...any) error {
+	return exitError{fmt.Errorf(format, arguments...), exitUsage}
+}

@@ -1,0 +1,89 @@
+// Command quorate runs, operates and measures a Quorate cluster. This package
+// holds only flags and output; docs/cli.md is its manual.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// Exit codes.
+const (
+	exitFailure = 1
+	exitUsage   = 2
+	// exitRejected means that a handler rejected a request, and nothing else failed.
+	exitRejected = 3
+	// exitOutcomeUnknown means that a command may still commit, and must be retried with its ID.
+	exitOutcomeUnknown = 4
+	exitInterrupted    = 130
+)
+
+type commandLine struct {
+	Demo        demoCommand        `cmd:"" help:"Settle claims on a temporary cluster, kill a leader, and check every answer."`
+	Dev         devCommand         `cmd:"" help:"Run a cluster and the gateway stub on this machine until interrupted."`
+	Node        nodeCommand        `cmd:"" help:"Run one node."`
+	Cluster     clusterCommand     `cmd:"" help:"Create or recover a cluster."`
+	Status      statusCommand      `cmd:"" help:"Show each partition's leader, replicas and backlog."`
+	Submit      submitCommand      `cmd:"" help:"Submit one command, or a JSON Lines file of them."`
+	Query       queryCommand       `cmd:"" help:"Run one query, or a JSON Lines file of them."`
+	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`
+	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
+	Bench       benchCommand       `cmd:"" help:"Measure a cluster under an open-loop workload, and check every answer."`
+	GatewayStub gatewayStubCommand `cmd:"" help:"Run the stand-in bank."`
+}
+
+// exitError is an error with its own exit code.
+type exitError struct {
+	error
+	code int
+}
+
+func main() { os.Exit(runCommandLine(os.Args[1:])) }
+
+func runCommandLine(arguments []string) (exitCode int) {
+	ctx, stop := signal.NotifyContext(context.Background(), getStopSignals()...)
+	defer stop()
+	parser := kong.Must(&commandLine{},
+		kong.Name("quorate"),
+		kong.Description("Quorate runs Go modules as replicated deterministic state machines."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		getDefaultVariables(),
+	)
+	if len(arguments) == 0 {
+		arguments = []string{"--help"}
+	}
+	invocation, err := parser.Parse(arguments)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "quorate: %v\nAdd --help for usage.\n", err)
+		return exitUsage
+	}
+	if err = invocation.Run(); err == nil {
+		return 0
+	}
+	exitCode = exitFailure
+	if exit, found := errors.AsType[exitError](err); found {
+		exitCode = exit.code
+	}
+	if ctx.Err() != nil && exitCode != exitOutcomeUnknown {
+		exitCode = exitInterrupted
+	}
+	fmt.Fprintf(os.Stderr, "quorate: %v\n", err)
+	return exitCode
+}
+
+func getStopSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) { // Under nohup.
+		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+	}
+	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
+}
+
+// catchBrokenPipe keeps a closed standard output from ending the process before it has stopped its children.
+func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+type moduleCommand struct {
+	Build  moduleBuildCommand  `cmd:"" help:"Compile a module and print its code hash."`
+	Deploy moduleDeployCommand `cmd:"" help:"Build a module and activate it on every partition."`
+	List   moduleListCommand   `cmd:"" help:"List the deployed modules and their versions."`
+}
+
+type moduleBuildCommand struct {
+	Directory string `arg:"" type:"existingdir" help:"Directory of the module's main package."`
+	Output    string `short:"o" placeholder:"FILE" help:"Write the artifact to this file, for 'module deploy'."`
+}
+
+func (c *moduleBuildCommand) Run(ctx context.Context) error {
+	artifact, err := modulebuild.Build(ctx, c.Directory)
+	if err != nil {
+		return err
+	}
+	manifest := &wire.Manifest{}
+	if err := manifest.UnmarshalVT(artifact.Manifest); err != nil {
+		return fmt.Errorf("decode the manifest: %w", err)
+	}
+	if c.Output != "" {
+		if err := os.WriteFile(c.Output, execution.CompressArtifact(artifact), 0o644); err != nil {
+			return fmt.Errorf("--output: %w", err)
+		}
+	}
+	fmt.Printf("Built %s: %d handlers, %d KiB of Wasm, code hash %x\n",
+		manifest.Module, len(manifest.Handlers), len(artifact.Wasm)>>10, execution.ComputeCodeHash(artifact))
+	return nil
+}
+
+type moduleDeployCommand struct {
+	Path string `arg:"" help:"Directory of the module's main package, or an artifact from 'module build --output'."`
+	clientFlags
+}
+
+func (c *moduleDeployCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		compressedArtifact, err := c.loadArtifact(ctx)
+		if err != nil {
+			return err
+		}
+		codeHash, err := clusterClient.Deploy(ctx, compressedArtifact)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("Code hash %s is active on every partition.\n", codeHash)
+		return nil
+	})
+}
+
+func (c *moduleDeployCommand) loadArtifact(ctx context.Context) (compressed []byte, err error) {
+	info, err := os.Stat(c.Path)
+	switch {
+	case err != nil:
+		return nil, err
+	case !info.IsDir() && info.Size() > execution.MaxCompressedArtifactBytes:
+		return nil, fmt.Errorf("%s has %d bytes, expected at most %d", c.Path, info.Size(), execution.MaxCompressedArtifactBytes)
+	case !info.IsDir():
+		return os.ReadFile(c.Path)
+	}
+	artifact, err := modulebuild.Build(ctx, c.Path)
+	if err != nil {
+		return nil, err
+	}
+	return execution.CompressArtifact(artifact), nil
+}
+
+type moduleListCommand struct {
+	JSON bool `help:"Print JSON, with each version's handlers."`
+	clientFlags
+}
+
+func (c *moduleListCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		modules, err := clusterClient.ListModules(ctx)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			return printJSON(modules)
+		}
+		versions := newTable("MODULE", "CODE HASH", "DEPLOYED", "COMMANDS", "QUERIES", "ACTIVE")
+		for _, module := range modules {
+			for _, version := range module.Versions {
+				versions.addRow(module.Name, version.CodeHash, version.DeployedAt.Format(time.RFC3339),
+					len(version.Commands), len(version.Queries), version.CodeHash == module.ActiveCodeHash)
+			}
+		}
+		return versions.Flush()
+	})
+}

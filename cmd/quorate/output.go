@@ -1,0 +1,48 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+)
+
+// printJSON prints value as one line.
+func printJSON(value any) error { return json.NewEncoder(os.Stdout).Encode(value) }
+
+// table prints aligned columns.
+type table struct{ *tabwriter.Writer }
+
+func newTable(headers ...any) table {
+	const padding = 2
+	t := table{tabwriter.NewWriter(os.Stdout, 0, 0, padding, ' ', 0)}
+	t.addRow(headers...)
+	return t
+}
+
+// addRow replaces control characters, since a cell may hold a gateway's or a user's text.
+func (t table) addRow(cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = strings.Map(replaceControlCharacter, fmt.Sprint(cell))
+	}
+	fmt.Fprintln(t, strings.Join(texts, "\t"))
+}
+
+func replaceControlCharacter(character rune) rune {
+	if unicode.IsControl(character) {
+		return ' '
+	}
+	return character
+}
+
+type logFlags struct {
+	LogLevel slog.Level `default:"info" env:"QUORATE_LOG_LEVEL" help:"Least severe level that is logged: debug, info, warn or error."`
+}
+
+func (f logFlags) newLogger() *slog.Logger {
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+}

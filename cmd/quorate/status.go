@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+type statusCommand struct {
+	Node string `placeholder:"NAME" help:"Show this node's own replicas, such as n1's, instead of the leaders."`
+	JSON bool   `help:"Print JSON."`
+	clientFlags
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		status, err := c.getStatus(ctx, clusterClient)
+		if err != nil {
+			return err
+		}
+		if c.JSON {
+			err = printJSON(status)
+		} else {
+			err = printStatus(status)
+		}
+		stoppedCount := 0
+		for _, partition := range status.Partitions {
+			if !partition.Serving {
+				stoppedCount++
+			}
+		}
+		if c.Node == "" && stoppedCount > 0 {
+			return errors.Join(err, fmt.Errorf("%d of %d partitions do not serve", stoppedCount, len(status.Partitions)))
+		}
+		return err
+	})
+}
+
+func (c *statusCommand) getStatus(ctx context.Context, clusterClient *client.Client) (*client.Status, error) {
+	if c.Node == "" {
+		return clusterClient.GetStatus(ctx)
+	}
+	nodeURL, err := c.findNodeURL(c.Node)
+	if err != nil {
+		return nil, err
+	}
+	return clusterClient.GetLocalStatus(ctx, nodeURL)
+}
+
+func printStatus(status *client.Status) error {
+	fmt.Printf("%d nodes, as %s sees them; control group leader: %s\n", len(status.Nodes), status.Node, cmp.Or(status.Control.Leader, "none"))
+	partitions := newTable("PARTITION", "LEADER", "CURRENT", "REPLICAS", "LEAVES", "LOCKS", "PENDING EFFECTS", "STATE")
+	for _, partition := range status.Partitions {
+		var pendingCount uint64
+		for _, outbox := range partition.Outboxes {
+			pendingCount += outbox.PendingCount + outbox.CallbackPendingCount
+		}
+		partitions.addRow(partition.ID, cmp.Or(partition.Leader, "-"), len(partition.CurrentReplicas), strings.Join(partition.Replicas, ","),
+			partition.TreeSize, partition.LockCount, pendingCount, describePartitionState(partition))
+	}
+	return partitions.Flush()
+}
+
+func describePartitionState(partition client.PartitionStatus) string {
+	state := "not serving"
+	switch {
+	case partition.Error != "":
+		state = partition.Error
+	case partition.HaltReason != "":
+		state = "halted: " + partition.HaltReason
+	case partition.Serving:
+		state = "serving"
+	}
+	for _, outbox := range partition.Outboxes {
+		if outbox.Paused {
+			state += fmt.Sprintf("; %s is paused", outbox.Gateway)
+		}
+		if !outbox.ReconcileSince.IsZero() {
+			state += fmt.Sprintf("; %s is reconciling", outbox.Gateway)
+		}
+		if count := outbox.NeedsReviewCount + outbox.CallbackFailedCount; count > 0 {
+			state += fmt.Sprintf("; %d effects need an operator", count)
+		}
+	}
+	return state
+}

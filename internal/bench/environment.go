@@ -1,0 +1,104 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+)
+
+const (
+	environmentSampleCount = 200
+	fsyncBlockBytes        = 4096
+)
+
+// Environment describes the machine and the cluster of a run.
+type Environment struct {
+	CPUModel string `json:"cpu_model"`
+	// GeneratorCPUCount is the number of CPUs that this process may use.
+	GeneratorCPUCount int `json:"generator_cpus"`
+	// NodeCPUs is empty unless the run pinned the nodes.
+	NodeCPUs       []int  `json:"node_cpus,omitempty"`
+	Platform       string `json:"platform"`
+	NodeCount      int    `json:"nodes"`
+	PartitionCount int    `json:"partitions"`
+	ReplicaCount   int    `json:"replicas"`
+	// Fsync is the time to overwrite and sync one block beside the first node's
+	// data directory, with one writer. Its count is 0 if that directory is not writable.
+	Fsync Latency `json:"fsync"`
+	// RoundTrip is the time of GET /healthz on an open connection.
+	RoundTrip Latency `json:"round_trip"`
+}
+
+func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
+	status, err := h.Client.GetStatus(ctx)
+	if err != nil {
+		return Environment{}, fmt.Errorf("get the cluster's status: %w", err)
+	}
+	environment := Environment{
+		CPUModel:          cmp.Or(readCPUModel(), "unknown CPU"),
+		GeneratorCPUCount: runtime.NumCPU(),
+		NodeCPUs:          h.options.LocalCluster.NodeCPUs,
+		Platform:          fmt.Sprintf("%s/%s, %s", runtime.GOOS, runtime.GOARCH, runtime.Version()),
+		NodeCount:         len(status.Nodes),
+		PartitionCount:    len(status.Partitions),
+		ReplicaCount:      len(status.Partitions[0].Replicas),
+	}
+	if environment.Fsync, err = measureFsync(filepath.Dir(h.ClusterFile.Nodes[0].DataDirectory)); err != nil {
+		h.options.ReportProgress("Cannot measure the fsync time: " + err.Error())
+	}
+	for _, node := range status.Nodes {
+		if node.ID == status.Node {
+			environment.RoundTrip, err = measureLatency(func() error { return sendHealthCheck(ctx, node.URL) })
+			return environment, err
+		}
+	}
+	return environment, nil
+}
+
+func measureFsync(directory string) (latency Latency, err error) {
+	file, err := os.CreateTemp(directory, ".fsync-")
+	if err != nil {
+		return Latency{}, err
+	}
+	defer func() { err = errors.Join(err, file.Close(), os.Remove(file.Name())) }()
+	block := make([]byte, fsyncBlockBytes)
+	return measureLatency(func() error {
+		_, err := file.WriteAt(block, 0)
+		return errors.Join(err, file.Sync())
+	})
+}
+
+func sendHealthCheck(ctx context.Context, nodeURL string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, nodeURL+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, response.Body)
+	return errors.Join(err, response.Body.Close())
+}
+
+// measureLatency times action, apart from its first call.
+func measureLatency(action func() error) (Latency, error) {
+	histogram := newLatencyHistogram()
+	for sample := range environmentSampleCount + 1 {
+		start := time.Now()
+		if err := action(); err != nil {
+			return Latency{}, err
+		}
+		if sample > 0 {
+			histogram.recordLatency(time.Since(start))
+		}
+	}
+	return histogram.summarizeLatency(), nil
+}

@@ -1,0 +1,201 @@
+package daemon
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/mod/sumdb/note"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/placement"
+)
+
+const (
+	namedGroupCount        = 64
+	maxControlReplicaCount = 5
+)
+
+// ClusterOptions describes a cluster to create.
+type ClusterOptions struct {
+	// Directory receives nN.json, nN.json.bootstrap and trust-root. Node N's data directory is Directory/nN.
+	Directory string
+	// NodeURLs are the URLs of nodes n1, n2 and so on, such as "http://127.0.0.1:7100".
+	NodeURLs       []string
+	PartitionCount int
+	ReplicaCount   int
+	DedupRetention time.Duration
+	Gateways       []config.Gateway
+	// ConfigureNode, if set, edits each node's config before it is written.
+	ConfigureNode func(node *config.Node)
+}
+
+// CreatedCluster is the result of CreateCluster. Its paths are absolute.
+type CreatedCluster struct {
+	// Token is the clients' bearer token. Nodes store only its hash, so the caller must keep it.
+	Token string
+	// TrustRootPath names the file of the nodes' sumdb/note verifier keys, one a line.
+	TrustRootPath string
+	Nodes         []CreatedNode
+}
+
+// CreatedNode is one node of a CreatedCluster.
+type CreatedNode struct {
+	ID            group.NodeID
+	URL           string
+	ConfigPath    string
+	DataDirectory string
+}
+
+// GetConfigPath returns the path to which CreateCluster writes a node's config.
+func GetConfigPath(directory string, id group.NodeID) string {
+	return filepath.Join(directory, id.String()+".json")
+}
+
+// GetTrustRootPath returns the path to which CreateCluster writes the trust root.
+func GetTrustRootPath(directory string) string { return filepath.Join(directory, "trust-root") }
+
+func getBootstrapMarkerPath(configPath string) string { return configPath + ".bootstrap" }
+
+// CreateCluster writes the files of a new cluster. It refuses to overwrite those of an existing one.
+func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
+	cluster, err := buildCluster(&options)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := filepath.Abs(options.Directory)
+	if err != nil {
+		return nil, fmt.Errorf("resolve cluster directory: %w", err)
+	}
+	created := &CreatedCluster{Token: rand.Text(), TrustRootPath: GetTrustRootPath(directory)}
+	nodes, trustRoot, err := buildNodes(cluster, created.Token, options.ConfigureNode)
+	if err != nil {
+		return nil, err
+	}
+	for index, node := range nodes {
+		dataDirectory := node.DataDirectory
+		if !filepath.IsAbs(dataDirectory) {
+			dataDirectory = filepath.Join(directory, dataDirectory)
+		}
+		created.Nodes = append(created.Nodes, CreatedNode{
+			ID: node.ID, URL: cluster.Nodes[index].URL, ConfigPath: GetConfigPath(directory, node.ID), DataDirectory: dataDirectory,
+		})
+	}
+	if err := writeClusterFiles(created, nodes, trustRoot); err != nil {
+		return nil, err
+	}
+	return created, nil
+}
+
+func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
+	nodeCount, partitionCount := len(options.NodeURLs), options.PartitionCount
+	switch {
+	case nodeCount < 1 || nodeCount > config.MaxNodeCount:
+		return nil, fmt.Errorf("node count is %d, expected 1 to %d", nodeCount, config.MaxNodeCount)
+	case partitionCount < 1 || partitionCount > config.MaxPartitionCount:
+		return nil, fmt.Errorf("partition count is %d, expected 1 to %d", partitionCount, config.MaxPartitionCount)
+	case options.ReplicaCount < 1 || options.ReplicaCount > min(nodeCount, config.MaxReplicaCount):
+		return nil, fmt.Errorf("replica count is %d, expected 1 to %d with %d nodes",
+			options.ReplicaCount, min(nodeCount, config.MaxReplicaCount), nodeCount)
+	}
+	cluster := &config.Cluster{
+		ID:             strings.ToLower(rand.Text()),
+		Placement:      placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}},
+		DedupRetention: config.Duration(options.DedupRetention),
+		Gateways:       options.Gateways,
+	}
+	for index, url := range options.NodeURLs {
+		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})
+	}
+	for index := range namedGroupCount {
+		cluster.Placement.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
+	}
+	balancer := newReplicaBalancer(nodeCount)
+	for range partitionCount {
+		cluster.PartitionReplicas = append(cluster.PartitionReplicas, balancer.assignReplicas(options.ReplicaCount))
+	}
+	cluster.ControlReplicas = balancer.assignReplicas(max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
+	return cluster, cluster.Validate()
+}
+
+// replicaBalancer deals replicas to nodes round-robin, and prefers as leader the replica whose node leads least.
+type replicaBalancer struct {
+	nextNodeIndex int
+	leaderCounts  []int
+}
+
+func newReplicaBalancer(nodeCount int) *replicaBalancer {
+	return &replicaBalancer{leaderCounts: make([]int, nodeCount)}
+}
+
+func (b *replicaBalancer) assignReplicas(replicaCount int) []group.NodeID {
+	replicas := make([]group.NodeID, replicaCount)
+	leaderIndex := 0
+	for index := range replicas {
+		replicas[index] = group.NodeID(b.nextNodeIndex + 1)
+		if b.leaderCounts[b.nextNodeIndex] < b.leaderCounts[replicas[leaderIndex]-1] {
+			leaderIndex = index
+		}
+		b.nextNodeIndex = (b.nextNodeIndex + 1) % len(b.leaderCounts)
+	}
+	b.leaderCounts[replicas[leaderIndex]-1]++
+	return append(replicas[leaderIndex:], replicas[:leaderIndex]...)
+}
+
+func buildNodes(cluster *config.Cluster, token string, configure func(*config.Node)) (nodes []*config.Node, trustRoot []byte, err error) {
+	secret := make([]byte, config.MinClusterSecretBytes)
+	_, _ = rand.Read(secret) // Never fails.
+	for _, peer := range cluster.Nodes {
+		signingKey, verifierKey, err := note.GenerateKey(rand.Reader, "quorate/"+cluster.ID+"/"+peer.ID.String())
+		if err != nil {
+			return nil, nil, fmt.Errorf("generate signing key of %s: %w", peer.ID, err)
+		}
+		trustRoot = append(trustRoot, verifierKey+"\n"...)
+		node := &config.Node{
+			FormatVersion: config.NodeFormatVersion,
+			ID:            peer.ID,
+			DataDirectory: peer.ID.String(),
+			TokenHash:     config.HashToken(token),
+			ClusterSecret: secret,
+			SigningKey:    signingKey,
+			Cluster:       *cluster,
+		}
+		if configure != nil {
+			configure(node)
+		}
+		if err := node.Validate(); err != nil {
+			return nil, nil, fmt.Errorf("config of %s: %w", peer.ID, err)
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes, trustRoot, nil
+}
+
+func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot []byte) error {
+	for _, node := range created.Nodes {
+		for _, path := range []string{node.ConfigPath, node.DataDirectory} {
+			if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+				return errors.Join(fmt.Errorf("cannot create a cluster: %s exists or is not accessible", path), err)
+			}
+		}
+	}
+	if err := os.MkdirAll(filepath.Dir(created.TrustRootPath), 0o700); err != nil {
+		return fmt.Errorf("create cluster directory: %w", err)
+	}
+	for index, node := range nodes {
+		configPath := created.Nodes[index].ConfigPath
+		if err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
+			return err
+		}
+		if err := node.Save(configPath); err != nil {
+			return err
+		}
+	}
+	return config.WriteFileAtomically(created.TrustRootPath, trustRoot)
+}

@@ -1,0 +1,78 @@
+// Package daemon creates clusters, and runs a node as a process with real
+// sockets, disks and clocks.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/storage/osdisk"
+)
+
+const (
+	// A disk that is corrupt more than maxQuarantineCount times in quarantineWindow needs an operator.
+	maxQuarantineCount = 3
+	quarantineWindow   = time.Hour
+	// heapBallastBytes is never touched, so it occupies no memory itself. It lets that much
+	// more garbage accumulate between collections, which a small live heap would run constantly.
+	heapBallastBytes = 128 << 20
+)
+
+// Options configures Run.
+type Options struct {
+	// ConfigPath names a config file that CreateCluster wrote.
+	ConfigPath string
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+// Run serves a node until ctx ends, then hands leadership over and returns nil.
+// It sets corrupt data aside and starts again empty. After any other fault of
+// the host, such as a full disk, it returns an error and leaves the data as it is.
+func Run(ctx context.Context, options Options) error {
+	nodeConfig, err := config.LoadNode(options.ConfigPath)
+	if err != nil {
+		return err
+	}
+	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+	}
+	disk, err := osdisk.Open(nodeConfig.DataDirectory, osdisk.Options{Logger: logger})
+	if err != nil {
+		return err
+	}
+	defer disk.Close()
+
+	var quarantineTimes []time.Time
+	for {
+		err := checkIdentity(nodeConfig, disk)
+		if err == nil {
+			err = (&instance{configPath: options.ConfigPath, config: nodeConfig, disk: disk, logger: logger}).run(ctx)
+		}
+		if !errors.Is(err, storage.ErrCorrupt) {
+			return err
+		}
+		quarantineTimes = slices.DeleteFunc(quarantineTimes, func(at time.Time) bool { return time.Since(at) > quarantineWindow })
+		if len(quarantineTimes) == maxQuarantineCount {
+			return fmt.Errorf("the data was corrupt %d times within %s; replace the disk: %w", maxQuarantineCount+1, quarantineWindow, err)
+		}
+		quarantineTimes = append(quarantineTimes, time.Now())
+		logger.Error("the data is corrupt; setting it aside to rebuild it from the peers", "data_directory", nodeConfig.DataDirectory, "error", err)
+		if err := disk.Quarantine(); err != nil {
+			return fmt.Errorf("set the corrupt data aside: %w", err)
+		}
+		if err := writeIdentity(nodeConfig); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+}

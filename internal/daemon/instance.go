@@ -1,0 +1,199 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/executor/httpgateway"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop/systemloop"
+	"github.com/nivara-health/quorate/internal/node"
+	"github.com/nivara-health/quorate/internal/sandbox"
+	"github.com/nivara-health/quorate/internal/server"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/storage/disk"
+	"github.com/nivara-health/quorate/internal/transport"
+)
+
+const (
+	handOverTimeout = 3 * time.Second
+	// drainTimeout lets every request but a deployment get its answer.
+	drainTimeout = 2500 * time.Millisecond
+	closeTimeout = 30 * time.Second
+	// loadCancelDelay is how long a stop waits for a loop before it cancels module loads.
+	loadCancelDelay = 200 * time.Millisecond
+)
+
+// instance is one life of a node, from opening its store until closing it.
+type instance struct {
+	configPath string
+	config     *config.Node
+	disk       disk.Disk
+	logger     *slog.Logger
+
+	// faults holds the first fault.
+	faults        chan error
+	runtime       *systemloop.Runtime
+	loader        *sandbox.Loader
+	store         *storage.Store
+	transport     *transport.Transport
+	gatewayClient *httpgateway.Client
+	node          *node.Node
+}
+
+func (i *instance) reportFault(err error) {
+	select {
+	case i.faults <- err:
+	default:
+	}
+}
+
+func (i *instance) run(ctx context.Context) (err error) {
+	i.faults, i.runtime = make(chan error, 1), systemloop.New()
+	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
+	if i.store, err = storage.Open(storage.Options{Disk: i.disk, Runtime: i.runtime, Logger: i.logger, OnFault: i.reportFault}); err != nil {
+		i.runtime.Stop()
+		return err
+	}
+	i.loader = sandbox.NewLoader(sandbox.Options{
+		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
+	})
+	i.transport = i.createTransport()
+	i.gatewayClient = httpgateway.New()
+	defer func() { err = i.closeComponents(err) }()
+
+	self, _ := i.config.Cluster.GetPeer(i.config.ID)
+	listener, err := net.Listen("tcp", self.GetAddress())
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := i.startNode(); err != nil {
+		return err
+	}
+	i.logger.Info("serving", "url", self.URL, "data_directory", i.config.DataDirectory)
+	return i.serve(ctx, listener)
+}
+
+func (i *instance) createTransport() *transport.Transport {
+	addresses := map[group.NodeID]string{}
+	for _, peer := range i.config.Cluster.Nodes {
+		addresses[peer.ID] = cmp.Or(i.config.DialAddresses[peer.ID], peer.GetAddress())
+	}
+	return transport.New(transport.Config{
+		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: addresses, Logger: i.logger,
+	})
+}
+
+// startNode returns once the node may receive messages.
+func (i *instance) startNode() error {
+	isFirstStart, err := hasBootstrapMarker(i.configPath, i.config)
+	if err != nil {
+		return err
+	}
+	created := make(chan struct{})
+	nodeConfig := node.Config{
+		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
+		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger,
+		Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
+	}
+	i.configureClock(&nodeConfig)
+	if i.node, err = node.New(nodeConfig); err != nil {
+		return err
+	}
+	i.transport.SetReceiver(i.node)
+	i.node.Start()
+	if !isFirstStart {
+		return nil
+	}
+	select {
+	case <-created:
+		return removeBootstrapMarker(i.configPath)
+	case err := <-i.faults:
+		return err
+	}
+}
+
+func (i *instance) serve(ctx context.Context, listener net.Listener) error {
+	metrics := newMetrics(i.node, i.transport, i.store)
+	clientServer := server.New(server.Config{
+		Backend: metrics, NodeID: i.config.ID, TokenHash: i.config.TokenHash, Metrics: metrics.newHandler(), Logger: i.logger,
+	})
+	httpServer := &http.Server{Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
+	server.ConfigureHTTPServer(httpServer)
+	defer httpServer.Close()
+	defer clientServer.Close()
+	go func() { i.reportFault(httpServer.Serve(listener)) }()
+
+	select {
+	case err := <-i.faults:
+		i.logger.Error("stopping all replicas after a fault of this host", "error", err)
+		return fmt.Errorf("node %s stopped: %w", i.config.ID, err)
+	case <-ctx.Done():
+	}
+	i.logger.Info("handing leadership over before stopping")
+	handedOver := make(chan struct{})
+	i.node.HandOver(func() { close(handedOver) })
+	select {
+	case <-handedOver:
+	case <-time.After(handOverTimeout):
+	}
+	clientServer.Close()
+	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	_ = httpServer.Shutdown(drainContext) // On a timeout, Close ends the remaining requests.
+	return nil
+}
+
+func (i *instance) createHandler(clientServer *server.Server) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", clientServer)
+	mux.Handle(transport.Path, i.transport)
+	if i.config.EnableProfiling {
+		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+			mux.Handle("/debug/pprof/"+path, clientServer.Authenticate(handler))
+		}
+	}
+	return mux
+}
+
+// closeComponents returns cause, or else the error of closing. A store on a
+// failed disk may never close. The process must then exit, whatever the cause was.
+func (i *instance) closeComponents(cause error) error {
+	closed := make(chan error, 1)
+	go func() {
+		i.transport.Close()
+		i.stopLoops()
+		i.gatewayClient.Close()
+		closed <- i.store.Close()
+	}()
+	select {
+	case err := <-closed:
+		return cmp.Or(cause, err)
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("the store did not close within %s; start the node again", closeTimeout)
+	}
+}
+
+// stopLoops also closes the loader, early if a loop is blocked in a compilation.
+func (i *instance) stopLoops() {
+	stopped := make(chan struct{})
+	go func() {
+		i.runtime.Stop()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(loadCancelDelay):
+	}
+	i.loader.Close()
+	<-stopped
+}

@@ -1,0 +1,93 @@
+package daemon
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/nivara-health/quorate/internal/node"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/transport"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// metrics is a server.Backend that counts its responses.
+type metrics struct {
+	*node.Node
+	transport *transport.Transport
+	store     *storage.Store
+	requests  *prometheus.CounterVec
+	// requestCounters avoids a label look-up per request.
+	requestCounters map[wire.Code]prometheus.Counter
+}
+
+func newMetrics(served *node.Node, transport *transport.Transport, store *storage.Store) *metrics {
+	m := &metrics{Node: served, transport: transport, store: store, requestCounters: map[wire.Code]prometheus.Counter{}}
+	m.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
+		Name: "quorate_requests_total", Help: "Client requests that this node routed, by response code.",
+	}, []string{"code"})
+	for number, name := range wire.Code_name {
+		if code := wire.Code(number); code != wire.Code_CODE_NOT_LEADER {
+			m.requestCounters[code] = m.requests.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, "CODE_")))
+		}
+	}
+	return m
+}
+
+// Handle implements server.Backend.
+func (m *metrics) Handle(request *wire.Request, respond func(*wire.Response)) {
+	m.Node.Handle(request, func(response *wire.Response) {
+		if counter := m.requestCounters[response.Code]; counter != nil {
+			counter.Inc()
+		}
+		respond(response)
+	})
+}
+
+func (m *metrics) newHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(m.requests, prometheus.CollectorFunc(m.collect),
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{Timeout: 10 * time.Second})
+}
+
+func (m *metrics) collect(output chan<- prometheus.Metric) {
+	emit := func(name, help string, value float64, labelPair ...string) {
+		valueType, half := prometheus.GaugeValue, len(labelPair)/2
+		if strings.HasSuffix(name, "_total") {
+			valueType = prometheus.CounterValue
+		}
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("quorate_"+name, help, labelPair[:half], nil), valueType, value, labelPair[half:]...)
+	}
+	emit("ready", "1 if the node is ready.", convertBool(m.IsReady()))
+	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
+	for step, count := range probe.GetCounts() {
+		emit("protocol_steps_total", "Occurrences of each protocol step.", float64(count), "step", step)
+	}
+	for _, report := range m.ListReplicas() {
+		name := node.FormatGroupID(report.Group)
+		emit("replica_leading", "1 if the replica leads.", convertBool(report.Status.Leading), "group", name)
+		emit("replica_caught_up", "1 if the replica has rejoined and caught up.", convertBool(report.Status.CaughtUp), "group", name)
+		emit("replica_commit_index", "The last log index known to be committed.", float64(report.Details.CommitIndex), "group", name)
+		emit("replica_applied_index", "The last log index applied.", float64(report.Details.AppliedIndex), "group", name)
+	}
+	traffic := m.transport.GetStatistics()
+	emit("peer_sent_messages_total", "Messages written to peers.", float64(traffic.SentMessageCount))
+	emit("peer_sent_bytes_total", "Bytes written to peers.", float64(traffic.SentBytes))
+	emit("peer_flushes_total", "Batches written to peers.", float64(traffic.FlushCount))
+	emit("peer_refused_messages_total", "Messages refused for lack of a connection or of queue space.", float64(traffic.RefusedMessageCount))
+	emit("log_bytes", "Size of the node's Raft log.", float64(m.store.GetStatistics().LogBytes))
+	emit("log_write_delay_seconds", "Age of the oldest unsynced log write.", m.store.GetWriteDelay().Seconds())
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,209 @@
+package localcluster
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+// The files of a cluster's directory, besides those of daemon.CreateCluster.
+const (
+	ClusterFileName      = "cluster.json"
+	stateFileName        = "dev.json"
+	lockFileName         = "dev.lock"
+	logDirectoryName     = "logs"
+	cacheDirectoryName   = "cache"
+	gatewayDirectoryName = "gateway"
+
+	stateFormatVersion = 1
+)
+
+// savedState is what a later start needs and the nodes' config files do not hold.
+type savedState struct {
+	FormatVersion int    `json:"format_version"`
+	Token         string `json:"token"`
+	BasePort      int    `json:"base_port"`
+}
+
+func (c *Cluster) getPath(elements ...string) string {
+	return filepath.Join(c.Directory, filepath.Join(elements...))
+}
+
+// lockDirectory creates the directory and keeps other processes from starting a cluster in it.
+func (c *Cluster) lockDirectory() (err error) {
+	if c.options.Directory == "" {
+		c.Directory, err = os.MkdirTemp("", "quorate-")
+		c.isTemporary = err == nil
+	} else {
+		c.Directory = c.options.Directory
+	}
+	if err == nil {
+		c.Directory, err = filepath.Abs(c.Directory)
+	}
+	if err == nil {
+		err = os.MkdirAll(c.getPath(logDirectoryName), 0o700)
+	}
+	if err != nil {
+		return fmt.Errorf("create the cluster's directory: %w", err)
+	}
+	lockFile, err := os.OpenFile(c.getPath(lockFileName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return fmt.Errorf("lock the cluster's directory: %w", err)
+	}
+	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return errors.Join(fmt.Errorf("another process runs a cluster in %s: %w", c.Directory, err), lockFile.Close())
+	}
+	c.lockFile = lockFile
+	return nil
+}
+
+// prepareFiles creates the cluster's files or loads the existing ones, and checks that its ports are free.
+func (c *Cluster) prepareFiles() error {
+	if err := os.Remove(c.GetClusterFilePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	content, err := os.ReadFile(c.getPath(stateFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.createFiles()
+	}
+	if err == nil {
+		err = json.Unmarshal(content, &c.state)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", c.getPath(stateFileName), err)
+	}
+	if c.state.FormatVersion != stateFormatVersion {
+		return fmt.Errorf("%s has format_version %d, expected %d", c.getPath(stateFileName), c.state.FormatVersion, stateFormatVersion)
+	}
+	return c.resumeFiles()
+}
+
+func (c *Cluster) createFiles() (err error) {
+	options := c.options
+	options.applyDefaults()
+	if err := options.validatePorts(); err != nil {
+		return err
+	}
+	if options.BasePort == 0 {
+		if c.ports, err = ReservePorts(options.NodeCount); err != nil {
+			return err
+		}
+		options.BasePort = c.ports.BasePort
+	}
+	if err := checkPortsFree(options.BasePort-1, options.NodeCount+1); err != nil {
+		return fmt.Errorf("%w; choose another --base-port", err)
+	}
+	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
+	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
+	options.Gateway.LookupURL = options.Gateway.URL
+	var nodeURLs []string
+	for index := range options.NodeCount {
+		nodeURLs = append(nodeURLs, "http://"+formatAddress(options.BasePort+index))
+	}
+	created, err := daemon.CreateCluster(daemon.ClusterOptions{
+		Directory:      c.Directory,
+		NodeURLs:       nodeURLs,
+		PartitionCount: options.PartitionCount,
+		ReplicaCount:   options.ReplicaCount,
+		DedupRetention: options.DedupRetention,
+		Gateways:       []config.Gateway{CompleteGateway(options.Gateway)},
+		ConfigureNode: func(node *config.Node) {
+			node.CacheDirectory = cacheDirectoryName
+			if options.ConfigureNode != nil {
+				options.ConfigureNode(node)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	c.state.Token = created.Token
+	if err := WriteJSONFile(c.getPath(stateFileName), c.state); err != nil {
+		return err
+	}
+	_, err = c.loadNodeConfigs()
+	return err
+}
+
+func (c *Cluster) resumeFiles() error {
+	nodeConfigs, err := c.loadNodeConfigs()
+	if err != nil {
+		return err
+	}
+	if err := c.options.checkConflicts(&nodeConfigs[0].Cluster, c.state.BasePort); err != nil {
+		return err
+	}
+	if err := checkPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {
+		return fmt.Errorf("%w; stop the process that uses it, which may be a node of this cluster", err)
+	}
+	for index, nodeConfig := range nodeConfigs {
+		if err := c.updateGateway(c.Nodes[index].ConfigPath, nodeConfig); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// updateGateway saves the limits that the options change. The name is fixed, since queued effects refer to it.
+func (c *Cluster) updateGateway(configPath string, nodeConfig *config.Node) error {
+	if len(nodeConfig.Cluster.Gateways) == 0 {
+		return fmt.Errorf("%s has no gateway, expected the stub", configPath)
+	}
+	gateway := &nodeConfig.Cluster.Gateways[0]
+	if err := checkConflict("gateway-name", c.options.Gateway.Name, gateway.Name); err != nil {
+		return err
+	}
+	updated := mergeGateway(c.options.Gateway, *gateway)
+	if updated == *gateway {
+		return nil
+	}
+	*gateway = updated
+	if err := nodeConfig.Validate(); err != nil {
+		return err
+	}
+	// LoadNode made the paths absolute; relative ones keep the directory movable.
+	for _, path := range []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory} {
+		if relativePath, err := filepath.Rel(c.Directory, *path); err == nil && filepath.IsLocal(relativePath) {
+			*path = relativePath
+		}
+	}
+	return nodeConfig.Save(configPath)
+}
+
+// loadNodeConfigs fills c.Nodes and c.PartitionCount from the nodes' config files.
+func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
+	var nodeConfigs []*config.Node
+	for id := group.NodeID(1); id == 1 || int(id) <= len(nodeConfigs[0].Cluster.Nodes); id++ {
+		configPath := daemon.GetConfigPath(c.Directory, id)
+		nodeConfig, err := config.LoadNode(configPath)
+		if err != nil {
+			return nil, err
+		}
+		peer, _ := nodeConfig.Cluster.GetPeer(id)
+		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
+		node.Process = c.newProcess(id.String(), "node", "--config", configPath)
+		node.cpus = c.options.NodeCPUs
+		c.Nodes = append(c.Nodes, node)
+		nodeConfigs = append(nodeConfigs, nodeConfig)
+	}
+	c.PartitionCount = nodeConfigs[0].Cluster.Placement.PartitionCount
+	return nodeConfigs, nil
+}
+
+// WriteJSONFile atomically replaces the file at path with indented JSON, with mode 0600.
+func WriteJSONFile(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return config.WriteFileAtomically(path, append(content, '\n'))
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"strconv"
+
+	"github.com/nivara-health/quorate/internal/control"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/replica"
+)
+
+// hostedGroup is this node's replica of a group, with its application.
+type hostedGroup struct {
+	entry       *groupEntry
+	replica     *replica.Replica
+	application group.Application
+	// partition is nil for the control group.
+	partition *partition.Partition
+	// isIneligible belongs to the gossiper's loop.
+	isIneligible bool
+}
+
+// FormatGroupID returns a partition's number, or "control".
+func FormatGroupID(id group.ID) string {
+	if id == group.ControlID {
+		return "control"
+	}
+	return strconv.Itoa(int(id))
+}
+
+func (n *Node) createGroup(entry *groupEntry) *hostedGroup {
+	name := FormatGroupID(entry.id)
+	raftLoop, applyLoop := n.config.Runtime.NewLoop("raft-"+name), n.config.Runtime.NewLoop("apply-"+name)
+	log, state := n.config.Store.OpenGroup(entry.id, raftLoop, applyLoop)
+	hosted := &hostedGroup{entry: entry, replica: replica.New(replica.Config{
+		Group: entry.id, NodeID: n.config.ID, Nodes: entry.replicas, Create: n.config.Create,
+		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
+		SnapshotChunkBytes: n.config.SnapshotChunkBytes, ReadTrustedClock: n.guard.ReadTrustedClock,
+		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
+		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
+	})}
+	if entry.id == group.ControlID {
+		application := control.New(control.Config{
+			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.replica,
+			VerifyArtifact: n.config.VerifyArtifact, VerifyLoop: n.config.Runtime.NewLoop("verify"),
+			Partitions: n.router, PublishCatalog: n.publishCatalog, Logger: n.config.Logger,
+		})
+		hosted.application, entry.service = application, application
+		return hosted
+	}
+	hosted.partition = n.createPartition(entry.id, applyLoop, state, hosted.replica)
+	hosted.application, entry.service = hosted.partition, hosted.partition
+	return hosted
+}
+
+func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state kv.Store, owner group.Replica) *partition.Partition {
+	return partition.New(partition.Config{
+		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: owner,
+		Network: n.config.Network, Loader: n.config.Loader, ReadTrustedClock: n.guard.ReadTrustedClock,
+		GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, Logger: n.config.Logger,
+	})
+}
+
+func (n *Node) updateStatus(entry *groupEntry, status group.Status) {
+	previous := entry.status.Swap(&status)
+	if previous.Leading != status.Leading {
+		n.gossiper.loop.Post(n.gossiper.triggerBroadcast)
+	}
+	if previous.Leader != status.Leader || previous.Leading != status.Leading {
+		n.router.notifyLeaderChange()
+	}
+}
+
+func (n *Node) publishCatalog(encoded []byte) {
+	n.gossiper.loop.Post(func() {
+		if n.catalogs.adoptAndSave(encoded) && n.directory.getControl().status.Load().Leading {
+			n.gossiper.triggerBroadcast()
+		}
+	})
+}
+
+// updateLeaderEligibility moves leadership away from an untrusted clock. If no
+// replica's clock is trusted the leader stays, because it can still serve reads.
+func (n *Node) updateLeaderEligibility() {
+	isTrusted := n.guard.IsTrusted()
+	for hosted := range n.listHosted {
+		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry)
+		if isIneligible != hosted.isIneligible {
+			hosted.isIneligible = isIneligible
+			hosted.replica.SetLeaderEligible(!isIneligible)
+		}
+	}
+}
+
+func (n *Node) listHosted(yield func(*hostedGroup) bool) {
+	for _, hosted := range n.hosted {
+		if hosted != nil && !yield(hosted) {
+			return
+		}
+	}
+}
+
+// findHosted returns nil if this node has no replica of the group.
+func (n *Node) findHosted(id group.ID) *hostedGroup {
+	if n.directory.findGroup(uint32(id)) == nil {
+		return nil
+	}
+	return n.hosted[min(int(id), len(n.hosted)-1)]
+}
