@@ -3,6 +3,7 @@
 package catalog
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -27,26 +28,32 @@ type Catalog struct {
 	source *wire.Catalog
 	// modules lists each module's versions, the active one first and the rest
 	// newest first. The list is empty until a version is active.
-	modules map[string][]*schema.Module
+	modules map[string][]moduleVersion
 	// versions is indexed by code hash.
 	versions map[string]*schema.Module
 }
 
+type moduleVersion struct {
+	*schema.Module
+	codeHash []byte
+}
+
 // Compile validates source, which must not change afterwards.
 func Compile(source *wire.Catalog) (*Catalog, error) {
-	catalog := &Catalog{source: source, modules: map[string][]*schema.Module{}, versions: map[string]*schema.Module{}}
+	catalog := &Catalog{source: source, modules: map[string][]moduleVersion{}, versions: map[string]*schema.Module{}}
 	for _, module := range source.GetModules() {
-		var versions []*schema.Module
+		var versions []moduleVersion
 		for _, version := range slices.Backward(module.Versions) {
 			compiled, err := schema.Compile(version.Manifest)
 			if err != nil {
 				return nil, fmt.Errorf("version %x of module %s: %w", version.CodeHash, module.Name, err)
 			}
 			catalog.versions[string(version.CodeHash)] = compiled
-			versions = append(versions, compiled)
+			versions = append(versions, moduleVersion{compiled, version.CodeHash})
 		}
 		catalog.modules[module.Name] = nil
-		if index := slices.Index(versions, catalog.GetVersion(module.ActiveCodeHash)); index >= 0 {
+		isActive := func(version moduleVersion) bool { return bytes.Equal(version.codeHash, module.ActiveCodeHash) }
+		if index := slices.IndexFunc(versions, isActive); index >= 0 {
 			catalog.modules[module.Name] = slices.Concat(versions[index:index+1], versions[:index], versions[index+1:])
 		}
 	}
@@ -79,23 +86,30 @@ func (c *Catalog) GetVersion(codeHash []byte) *schema.Module {
 //
 // A retry must reach its dedup record after a deployment or rollback, so a
 // request that the active version refuses is tried with the others. The
-// partition looks up dedup first, then validates against its active version.
+// partition looks up dedup first, and otherwise runs the command only if its
+// own active version is one that accepted the request.
 func (c *Catalog) BuildCommand(id []byte, module, handler string, json []byte) (*wire.Command, error) {
 	versions, err := c.getVersions(module)
 	if err != nil {
 		return nil, err
 	}
-	var firstError *Error
-	for _, version := range versions {
-		payload, home, err := encodeRequest(version, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
-		if err == nil {
-			return &wire.Command{Id: id, Module: module, Handler: handler, Payload: payload, Home: home}, nil
-		}
-		if firstError == nil {
-			firstError = err
+	command := &wire.Command{Id: id, Module: module, Handler: handler}
+	command.Payload, command.Home, err = encodeRequest(versions[0].Module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
+	if err == nil {
+		return command, nil
+	}
+	restriction := &wire.VersionRestriction{Refusal: err.Message}
+	for _, inactive := range versions[1:] {
+		if payload, home, refusal := encodeRequest(inactive.Module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json); refusal == nil {
+			// Compatible versions encode a request identically.
+			command.Payload, command.Home, command.Restriction = payload, home, restriction
+			restriction.AcceptingCodeHashes = append(restriction.AcceptingCodeHashes, inactive.codeHash)
 		}
 	}
-	return nil, firstError
+	if command.Restriction == nil {
+		return nil, err
+	}
+	return command, nil
 }
 
 // BuildQuery converts a JSON request with the active version. Its error is an *Error; c may be nil.
@@ -104,7 +118,7 @@ func (c *Catalog) BuildQuery(module, handler string, json []byte) (*wire.Query, 
 	if err != nil {
 		return nil, err
 	}
-	payload, home, err := encodeRequest(versions[0], wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
+	payload, home, err := encodeRequest(versions[0].Module, wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +134,7 @@ func (c *Catalog) DecodeResult(codeHash []byte, handler string, result []byte) (
 	return schema.DecodeToJSON(version.GetHandler(handler).Result, result)
 }
 
-func (c *Catalog) getVersions(module string) ([]*schema.Module, *Error) {
+func (c *Catalog) getVersions(module string) ([]moduleVersion, *Error) {
 	if c == nil || c.source == nil {
 		return nil, newError(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}

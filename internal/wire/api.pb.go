@@ -363,7 +363,9 @@ type Command struct {
 	// The request in canonical binary form.
 	Payload []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The home entity, "type:id". The partition verifies it against payload.
-	Home          string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
+	Home string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
+	// Set if the sender's active version refuses the request's JSON. It is no part of the command's identity.
+	Restriction   *VersionRestriction `protobuf:"bytes,6,opt,name=restriction,proto3" json:"restriction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +435,68 @@ func (x *Command) GetHome() string {
 	return ""
 }
 
+func (x *Command) GetRestriction() *VersionRestriction {
+	if x != nil {
+		return x.Restriction
+	}
+	return nil
+}
+
+// VersionRestriction lets a command find its dedup record, but run only under the versions that accept its JSON.
+// The partition cannot tell from payload, where a zero value equals an absent field.
+type VersionRestriction struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	AcceptingCodeHashes [][]byte               `protobuf:"bytes,1,rep,name=accepting_code_hashes,json=acceptingCodeHashes,proto3" json:"accepting_code_hashes,omitempty"`
+	// The message of the refusal under any other version.
+	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionRestriction) Reset() {
+	*x = VersionRestriction{}
+	mi := &file_internal_wire_api_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionRestriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionRestriction) ProtoMessage() {}
+
+func (x *VersionRestriction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionRestriction.ProtoReflect.Descriptor instead.
+func (*VersionRestriction) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VersionRestriction) GetAcceptingCodeHashes() [][]byte {
+	if x != nil {
+		return x.AcceptingCodeHashes
+	}
+	return nil
+}
+
+func (x *VersionRestriction) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type Query struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Module  string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
@@ -447,7 +511,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_wire_api_proto_msgTypes[2]
+	mi := &file_internal_wire_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +523,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[2]
+	mi := &file_internal_wire_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +536,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Query) GetModule() string {
@@ -521,7 +585,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[3]
+	mi := &file_internal_wire_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +597,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[3]
+	mi := &file_internal_wire_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +610,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProofRequest) GetLeafIndex() uint64 {
@@ -573,7 +637,7 @@ type RootRequest struct {
 
 func (x *RootRequest) Reset() {
 	*x = RootRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[4]
+	mi := &file_internal_wire_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +649,7 @@ func (x *RootRequest) String() string {
 func (*RootRequest) ProtoMessage() {}
 
 func (x *RootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[4]
+	mi := &file_internal_wire_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +662,7 @@ func (x *RootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRequest.ProtoReflect.Descriptor instead.
 func (*RootRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RootRequest) GetTreeSize() uint64 {
@@ -618,7 +682,7 @@ type PartitionStatusRequest struct {
 
 func (x *PartitionStatusRequest) Reset() {
 	*x = PartitionStatusRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[5]
+	mi := &file_internal_wire_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +694,7 @@ func (x *PartitionStatusRequest) String() string {
 func (*PartitionStatusRequest) ProtoMessage() {}
 
 func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[5]
+	mi := &file_internal_wire_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +707,7 @@ func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatusRequest.ProtoReflect.Descriptor instead.
 func (*PartitionStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionStatusRequest) GetLocal() bool {
@@ -665,7 +729,7 @@ type StageModule struct {
 
 func (x *StageModule) Reset() {
 	*x = StageModule{}
-	mi := &file_internal_wire_api_proto_msgTypes[6]
+	mi := &file_internal_wire_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +741,7 @@ func (x *StageModule) String() string {
 func (*StageModule) ProtoMessage() {}
 
 func (x *StageModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[6]
+	mi := &file_internal_wire_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +754,7 @@ func (x *StageModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModule.ProtoReflect.Descriptor instead.
 func (*StageModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageModule) GetCompressedArtifact() []byte {
@@ -720,7 +784,7 @@ type ActivateModule struct {
 
 func (x *ActivateModule) Reset() {
 	*x = ActivateModule{}
-	mi := &file_internal_wire_api_proto_msgTypes[7]
+	mi := &file_internal_wire_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +796,7 @@ func (x *ActivateModule) String() string {
 func (*ActivateModule) ProtoMessage() {}
 
 func (x *ActivateModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[7]
+	mi := &file_internal_wire_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +809,7 @@ func (x *ActivateModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateModule.ProtoReflect.Descriptor instead.
 func (*ActivateModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ActivateModule) GetCodeHash() []byte {
@@ -781,7 +845,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[8]
+	mi := &file_internal_wire_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +857,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[8]
+	mi := &file_internal_wire_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +870,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeployRequest) GetOperationId() []byte {
@@ -851,7 +915,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_api_proto_msgTypes[9]
+	mi := &file_internal_wire_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +927,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[9]
+	mi := &file_internal_wire_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +940,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1030,7 +1094,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_wire_api_proto_msgTypes[10]
+	mi := &file_internal_wire_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1106,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[10]
+	mi := &file_internal_wire_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1119,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1088,7 +1152,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_api_proto_msgTypes[11]
+	mi := &file_internal_wire_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1164,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[11]
+	mi := &file_internal_wire_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1177,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetCommandId() []byte {
@@ -1188,7 +1252,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_wire_api_proto_msgTypes[12]
+	mi := &file_internal_wire_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1264,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[12]
+	mi := &file_internal_wire_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1277,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Proof) GetPartition() uint32 {
@@ -1275,7 +1339,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_wire_api_proto_msgTypes[13]
+	mi := &file_internal_wire_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1351,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[13]
+	mi := &file_internal_wire_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1364,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Root) GetTreeSize() uint64 {
@@ -1347,7 +1411,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1423,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1436,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -1503,7 +1567,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1579,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1592,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1551,7 +1615,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_wire_api_proto_msgTypes[16]
+	mi := &file_internal_wire_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1627,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[16]
+	mi := &file_internal_wire_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1640,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1601,7 +1665,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[17]
+	mi := &file_internal_wire_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1677,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[17]
+	mi := &file_internal_wire_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1690,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{18}
 }
 
 // ClusterDescription lets a client convert requests and send them to leaders.
@@ -1646,7 +1710,7 @@ type ClusterDescription struct {
 
 func (x *ClusterDescription) Reset() {
 	*x = ClusterDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[18]
+	mi := &file_internal_wire_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1722,7 @@ func (x *ClusterDescription) String() string {
 func (*ClusterDescription) ProtoMessage() {}
 
 func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[18]
+	mi := &file_internal_wire_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1735,7 @@ func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterDescription.ProtoReflect.Descriptor instead.
 func (*ClusterDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterDescription) GetCatalog() *Catalog {
@@ -1733,7 +1797,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[19]
+	mi := &file_internal_wire_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1809,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[19]
+	mi := &file_internal_wire_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1822,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeDescription) GetId() uint32 {
@@ -1787,7 +1851,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1863,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1876,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GroupDescription) GetId() uint32 {
@@ -1858,13 +1922,17 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\fstage_module\x18\x11 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
 	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deployB\v\n" +
-	"\toperation\"y\n" +
+	"\toperation\"\xbb\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x03 \x01(\tR\ahandler\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x12\n" +
-	"\x04home\x18\x05 \x01(\tR\x04home\"\x98\x01\n" +
+	"\x04home\x18\x05 \x01(\tR\x04home\x12@\n" +
+	"\vrestriction\x18\x06 \x01(\v2\x1e.quorate.v1.VersionRestrictionR\vrestriction\"b\n" +
+	"\x12VersionRestriction\x122\n" +
+	"\x15accepting_code_hashes\x18\x01 \x03(\fR\x13acceptingCodeHashes\x12\x18\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x98\x01\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x18\n" +
@@ -2021,74 +2089,76 @@ func file_internal_wire_api_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
 	(*Command)(nil),                // 2: quorate.v1.Command
-	(*Query)(nil),                  // 3: quorate.v1.Query
-	(*ProofRequest)(nil),           // 4: quorate.v1.ProofRequest
-	(*RootRequest)(nil),            // 5: quorate.v1.RootRequest
-	(*PartitionStatusRequest)(nil), // 6: quorate.v1.PartitionStatusRequest
-	(*StageModule)(nil),            // 7: quorate.v1.StageModule
-	(*ActivateModule)(nil),         // 8: quorate.v1.ActivateModule
-	(*DeployRequest)(nil),          // 9: quorate.v1.DeployRequest
-	(*Response)(nil),               // 10: quorate.v1.Response
-	(*Rejection)(nil),              // 11: quorate.v1.Rejection
-	(*Receipt)(nil),                // 12: quorate.v1.Receipt
-	(*Proof)(nil),                  // 13: quorate.v1.Proof
-	(*Root)(nil),                   // 14: quorate.v1.Root
-	(*PartitionStatus)(nil),        // 15: quorate.v1.PartitionStatus
-	(*RequestBatch)(nil),           // 16: quorate.v1.RequestBatch
-	(*ResponseBatch)(nil),          // 17: quorate.v1.ResponseBatch
-	(*DescribeRequest)(nil),        // 18: quorate.v1.DescribeRequest
-	(*ClusterDescription)(nil),     // 19: quorate.v1.ClusterDescription
-	(*NodeDescription)(nil),        // 20: quorate.v1.NodeDescription
-	(*GroupDescription)(nil),       // 21: quorate.v1.GroupDescription
-	nil,                            // 22: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	nil,                            // 23: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 24: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 25: quorate.v1.EffectOperation
-	(*EffectList)(nil),             // 26: quorate.v1.EffectList
-	(*OutboxState)(nil),            // 27: quorate.v1.OutboxState
-	(*Catalog)(nil),                // 28: quorate.v1.Catalog
+	(*VersionRestriction)(nil),     // 3: quorate.v1.VersionRestriction
+	(*Query)(nil),                  // 4: quorate.v1.Query
+	(*ProofRequest)(nil),           // 5: quorate.v1.ProofRequest
+	(*RootRequest)(nil),            // 6: quorate.v1.RootRequest
+	(*PartitionStatusRequest)(nil), // 7: quorate.v1.PartitionStatusRequest
+	(*StageModule)(nil),            // 8: quorate.v1.StageModule
+	(*ActivateModule)(nil),         // 9: quorate.v1.ActivateModule
+	(*DeployRequest)(nil),          // 10: quorate.v1.DeployRequest
+	(*Response)(nil),               // 11: quorate.v1.Response
+	(*Rejection)(nil),              // 12: quorate.v1.Rejection
+	(*Receipt)(nil),                // 13: quorate.v1.Receipt
+	(*Proof)(nil),                  // 14: quorate.v1.Proof
+	(*Root)(nil),                   // 15: quorate.v1.Root
+	(*PartitionStatus)(nil),        // 16: quorate.v1.PartitionStatus
+	(*RequestBatch)(nil),           // 17: quorate.v1.RequestBatch
+	(*ResponseBatch)(nil),          // 18: quorate.v1.ResponseBatch
+	(*DescribeRequest)(nil),        // 19: quorate.v1.DescribeRequest
+	(*ClusterDescription)(nil),     // 20: quorate.v1.ClusterDescription
+	(*NodeDescription)(nil),        // 21: quorate.v1.NodeDescription
+	(*GroupDescription)(nil),       // 22: quorate.v1.GroupDescription
+	nil,                            // 23: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	nil,                            // 24: quorate.v1.ClusterDescription.PlacementGroupsEntry
+	(*ListEffectsRequest)(nil),     // 25: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 26: quorate.v1.EffectOperation
+	(*EffectList)(nil),             // 27: quorate.v1.EffectList
+	(*OutboxState)(nil),            // 28: quorate.v1.OutboxState
+	(*Catalog)(nil),                // 29: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
-	3,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
-	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
-	5,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
-	6,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	24, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	25, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
-	7,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
-	8,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
-	9,  // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
-	0,  // 10: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	11, // 11: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	12, // 12: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	13, // 13: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	14, // 14: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	15, // 15: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	26, // 16: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	27, // 17: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	22, // 18: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	1,  // 19: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	10, // 20: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	28, // 21: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	23, // 22: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	20, // 23: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	21, // 24: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	21, // 25: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	18, // 26: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	16, // 27: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	19, // 28: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	17, // 29: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	28, // [28:30] is the sub-list for method output_type
-	26, // [26:28] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
+	5,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
+	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
+	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
+	25, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	26, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
+	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
+	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
+	3,  // 10: quorate.v1.Command.restriction:type_name -> quorate.v1.VersionRestriction
+	0,  // 11: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 12: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 13: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 14: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	15, // 15: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	16, // 16: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	27, // 17: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	28, // 18: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	23, // 19: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	1,  // 20: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 21: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	29, // 22: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	24, // 23: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	21, // 24: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	22, // 25: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	22, // 26: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	19, // 27: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	17, // 28: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	20, // 29: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	18, // 30: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	29, // [29:31] is the sub-list for method output_type
+	27, // [27:29] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2110,7 +2180,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_ActivateModule)(nil),
 		(*Request_Deploy)(nil),
 	}
-	file_internal_wire_api_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_wire_api_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Proof)(nil),
 		(*Response_Root)(nil),
 		(*Response_PartitionStatus)(nil),
@@ -2122,7 +2192,7 @@ func file_internal_wire_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_api_proto_rawDesc), len(file_internal_wire_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
