@@ -28,6 +28,15 @@ type clusterBackend struct {
 
 // NewClusterRun prepares a run that sends through clusterClient.
 func NewClusterRun(ctx context.Context, clusterClient *client.Client, parameters Parameters) (*Run, error) {
+	backend, err := NewClusterBackend(ctx, clusterClient)
+	if err != nil {
+		return nil, err
+	}
+	return NewRun(backend, parameters)
+}
+
+// NewClusterBackend connects clusterClient, and returns a Backend that sends through it.
+func NewClusterBackend(ctx context.Context, clusterClient *client.Client) (Backend, error) {
 	if err := clusterClient.Connect(ctx); err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
@@ -35,7 +44,7 @@ func NewClusterRun(ctx context.Context, clusterClient *client.Client, parameters
 	if err != nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
-	return NewRun(&clusterBackend{client: clusterClient, topology: status}, parameters)
+	return &clusterBackend{client: clusterClient, topology: status}, nil
 }
 
 // GetPlacement implements Backend.
