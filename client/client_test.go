@@ -156,6 +156,18 @@ func TestCommandIDsFollowTheMedianServerClock(t *testing.T) {
 	require.WithinDuration(t, time.Now().Add(-5*time.Hour), time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])>>16)), time.Minute)
 }
 
+func TestCommandIDsIgnoreUntrustedServerClocks(t *testing.T) {
+	for untrustedCount, expectedOffset := range map[int]time.Duration{2: -5 * time.Hour, 3: 0} {
+		cluster := servertest.StartCluster(t, 3)
+		for index, node := range cluster.Nodes {
+			node.ClockOffset.Store(int64(-5 * time.Hour))
+			node.IsClockUntrusted.Store(index < untrustedCount)
+		}
+		id := mustSubmit(t, newClient(t, cluster, client.Config{}), sampleCommand).Receipt.CommandID
+		require.WithinDuration(t, time.Now().Add(expectedOffset), time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])>>16)), time.Minute)
+	}
+}
+
 func TestDeploymentReachesAConnectedClient(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
 	submitter, reader := newClient(t, cluster, client.Config{}), newClient(t, cluster, client.Config{})

@@ -35,8 +35,10 @@ type Node struct {
 	// Catalog is the node's own, which RefreshCatalog replaces with the cluster's.
 	Catalog atomic.Pointer[catalog.Catalog]
 	// ClockOffset is added to the node's clock, in nanoseconds.
-	ClockOffset  atomic.Int64
-	RequestCount atomic.Int64
+	ClockOffset atomic.Int64
+	// IsClockUntrusted makes the node report time 0.
+	IsClockUntrusted atomic.Bool
+	RequestCount     atomic.Int64
 	// LastRequest is the newest request that reached Handle.
 	LastRequest atomic.Pointer[wire.Request]
 
@@ -98,7 +100,12 @@ func (n *Node) RefreshCatalog(done func()) {
 func (n *Node) IsReady() bool { return n.GetCatalog() != nil }
 
 // GetUnixNanos implements server.Backend.
-func (n *Node) GetUnixNanos() int64 { return time.Now().UnixNano() + n.ClockOffset.Load() }
+func (n *Node) GetUnixNanos() int64 {
+	if n.IsClockUntrusted.Load() {
+		return 0
+	}
+	return time.Now().UnixNano() + n.ClockOffset.Load()
+}
 
 // ForceRecovery implements server.Backend. It accepts only the control group and partition 1.
 func (n *Node) ForceRecovery(id group.ID) error {
