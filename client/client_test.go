@@ -181,6 +181,19 @@ func TestDeploymentReachesAConnectedClient(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestCommandIsRestrictedOnlyByTheCurrentCatalog(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	connection, command := newClient(t, cluster, client.Config{}), sampleCommand
+	command.Request = `{"note":"",` + schematest.ClaimJSON[1:]
+	withNote := schematest.NewManifestWithNote()
+	cluster.Deploy(t, withNote, schematest.NewManifest())
+	mustSubmit(t, connection, command)
+	require.NotNil(t, cluster.Nodes[0].LastRequest.Load().GetCommand().Restriction)
+	cluster.Deploy(t, withNote, schematest.NewManifest(), withNote)
+	mustSubmit(t, connection, command)
+	require.Nil(t, cluster.Nodes[0].LastRequest.Load().GetCommand().Restriction)
+}
+
 func TestSessionCoversEveryAcknowledgedCommand(t *testing.T) {
 	cluster := servertest.StartCluster(t, 3)
 	connection, shared := newClient(t, cluster, client.Config{}), &client.Session{}

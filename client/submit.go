@@ -97,7 +97,7 @@ type requestBuilder func(modules *catalog.Catalog, text []byte) (home string, er
 
 func (c *Client) startCall(ctx context.Context, pending *call, request any, build requestBuilder) {
 	start := time.Now()
-	home, failure := c.buildRequest(ctx, request, build)
+	home, failure := c.buildRequest(ctx, pending, request, build)
 	if failure == nil {
 		failure = c.acquireSlot(ctx, start)
 	}
@@ -117,37 +117,35 @@ func (c *Client) startCall(ctx context.Context, pending *call, request any, buil
 	pending.start(ctx, c.config.RequestTimeout-time.Since(start))
 }
 
-// buildRequest reloads the catalog before it refuses a request, since a deployment may have made it valid.
-func (c *Client) buildRequest(ctx context.Context, request any, build requestBuilder) (home string, failure *Error) {
+// buildRequest reloads the catalog if the active version refuses a request, since a deployment may have made it valid.
+func (c *Client) buildRequest(ctx context.Context, pending *call, request any, build requestBuilder) (home string, failure *Error) {
 	text, err := encodeRequest(request)
 	if err != nil {
 		return "", newError(CodeInvalidRequest, "encode %T as JSON: %v", request, err)
 	}
-	if current := c.topology.Load(); current != nil {
-		if home, err := build(current.catalog, text); err == nil {
-			return home, nil
-		}
+	current, err := c.getTopology(ctx)
+	if err != nil {
+		failure, _ = errors.AsType[*Error](err)
+		return "", failure
+	}
+	if home, err := build(current.catalog, text); err == nil && pending.request.GetCommand().GetRestriction() == nil {
+		return home, nil
 	}
 	return c.buildWithRefresh(ctx, text, build)
 }
 
 func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build requestBuilder) (home string, failure *Error) {
-	_, err := c.getTopology(ctx)
-	if err == nil {
-		if home, err = build(c.topology.Load().catalog, text); err == nil {
-			return home, nil
+	err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, func(ctx context.Context) *Error {
+		if failure := c.refreshTopology(ctx); failure != nil {
+			return failure
 		}
-		err = c.retry(ctx, CommandID{}, c.config.RequestTimeout, func(ctx context.Context) *Error {
-			if failure := c.refreshTopology(ctx); failure != nil {
-				return failure
-			}
-			home, err = build(c.topology.Load().catalog, text)
-			if refusal, ok := errors.AsType[*catalog.Error](err); ok {
-				return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
-			}
-			return nil
-		})
-	}
+		var err error
+		home, err = build(c.topology.Load().catalog, text)
+		if refusal, ok := errors.AsType[*catalog.Error](err); ok {
+			return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
+		}
+		return nil
+	})
 	failure, _ = errors.AsType[*Error](err)
 	return home, failure
 }

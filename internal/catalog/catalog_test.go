@@ -17,8 +17,7 @@ func mustCompile(t *testing.T, source *wire.Catalog) *Catalog {
 }
 
 func TestRetryBuildsTheSameCommandAfterRollback(t *testing.T) {
-	second := schematest.NewManifest()
-	second.Handlers[0].Request = append(second.Handlers[0].Request, schematest.NewOptional(schematest.NewString(6, "note")))
+	second := schematest.NewManifestWithNote()
 	request := []byte(`{"note":"x",` + schematest.ClaimJSON[1:])
 	original, err := mustCompile(t, schematest.NewCatalog(schematest.NewManifest(), second)).BuildCommand(nil, "claims", "submit", request)
 	require.NoError(t, err)

@@ -174,6 +174,16 @@ func TestLaggingCatalogIsRefreshed(t *testing.T) {
 	require.Contains(t, sendRequest(t, cluster.Nodes[1], submitRoute, schematest.ClaimJSON).document["result"], "renamed")
 }
 
+func TestLaggingCatalogDoesNotRestrictACommand(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	node, withNote := cluster.Nodes[0], schematest.NewManifestWithNote()
+	cluster.Deploy(t, withNote, schematest.NewManifest())
+	node.Catalog.Store(cluster.Catalog.Load())
+	cluster.Deploy(t, withNote, schematest.NewManifest(), withNote)
+	require.Equal(t, http.StatusOK, sendRequest(t, node, submitRoute, `{"note":"",`+schematest.ClaimJSON[1:]).status)
+	require.Nil(t, node.LastRequest.Load().GetCommand().Restriction)
+}
+
 func TestUndecodableResultIsOutcomeUnknown(t *testing.T) {
 	t.Parallel()
 	node := servertest.StartCluster(t, 1).Nodes[0]

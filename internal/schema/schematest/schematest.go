@@ -61,6 +61,13 @@ func NewManifest() *wire.Manifest {
 	}
 }
 
+// NewManifestWithNote is NewManifest with the optional request field "note" in the command "submit".
+func NewManifestWithNote() *wire.Manifest {
+	manifest := NewManifest()
+	manifest.Handlers[0].Request = append(manifest.Handlers[0].Request, NewOptional(NewString(6, "note")))
+	return manifest
+}
+
 // GetCodeHash returns the code hash that NewCatalog gives the version at index.
 func GetCodeHash(index int) []byte {
 	hash := make([]byte, 32)
