@@ -16,8 +16,12 @@ import (
 	"github.com/nivara-health/quorate/internal/workload"
 )
 
-// maxCPUNumber is the greatest CPU that an affinity mask can name.
-const maxCPUNumber = 1023
+const (
+	// maxCPUNumber is the greatest CPU that an affinity mask can name.
+	maxCPUNumber = 1023
+	// peakRate is the default rate of a named scenario.
+	peakRate = 25_000
+)
 
 type benchCommand struct {
 	Rate      int           `placeholder:"N" help:"Operations a second to offer. Without it, search for the highest rate that meets --p99."`
@@ -28,6 +32,8 @@ type benchCommand struct {
 	Payouts   string        `enum:"deliver,pause" default:"deliver" help:"deliver payouts, or pause their delivery."`
 	JSON      bool          `help:"Print JSON, with every trial."`
 
+	Scenario scenarioFlags `embed:"" group:"Scenario"`
+
 	Cluster   string    `placeholder:"FILE" group:"Existing cluster" help:"The cluster.json of a running cluster. Without it, a temporary cluster is started."`
 	CallLog   string    `placeholder:"FILE" group:"Existing cluster" help:"The gateway stub's call log, if cluster.json does not name it."`
 	Size      sizeFlags `embed:"" group:"Temporary cluster"`
@@ -36,6 +42,37 @@ type benchCommand struct {
 	Profiling bool      `group:"Temporary cluster" help:"Serve /debug/pprof/ on the nodes."`
 
 	Workload workloadFlags `embed:"" group:"Workload"`
+}
+
+type scenarioFlags struct {
+	Scenario       string        `enum:",failover,overload,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run failover, overload, outage, stranded or dedup. --rate then defaults to 25000."`
+	Faults         []string      `enum:"kill,pause" default:"kill,pause" help:"failover: the faults of the leader's node, one trial each."`
+	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
+	OverloadFactor int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
+	QueuedPayouts  int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
+	GatewayRate    int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
+	GatewayLatency time.Duration `default:"200ms" help:"outage: duration of a gateway call."`
+	KillInterval   time.Duration `default:"5s" help:"outage: time between two kills of a leader."`
+	LiveIDs        int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
+}
+
+// configureScenario sets the scenario of options, and the cluster that it needs.
+func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) error {
+	switch f.Scenario {
+	case "failover":
+		return bench.Failover{Rate: rate, Faults: f.Faults, FaultDuration: f.FaultDuration}.Configure(options)
+	case "overload":
+		return bench.Overload{Capacity: rate, Factor: f.OverloadFactor}.Configure(options)
+	case "outage":
+		return bench.Outage{
+			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency, KillInterval: f.KillInterval,
+		}.Configure(options)
+	case "stranded":
+		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)
+	case "dedup":
+		return bench.Dedup{Rate: rate, LiveIDCount: f.LiveIDs}.Configure(options)
+	}
+	return nil
 }
 
 type workloadFlags struct {
@@ -83,6 +120,9 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	}
 	if err := c.selectCluster(&options); err != nil {
 		return err
+	}
+	if err := c.Scenario.configureScenario(&options, cmp.Or(c.Rate, peakRate)); err != nil {
+		return newUsageError("--scenario %s: %w", c.Scenario.Scenario, err)
 	}
 	result, err := bench.Run(ctx, options)
 	switch {

@@ -40,6 +40,9 @@ type Options struct {
 	PayoutsPaused bool
 	// ReportProgress receives one line of text for each step.
 	ReportProgress func(line string)
+
+	// wrapBackend, if set, lets a scenario intercept the workload's requests.
+	wrapBackend func(workload.Backend) workload.Backend
 }
 
 // Harness is a cluster with the workload's entities, as a Scenario uses it.
@@ -52,6 +55,8 @@ type Harness struct {
 	options Options
 	run     *workload.Run
 	trials  []*Trial
+	// summary is set by a scenario that measures more than its trials do.
+	summary Summary
 
 	attemptMutex sync.Mutex
 	// failedAttemptCounts counts the current trial's failed attempts by error code.
@@ -102,7 +107,7 @@ func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
 	if result.Best, err = h.options.Scenario(ctx, h); err != nil {
 		return nil, err
 	}
-	result.Trials = h.trials
+	result.Trials, result.Summary = h.trials, h.summary
 	h.options.ReportProgress("Checking every answer")
 	result.Checks, err = h.run.Verify(ctx, workload.VerifyOptions{CallLogPath: h.ClusterFile.Gateway.CallLog, PayoutsPaused: h.options.PayoutsPaused})
 	result.ChecksPassed = err == nil
@@ -111,7 +116,14 @@ func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
 
 func (h *Harness) setUpWorkload(ctx context.Context) (err error) {
 	parameters := h.options.Workload
-	if h.run, err = workload.NewClusterRun(ctx, h.Client, parameters); err != nil {
+	backend, err := workload.NewClusterBackend(ctx, h.Client)
+	if err != nil {
+		return err
+	}
+	if h.options.wrapBackend != nil {
+		backend = h.options.wrapBackend(backend)
+	}
+	if h.run, err = workload.NewRun(backend, parameters); err != nil {
 		return err
 	}
 	h.options.ReportProgress(fmt.Sprintf("Registering %d providers and enrolling %d members", parameters.ProviderCount, parameters.MemberCount))

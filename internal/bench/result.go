@@ -5,8 +5,17 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/workload"
 )
+
+// Summary holds the figures of a fault or scale scenario. It is also encoded as JSON.
+type Summary interface {
+	writeRows(writeRow rowWriter)
+}
+
+// rowWriter writes one labelled line of a result.
+type rowWriter func(label, format string, arguments ...any)
 
 // Result is the outcome of a run.
 type Result struct {
@@ -16,6 +25,7 @@ type Result struct {
 	// Best is the trial that the scenario selected; nil if no trial met its limits.
 	Best         *Trial          `json:"result"`
 	Trials       []*Trial        `json:"trials"`
+	Summary      Summary         `json:"scenario,omitempty"`
 	Checks       workload.Report `json:"checks"`
 	ChecksPassed bool            `json:"checks_passed"`
 }
@@ -43,9 +53,13 @@ func (r *Result) FormatText() string {
 		parameters.ProviderSkew, parameters.MemberCount, parameters.MemberSkew, parameters.MinLineCount, parameters.MaxLineCount, parameters.Seed)
 	writeRow("", "%.3g%% cross-partition, %.3g%% retries, %.3g%% reversals, %.3g%% reads",
 		100*parameters.CrossPartitionShare, 100*parameters.RetryShare, 100*parameters.ReversalShare, 100*parameters.ReadShare)
-	if r.Best == nil {
+	switch {
+	case r.Summary != nil:
+		text.WriteString("\n")
+		r.Summary.writeRows(writeRow)
+	case r.Best == nil:
 		writeRow("Result", "no rate met the limits")
-	} else {
+	default:
 		r.Best.writeRows(writeRow)
 	}
 	if !r.ChecksPassed {
@@ -59,7 +73,7 @@ func (r *Result) FormatText() string {
 	return text.String()
 }
 
-func (t *Trial) writeRows(writeRow func(label, format string, arguments ...any)) {
+func (t *Trial) writeRows(writeRow rowWriter) {
 	writeRow("Throughput", "%d/s offered for %g s: %.0f receipts/s, %.0f claims/s", t.OfferedRate, t.DurationSeconds, t.ReceiptsPerSecond, t.ClaimsPerSecond)
 	writeRow("Latency (ms)", "%-17s %9s %8s %8s %8s %8s %8s", "", "count", "p50", "p90", "p99", "p99.9", "max")
 	names := []string{"all commands", "single-partition", "cross-partition", "strong reads"}
@@ -76,8 +90,12 @@ func (t *Trial) writeRows(writeRow func(label, format string, arguments ...any))
 	}
 	writeRow("Payouts", "%d without a result at the end", t.PayoutBacklog)
 	if len(t.FailedAttemptCounts) > 0 {
-		writeRow("Errors", "%d final; failed attempts: %s", t.ErrorCount, strings.TrimPrefix(fmt.Sprint(t.FailedAttemptCounts), "map"))
+		writeRow("Errors", "%d final; failed attempts: %s", t.ErrorCount, formatCodeCounts(t.FailedAttemptCounts))
 	}
+}
+
+func formatCodeCounts(counts map[client.Code]int) string {
+	return strings.TrimPrefix(fmt.Sprint(counts), "map")
 }
 
 func (t *Trial) formatLine() string {

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,15 @@ type TrialOptions struct {
 	Rate int
 	// AbortOnOverload stops sending once the cluster is clearly behind.
 	AbortOnOverload bool
+	// Duration, if not 0, replaces Options.Duration.
+	Duration time.Duration
+	// ContinuesLoad starts at once: without a warmup, and without waiting for earlier payouts.
+	ContinuesLoad bool
+	// Observe, if set, receives every completion, from any goroutine. It must not block.
+	Observe func(workload.Completion)
+	// RunConcurrently, if set, is called at the start of the measured period, or once ctx has ended.
+	// The trial waits for it, and fails if it does.
+	RunConcurrently func(ctx context.Context, windowStart time.Time) error
 }
 
 // Trial is the measurement of one period of load.
@@ -72,14 +83,17 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 	if options.Rate < 1 || options.Rate > MaxRate {
 		return nil, fmt.Errorf("rate is %d, expected 1 to %d", options.Rate, MaxRate)
 	}
-	if err := h.waitForPayouts(ctx); err != nil {
+	warmup, duration := h.options.Warmup, cmp.Or(options.Duration, h.options.Duration)
+	if options.ContinuesLoad {
+		warmup = 0
+	} else if err := h.waitForPayouts(ctx); err != nil {
 		return nil, err
 	}
 	h.takeFailedAttemptCounts()
-	trial := &Trial{OfferedRate: options.Rate, DurationSeconds: h.options.Duration.Seconds()}
+	trial := &Trial{OfferedRate: options.Rate, DurationSeconds: duration.Seconds()}
 	start := time.Now()
-	windowStart := start.Add(h.options.Warmup)
-	recorder := newRecorder(h.run.GetGenerator().GetPartitionCount(), windowStart, windowStart.Add(h.options.Duration))
+	windowStart := start.Add(warmup)
+	recorder := newRecorder(h.run.GetGenerator().GetPartitionCount(), windowStart, windowStart.Add(duration))
 
 	// requestContext bounds the requests, and sendContext the generation of new ones.
 	requestContext, cancelRequests := context.WithCancelCause(ctx)
@@ -90,9 +104,21 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 	go watchProgress(requestContext, &sentCount, &answeredCount, cancelRequests)
 	measured := make(chan error)
 	go func() { measured <- h.measureWindow(sendContext, recorder, trial) }()
+	var concurrentTask sync.WaitGroup
+	if options.RunConcurrently != nil {
+		concurrentTask.Go(func() {
+			sleepUntil(requestContext, windowStart)
+			if err := options.RunConcurrently(requestContext, windowStart); err != nil {
+				cancelRequests(err)
+			}
+		})
+	}
 
 	observe := func(completion workload.Completion) {
 		recorder.recordCompletion(completion)
+		if options.Observe != nil {
+			options.Observe(completion)
+		}
 		answeredCount.Add(1)
 	}
 	overloadCount := min(int64(float64(options.Rate)*overloadDelay.Seconds()), maxInFlight-1)
@@ -103,6 +129,7 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 		h.run.SendNext(requestContext, intendedTime, observe)
 	})
 	err := <-measured
+	concurrentTask.Wait()
 	h.run.WaitForAnswers()
 	if err := errors.Join(err, context.Cause(requestContext)); err != nil {
 		return nil, err
@@ -171,11 +198,7 @@ func (h *Harness) countPendingPayouts(ctx context.Context) (count uint64, err er
 	if err != nil {
 		return 0, fmt.Errorf("get the cluster's status: %w", err)
 	}
-	for _, partition := range status.Partitions {
-		for _, outbox := range partition.Outboxes {
-			count += outbox.PendingCount + outbox.CallbackPendingCount
-		}
-	}
+	count, _ = countBacklog(status.Partitions)
 	return count, nil
 }
 

@@ -1,0 +1,231 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+const (
+	// busyHomePartition is the home of the most claims after hotPartition.
+	busyHomePartition  = 1
+	lockSampleInterval = 50 * time.Millisecond
+	// minStrandedReplicaCount leaves each failed partition a running replica that reports its locks.
+	minStrandedReplicaCount = 3
+)
+
+// Stranded keeps one partition without any leader under load: a busy home
+// partition, then the hot provider's. Each has a majority of its replicas on
+// nodes that hold nothing else, and the fault pauses those nodes.
+type Stranded struct {
+	Rate          int
+	FaultDuration time.Duration
+}
+
+type strandedSummary struct {
+	OfferedRate int              `json:"offered_per_second"`
+	Faults      []strandedResult `json:"faults"`
+}
+
+type strandedResult struct {
+	Role               string  `json:"role"`
+	Partition          int     `json:"partition"`
+	CrossPartitionRate float64 `json:"cross_partition_per_second"`
+	NormalLockCount    uint64  `json:"normal_max_locks"`
+	MaxLockCount       uint64  `json:"max_locks"`
+	// MaxLedgerLockCount counts the locked providers.
+	MaxLedgerLockCount int `json:"max_ledger_locks"`
+	// LeaderDelay runs from the end of the pause to the partition's next receipt.
+	LeaderDelay float64 `json:"leader_delay_ms"`
+	// ClearDelay runs from that receipt until at most NormalLockCount locks are held; -1 if the trial ends first.
+	ClearDelay float64 `json:"clear_delay_ms"`
+	// AnswerDelay runs from that receipt to the last answer to a command that touches the partition and was intended before it.
+	AnswerDelay float64 `json:"answer_delay_ms"`
+	Normal      Latency `json:"unrelated_normal"`
+	Failed      Latency `json:"unrelated_failed"`
+}
+
+// lockSample counts the locks of the whole cluster.
+type lockSample struct {
+	time            time.Duration
+	lockCount       uint64
+	ledgerLockCount int
+}
+
+// Configure selects the scenario in options, and sets the nodes and the placement of replicas.
+func (s Stranded) Configure(options *Options) error {
+	cluster := &options.LocalCluster
+	cluster.PartitionCount = cmp.Or(cluster.PartitionCount, fullPartitionCount)
+	cluster.ReplicaCount = cmp.Or(cluster.ReplicaCount, localcluster.DefaultReplicaCount)
+	replicaCount, configureNode := cluster.ReplicaCount, cluster.ConfigureNode
+	if cluster.NodeCount != 0 {
+		return fmt.Errorf("node count is %d, expected none: the scenario derives it from the replica count", cluster.NodeCount)
+	}
+	if replicaCount < minStrandedReplicaCount || cluster.PartitionCount < 3 {
+		return fmt.Errorf("replica count is %d and partition count is %d, expected at least 3 of each", replicaCount, cluster.PartitionCount)
+	}
+	options.Scenario = s.runTrials
+	cluster.NodeCount = replicaCount + len(listDedicatedNodes(hotPartition, replicaCount))*2
+	cluster.ConfigureNode = func(node *config.Node) {
+		isolateReplicas(&node.Cluster, replicaCount)
+		if configureNode != nil {
+			configureNode(node)
+		}
+	}
+	return errors.Join(requireLocalCluster(options), requirePositive("fault duration", s.FaultDuration))
+}
+
+// listDedicatedNodes returns the nodes that hold only partition, which is hotPartition or busyHomePartition.
+func listDedicatedNodes(partition, replicaCount int) (nodes []group.NodeID) {
+	majority := replicaCount/2 + 1
+	for index := range majority {
+		nodes = append(nodes, group.NodeID(replicaCount+partition*majority+index+1))
+	}
+	return nodes
+}
+
+// isolateReplicas places every group on the first replicaCount nodes, except
+// for the dedicated majorities. Node n1 has a replica of every partition.
+func isolateReplicas(cluster *config.Cluster, replicaCount int) {
+	listSharedNodes := func(rotation int) (nodes []group.NodeID) {
+		for index := range replicaCount {
+			nodes = append(nodes, group.NodeID((rotation+index)%replicaCount+1))
+		}
+		return nodes
+	}
+	cluster.ControlReplicas = listSharedNodes(0)
+	cluster.PartitionReplicas = make([][]group.NodeID, cluster.Placement.PartitionCount)
+	for partition := range cluster.PartitionReplicas {
+		cluster.PartitionReplicas[partition] = listSharedNodes(partition)
+	}
+	for _, partition := range []int{hotPartition, busyHomePartition} {
+		cluster.PartitionReplicas[partition] = append(listDedicatedNodes(partition, replicaCount), listSharedNodes(0)...)[:replicaCount]
+	}
+}
+
+func (s Stranded) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
+	summary := &strandedSummary{s.Rate, []strandedResult{{Role: "busy home", Partition: busyHomePartition}, {Role: "hot provider", Partition: hotPartition}}}
+	for index := range summary.Faults {
+		if trial, err = s.runFault(ctx, h, &summary.Faults[index]); err != nil {
+			return nil, fmt.Errorf("strand partition %d: %w", summary.Faults[index].Partition, err)
+		}
+	}
+	h.summary = summary
+	return trial, nil
+}
+
+func (s Stranded) runFault(ctx context.Context, h *Harness, result *strandedResult) (*Trial, error) {
+	if err := h.waitUntilCurrent(ctx); err != nil {
+		return nil, err
+	}
+	events, trialDuration := newTimeline(h.LocalCluster.PartitionCount), 2*h.options.Duration+s.FaultDuration
+	var normal, failed interval
+	var samples []lockSample
+	injectFault := func(ctx context.Context, windowStart time.Time) error {
+		tasks, ctx := errgroup.WithContext(ctx)
+		tasks.Go(func() (err error) {
+			samples, err = h.sampleLocks(ctx, events, windowStart.Add(trialDuration))
+			return err
+		})
+		tasks.Go(func() error {
+			normal.start = events.getOffset()
+			// The normal period ends early, so that it has no command that the fault prolongs.
+			normal.end = normal.start + h.options.Duration*9/10
+			err := sleepFor(ctx, h.options.Duration)
+			failed.start = events.getOffset()
+			err = errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Pause), sleepFor(ctx, s.FaultDuration))
+			failed.end = events.getOffset()
+			return errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Resume))
+		})
+		return tasks.Wait()
+	}
+	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.Rate, Duration: trialDuration, Observe: events.recordCompletion, RunConcurrently: injectFault})
+	if err != nil {
+		return nil, err
+	}
+	result.CrossPartitionRate = float64(trial.CrossPartition.Count) / trial.DurationSeconds
+	return trial, result.summarizeFault(events, samples, normal, failed)
+}
+
+func (h *Harness) signalDedicatedNodes(partition int, signal func(*localcluster.Node) error) (err error) {
+	for _, id := range listDedicatedNodes(partition, h.options.LocalCluster.ReplicaCount) {
+		err = errors.Join(err, signal(h.LocalCluster.GetNode(id.String())))
+	}
+	return err
+}
+
+// sampleLocks reads the replicas on n1, because a partition without a leader has no other report.
+func (h *Harness) sampleLocks(ctx context.Context, events *timeline, end time.Time) (samples []lockSample, err error) {
+	for ; err == nil && time.Now().Before(end); err = sleepFor(ctx, lockSampleInterval) {
+		status, err := h.Client.GetLocalStatus(ctx, h.LocalCluster.Nodes[0].URL)
+		if err != nil {
+			return nil, fmt.Errorf("count the locks: %w", err)
+		}
+		if _, isComplete := countBacklog(status.Partitions); !isComplete {
+			continue // A partition without a report would count as having no locks.
+		}
+		sample := lockSample{time: events.getOffset()}
+		for _, partition := range status.Partitions {
+			sample.lockCount += partition.LockCount
+			for _, entityType := range partition.LockedEntityTypes {
+				if entityType == "provider" {
+					sample.ledgerLockCount++
+				}
+			}
+		}
+		samples = append(samples, sample)
+	}
+	return samples, err
+}
+
+func (r *strandedResult) summarizeFault(events *timeline, samples []lockSample, normal, failed interval) error {
+	partitions, receiptTimes := []int{r.Partition}, events.listReceiptTimes(r.Partition)
+	index, _ := slices.BinarySearch(receiptTimes, failed.end)
+	if index == len(receiptTimes) {
+		return errors.New("the partition returned no receipt after the fault")
+	}
+	if !slices.ContainsFunc(samples, func(sample lockSample) bool { return failed.containsTime(sample.time) }) {
+		return errors.New("n1 reported no complete lock count during the fault")
+	}
+	leaderTime := receiptTimes[index]
+	r.LeaderDelay, r.ClearDelay = convertToMilliseconds(leaderTime-failed.end), -1
+	r.Normal, r.Failed = events.summarizeUnaffected(normal, partitions), events.summarizeUnaffected(interval{failed.start, leaderTime}, partitions)
+	for _, sample := range samples {
+		r.MaxLockCount, r.MaxLedgerLockCount = max(r.MaxLockCount, sample.lockCount), max(r.MaxLedgerLockCount, sample.ledgerLockCount)
+		if normal.containsTime(sample.time) {
+			r.NormalLockCount = max(r.NormalLockCount, sample.lockCount)
+		}
+		if r.ClearDelay < 0 && sample.time >= leaderTime && sample.lockCount <= r.NormalLockCount {
+			r.ClearDelay = convertToMilliseconds(sample.time - leaderTime)
+		}
+	}
+	for event := range events.iterateEvents {
+		if event.intendedTime < leaderTime && event.touchesAny(partitions) {
+			r.AnswerDelay = max(r.AnswerDelay, convertToMilliseconds(event.answerTime-leaderTime))
+		}
+	}
+	return nil
+}
+
+func (s *strandedSummary) writeRows(writeRow rowWriter) {
+	writeRow("Stranded", "%d/s offered, %.0f/s of them cross-partition", s.OfferedRate, s.Faults[0].CrossPartitionRate)
+	for _, result := range s.Faults {
+		clearDelay := "not before the end"
+		if result.ClearDelay >= 0 {
+			clearDelay = fmt.Sprintf("after %.0f ms", result.ClearDelay)
+		}
+		writeRow(result.Role, "partition %d: at most %d locks (normal %d), %d on ledgers; a leader %.0f ms after the pause",
+			result.Partition, result.MaxLockCount, result.NormalLockCount, result.MaxLedgerLockCount, result.LeaderDelay)
+		writeRow("", "from then: locks normal %s, delayed commands answered after %.0f ms", clearDelay, result.AnswerDelay)
+		writeRow("", "p99 of unrelated commands %.1f ms (normal %.1f ms, %.2fx)", result.Failed.P99, result.Normal.P99, computeRatio(result.Failed.P99, result.Normal.P99))
+	}
+}
