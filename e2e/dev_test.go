@@ -42,6 +42,38 @@ func testClusterFile(t *testing.T, cluster *devCluster) {
 	}
 }
 
+func testWriteToMinority(t *testing.T, cluster *devCluster) {
+	cluster.createEntities(t, "r15/M1", "r16/P8")
+	signalMajority := func(signal syscall.Signal) {
+		for _, node := range cluster.Nodes[2:] {
+			require.NoError(t, syscall.Kill(node.PID, signal))
+		}
+	}
+	signalMajority(syscall.SIGSTOP)
+	defer signalMajority(syscall.SIGCONT)
+	url, authorization := cluster.Nodes[0].URL, "Bearer "+cluster.Token
+	waitUntil(t, func() error {
+		if sendHTTP(t, http.MethodGet, url+"/readyz", "").statusCode == http.StatusOK {
+			return errors.New("a node of the minority is ready")
+		}
+		return nil
+	})
+	id, claim := newCommandID(time.Now()), formatClaim("C1", "r15/M1", "r16/P8", 20_000)
+	response := sendHTTP(t, http.MethodPost, url+"/v1/commands/claims/submit_claim", claim, "Authorization", authorization, "Idempotency-Key", id)
+	if response.statusCode == http.StatusGatewayTimeout {
+		response.requireProblem(t, 504, "outcome_unknown")
+	} else {
+		response.requireProblem(t, 503, "unavailable")
+		require.NotEmpty(t, response.header.Get("Retry-After"))
+	}
+	sendHTTP(t, http.MethodPost, url+"/v1/queries/claims/get_ledger", `{"provider_id": "r16/P8"}`, "Authorization", authorization).
+		requireProblem(t, 503, "unavailable")
+
+	signalMajority(syscall.SIGCONT)
+	cluster.postCommand(t, "submit_claim", claim, "Idempotency-Key", id).requireResult(t, `{"plan_paid_cents": 8000}`)
+	cluster.waitForLedger(t, "r16/P8", `{"claim_count": 1, "payout_settled_cents": 8000}`)
+}
+
 func TestDevResumesAndStopsItsChildren(t *testing.T) {
 	t.Parallel()
 	cluster := createDevCluster(t, "--nodes", "3", "--partitions", "2")

@@ -32,6 +32,7 @@ func TestDevWith64Partitions(t *testing.T) {
 		{"gateway stub", testGatewayStub},
 		{"submit and query commands", testSubmitAndQueryCommands},
 		{"operator commands", testOperatorCommands},
+		{"write to a minority", testWriteToMinority},
 	} {
 		t.Run(subtest.name, func(t *testing.T) { subtest.run(t, cluster) })
 	}
