@@ -153,6 +153,11 @@ func (m *Machine) applyChannelBatch(batch *corepb.ChannelBatch) {
 		return
 	}
 	channel.PeerEpoch = batch.SenderEpoch
+	if m.HasPositionBefore(peer, batch.SenderEpoch) {
+		// The peer may have lost that position, and would then refuse every token of
+		// this partition. The beginning of its new epoch covers all that it has kept.
+		m.mergePositions(session.Vector{{Partition: peer, Epoch: batch.SenderEpoch}}.Encode())
+	}
 	if m.IsMismatch(batch) {
 		stepChannelMismatch.Record()
 		channel.Mismatch = true
@@ -193,6 +198,12 @@ func (m *Machine) applyMessage(encoded []byte) {
 	default:
 		m.recordFault(fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.appliedIndex))
 	}
+}
+
+// HasPositionBefore reports whether this partition's session tokens name an epoch of peer before epoch.
+func (m *Machine) HasPositionBefore(peer group.ID, epoch uint64) bool {
+	positions := m.positions.GetPositions(peer)
+	return len(positions) > 0 && positions[0].Epoch < epoch
 }
 
 // mergePositions makes every later session token of this partition cover the sender's half of its transactions.

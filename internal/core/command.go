@@ -1,6 +1,9 @@
 package core
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
@@ -51,7 +54,18 @@ func (m *Machine) resolveActiveCall(command *wire.Command) (call, Result) {
 	if !m.isLocal(command.Home) {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", m.config.Partition)
 	}
-	return resolveCall(command, m.getActiveVersion(command.Module))
+	version := m.getActiveVersion(command.Module)
+	if version != nil && version.GetHandler(command.Handler) != nil && !isAccepted(command.Restriction, version) {
+		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "%.512s", command.Restriction.Refusal)
+	}
+	return resolveCall(command, version)
+}
+
+// isAccepted reports whether restriction, which may be nil, permits version.
+func isAccepted(restriction *wire.VersionRestriction, version *moduleVersion) bool {
+	return restriction == nil || slices.ContainsFunc(restriction.AcceptingCodeHashes, func(codeHash []byte) bool {
+		return bytes.Equal(codeHash, version.codeHash[:])
+	})
 }
 
 func (m *Machine) getPartition(entity string) group.ID {
@@ -92,16 +106,16 @@ func (m *Machine) beginCall(command *wire.Command, identity requestIdentity) Res
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	var discovered []*corepb.Read
+	attempt := &corepb.Attempt{}
 	if m.areAllLocal(resolved.declared[1:]) {
 		seed := m.deriveSeed()
 		outcome := m.execute(&resolved, nil, m.metadata.LogUnixNanos, seed)
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 			return m.finishCall(&resolved, identity, outcome, seed, m.workspace.lockedEntity)
 		}
-		discovered = []*corepb.Read{outcome.MissingRead}
+		attempt.Discovered, attempt.FirstRun = []*corepb.Read{outcome.MissingRead}, outcome.MissingReadRun
 	}
-	return m.beginAttempt(&resolved, identity, discovered, 0)
+	return m.beginAttempt(&resolved, identity, attempt)
 }
 
 // finishCall turns the final outcome of a call into its answer, on the home partition.

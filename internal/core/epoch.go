@@ -28,6 +28,8 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	if !epoch.Genesis {
 		metadata := m.metadata
 		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, max(epoch.UnixNanos, metadata.LogUnixNanos)+fenceMarginNanos)
+		// The outcome of a lost attempt may still arrive, so its number must not be used again.
+		metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
 		m.beginReconciliation()
 	}
 	m.entry.seed, m.entry.seedCount = encoded, 0

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -48,6 +49,9 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 	switch {
 	case err != nil:
 		m.describeInterruption(outcome, err)
+		if outcome.MissingRead != nil {
+			outcome.MissingReadRun = &corepb.RunInputs{UnixNanos: unixNanos, Seed: bytes.Clone(seed[:])}
+		}
 	case returned.Rejection != nil:
 		outcome.Rejection = returned.Rejection
 	default:

@@ -18,14 +18,19 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
 	// maxRestartCount suffices for every read and lock that a handler may discover.
-	maxRestartCount = maxUndeclaredReadCount + maxEntityCount
+	maxRestartCount = maxUndeclaredReadCount + maxEntityCount + schema.MaxEntityDeclarations*schema.MaxRowDeclarations
+	// Declared rows are hints, which a handler may never read. Once an attempt has
+	// maxHintBytes of rows, those above maxSmallRowBytes are left to discovery.
+	maxHintBytes     = 1 << 20
+	maxSmallRowBytes = 2 << 10
 	// maxAttemptBytes bounds an attempt with its rows. Only rows that grow
-	// between restarts, or that are declared and never read, can reach it.
+	// between restarts can reach it, and the next try then starts afresh.
 	maxAttemptBytes = 4 * maxReadBytes
 )
 
@@ -38,8 +43,8 @@ var (
 	stepApplyOutcome   = probe.NewStep("core.apply_outcome")
 )
 
-// listReads returns every read of an attempt, with at least one for each entity.
-func listReads(c *call, discovered []*corepb.Read) []*corepb.Read {
+// listDeclaredReads returns the declared reads, with at least one for each entity.
+func listDeclaredReads(c *call) []*corepb.Read {
 	var reads []*corepb.Read
 	for _, access := range c.declared {
 		if len(access.Rows) == 0 {
@@ -50,7 +55,7 @@ func listReads(c *call, discovered []*corepb.Read) []*corepb.Read {
 			reads = append(reads, &corepb.Read{Key: appendRowKey(key, access.Entity, row.Table, row.Key)})
 		}
 	}
-	return append(reads, discovered...)
+	return reads
 }
 
 // planRoute returns the home, the other partitions in order of their first use, and the decider.
@@ -71,20 +76,14 @@ func (m *Machine) planRoute(c *call, discovered []*corepb.Read) []uint32 {
 	return append(route, decider)
 }
 
-// beginAttempt runs on the home. The attempt keeps c's version through every restart.
-func (m *Machine) beginAttempt(c *call, identity requestIdentity, discovered []*corepb.Read, restartCount uint32) Result {
-	route := m.planRoute(c, discovered)
-	if refusal := m.admitAttempt(route); refusal.Code != wire.Code_CODE_OK {
+// beginAttempt runs on the home, with an attempt that has only what earlier runs
+// have discovered. The attempt keeps c's version through every restart.
+func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
+	attempt.Route = m.planRoute(c, attempt.Discovered)
+	if refusal := m.admitAttempt(attempt.Route); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	attempt := &corepb.Attempt{
-		Route:        route,
-		Number:       m.metadata.LastAttemptNumber + 1,
-		Command:      c.command,
-		CodeHash:     c.version.codeHash[:],
-		Discovered:   discovered,
-		RestartCount: restartCount,
-	}
+	attempt.Number, attempt.Command, attempt.CodeHash = m.metadata.LastAttemptNumber+1, c.command, c.version.codeHash[:]
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -97,26 +96,16 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, discovered []*
 // rows, from the partition at routeIndex to the next. If it cannot, it changes
 // nothing and returns the locked entity that is the cause, if there is one.
 func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, identity requestIdentity) (bool, string) {
-	fetched := attempt.Fetched
 	var entities []string
 	// A home that also decides reads its entities when the attempt returns.
 	if attempt.Route[routeIndex] != attempt.Route[len(attempt.Route)-1] {
-		for _, read := range listReads(c, attempt.Discovered) {
-			entity := getRowEntity(read.Key)
-			if !m.isLocal(entity) {
-				continue
-			}
-			if m.IsLocked(entity) {
-				stepLockConflict.Record()
-				return false, entity
-			}
-			if !slices.Contains(entities, entity) {
-				entities = append(entities, entity)
-			}
-			fetched = append(fetched, &corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit, Rows: m.performRead(read)})
+		var lockedEntity string
+		if entities, lockedEntity = m.fetchLocalRows(attempt, c); lockedEntity != "" {
+			stepLockConflict.Record()
+			return false, lockedEntity
 		}
 	}
-	attempt.Fetched, attempt.UnixNanos = fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos)
+	attempt.UnixNanos = max(attempt.UnixNanos, m.metadata.LogUnixNanos)
 	if attempt.SizeVT() > maxAttemptBytes {
 		return false, ""
 	}
@@ -124,6 +113,33 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 	attempt.Fetched = nil
 	m.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
 	return true, ""
+}
+
+// fetchLocalRows adds this partition's reads to attempt. It returns their
+// entities, or else the first of them that is locked.
+func (m *Machine) fetchLocalRows(attempt *corepb.Attempt, c *call) (entities []string, lockedEntity string) {
+	byteCount := 0
+	for _, read := range attempt.Fetched {
+		byteCount += read.SizeVT()
+	}
+	hints := listDeclaredReads(c)
+	for index, read := range append(hints, attempt.Discovered...) {
+		entity := getRowEntity(read.Key)
+		if !m.isLocal(entity) {
+			continue
+		}
+		if m.IsLocked(entity) {
+			return nil, entity
+		}
+		if !slices.Contains(entities, entity) {
+			entities = append(entities, entity)
+		}
+		fetched := &corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit, Rows: m.performRead(read)}
+		if size := fetched.SizeVT(); index >= len(hints) || size <= maxSmallRowBytes || byteCount < maxHintBytes {
+			attempt.Fetched, byteCount = append(attempt.Fetched, fetched), byteCount+size
+		}
+	}
+	return entities, ""
 }
 
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
@@ -134,14 +150,15 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	resolved, refusal := resolveCall(attempt.Command, m.getVersion(attempt.CodeHash))
 	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	switch {
+	case len(attempt.Command.Id) > 0 && m.isBeforeFence(attempt.Command.Id):
+		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
+		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	case refusal.Code != wire.Code_CODE_OK:
 	case routeIndex < len(attempt.Route)-1:
 		if passed, _ := m.passAttempt(attempt, routeIndex, &resolved, identity); passed {
 			stepPassAttempt.Record()
 			return
 		}
-	case !resolved.isQuery() && m.isBeforeFence(attempt.Command.Id):
-		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	default:
 		outcome = m.decide(attempt, &resolved, identity)
 	}
@@ -155,6 +172,12 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	seed := m.deriveSeed()
 	outcome := m.execute(c, attempt.Fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos), seed)
+	// If a row key depends on the time or the seed, each fresh run misses another
+	// row, and only the first run's inputs lead to the rows that were fetched.
+	if first := attempt.FirstRun; first != nil && outcome.MissingRead != nil {
+		copy(seed[:], first.Seed)
+		outcome = m.execute(c, attempt.Fetched, first.UnixNanos, seed)
+	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
 		return outcome
 	}
@@ -198,7 +221,8 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		share := m.selectShare(outcome, group.ID(holder))
 		share.Home, share.Number = holders[0], attempt.Number
 		if index == 0 {
-			share.Result, share.Rejection, share.MissingRead = outcome.Result, outcome.Rejection, outcome.MissingRead
+			share.Result, share.Rejection = outcome.Result, outcome.Rejection
+			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
 		}
 		if group.ID(holder) == m.config.Partition {
 			m.applyOutcome(share)
@@ -246,7 +270,9 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount {
 		if resolved.isQuery() || !m.isBeforeFence(attempt.Command.Id) {
 			stepRestartAttempt.Record()
-			return m.beginAttempt(&resolved, held.identity, append(attempt.Discovered, outcome.MissingRead), attempt.RestartCount+1)
+			return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
+				Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun, RestartCount: attempt.RestartCount + 1,
+			})
 		}
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	}

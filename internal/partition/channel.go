@@ -49,7 +49,10 @@ type peerChannel struct {
 	proposedSequence uint64
 	// reportedSequence is the last incoming message that this leader has acknowledged.
 	reportedSequence uint64
-	mismatchProposed bool
+	// proposedAcknowledgement is the last outgoing message whose deletion this leader has proposed.
+	proposedAcknowledgement uint64
+	// nextComparisonTime limits the rate of batches that are proposed without new messages.
+	nextComparisonTime time.Duration
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -208,12 +211,13 @@ func (l *leader) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelB
 	switch {
 	case len(l.internalItems) >= maxQueuedChannelBatches:
 		return
-	case mismatch && !channel.mismatchProposed && !state.GetMismatch():
-		// Only apply decides: a deposed leader's state may merely be stale.
-		channel.mismatchProposed = true
-		l.addChannelBatch(batch)
 	case !mismatch && start <= received && end > received:
 		channel.proposedSequence = end
+		l.addChannelBatch(batch)
+	case state.GetMismatch() || l.loop.GetElapsed() < channel.nextComparisonTime:
+	case mismatch || l.machine.HasPositionBefore(channel.peer, batch.SenderEpoch):
+		// Only apply decides: a deposed leader's state may merely be stale.
+		channel.nextComparisonTime = l.loop.GetElapsed() + resendTimeout
 		l.addChannelBatch(batch)
 	}
 	channel.verified = true
@@ -234,10 +238,16 @@ func (l *leader) addChannelBatch(batch *corepb.ChannelBatch) {
 	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ChannelBatch{ChannelBatch: batch}})
 }
 
-// proposeAcknowledgements logs the acknowledgements that no later message has carried into the log.
+// proposeAcknowledgements logs the acknowledgements that no later message has
+// carried into the log, and the new epochs of peers that session tokens still name by an older one.
 func (l *leader) proposeAcknowledgements() {
 	for _, channel := range l.channels.peers {
-		if channel != nil && channel.getAcknowledgedSequence() > l.machine.GetChannel(channel.peer).GetAcknowledged().GetSequence() {
+		if channel == nil || channel.acknowledgement == nil {
+			continue
+		}
+		logged := max(channel.proposedAcknowledgement, l.machine.GetChannel(channel.peer).GetAcknowledged().GetSequence())
+		if channel.getAcknowledgedSequence() > logged || len(l.internalItems) == 0 && l.machine.HasPositionBefore(channel.peer, channel.epoch) {
+			channel.proposedAcknowledgement = channel.getAcknowledgedSequence()
 			l.addChannelBatch(channel.acknowledgement)
 		}
 	}

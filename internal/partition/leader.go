@@ -158,14 +158,14 @@ func makeItem(message *wire.Request) *corepb.Item {
 	return item
 }
 
-// proposeHousekeeping lets an idle partition delete acknowledged messages and expired dedup records.
+// proposeHousekeeping deletes acknowledged messages, and lets an idle partition delete expired dedup records.
 func (l *leader) proposeHousekeeping() {
-	if len(l.proposals) > 0 || len(l.internalItems) > 0 || l.status.HandingOver || l.machine.IsHalted() {
+	if l.status.HandingOver || l.machine.IsHalted() {
 		return
 	}
 	l.proposeAcknowledgements()
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
-	if l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval {
+	if len(l.proposals) == 0 && l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval {
 		l.proposeEntry()
 	}
 }

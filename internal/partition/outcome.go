@@ -56,6 +56,12 @@ func (p *Partition) enqueue(r *request) {
 
 // answerEntry passes the results of an applied entry to the requests that wait for them.
 func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
+	// A proposal from before a cold start may have committed, and paid, in history that was lost.
+	for entry.Epoch != nil && !entry.Epoch.Genesis && len(p.proposals) > 0 {
+		for _, r := range p.popProposal().requests {
+			p.abandon(r, wire.Code_CODE_NOT_LEADER, "a cold start has ended the epoch of the request")
+		}
+	}
 	// A proposal that an entry of a later term has overtaken can never commit.
 	for len(p.proposals) > 0 && p.proposals[0].term < entry.Term {
 		stepProposalLost.Record()

@@ -166,6 +166,9 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.machine.IsHalted() && !wasHalted {
 		p.config.Logger.Error("partition halted", "partition", p.config.ID, "reason", p.machine.GetHaltReason())
 	}
+	if p.leader != nil && entry.Term > p.leader.term {
+		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
+	}
 	p.answerEntry(entry, applied)
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
@@ -193,6 +196,9 @@ func (p *Partition) UpdateStatus(status group.Status) {
 	}
 	if p.leader != nil && status.HandingOver {
 		p.leader.redirectQueued()
+	}
+	if p.leader != nil {
+		p.leader.confirmRoots() // A sole voter gets no report, and an idle one applies no entry.
 	}
 	p.armBusyTick()
 }

@@ -32,7 +32,7 @@ const (
 	OutcomeStatus_OUTCOME_STATUS_CONFLICT OutcomeStatus = 2
 	// The handler needs missing_read.
 	OutcomeStatus_OUTCOME_STATUS_MISSING_READ OutcomeStatus = 3
-	// The command's ID is older than the decider's fence.
+	// The command's ID is older than the fence of a partition on the route.
 	OutcomeStatus_OUTCOME_STATUS_TOO_OLD OutcomeStatus = 4
 )
 
@@ -657,8 +657,10 @@ type Attempt struct {
 	// Reads that earlier attempts found missing, without rows.
 	Discovered []*Read `protobuf:"bytes,6,rep,name=discovered,proto3" json:"discovered,omitempty"`
 	// Reads of locked entities, collected along the route.
-	Fetched       []*Read `protobuf:"bytes,7,rep,name=fetched,proto3" json:"fetched,omitempty"`
-	RestartCount  uint32  `protobuf:"varint,8,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	Fetched      []*Read `protobuf:"bytes,7,rep,name=fetched,proto3" json:"fetched,omitempty"`
+	RestartCount uint32  `protobuf:"varint,8,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
+	// The inputs of the run that found the first missing read.
+	FirstRun      *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,66 @@ func (x *Attempt) GetRestartCount() uint32 {
 	return 0
 }
 
+func (x *Attempt) GetFirstRun() *RunInputs {
+	if x != nil {
+		return x.FirstRun
+	}
+	return nil
+}
+
+// RunInputs are the time and the seed of one handler run.
+type RunInputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixNanos     int64                  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Seed          []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunInputs) Reset() {
+	*x = RunInputs{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunInputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunInputs) ProtoMessage() {}
+
+func (x *RunInputs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
+func (*RunInputs) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RunInputs) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *RunInputs) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
+}
+
 // Read is a point read of key or, if limit is not 0, a range read of [key, end).
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +824,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +836,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +849,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Read) GetKey() []byte {
@@ -829,7 +891,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +903,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +916,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetKey() []byte {
@@ -887,13 +949,15 @@ type Outcome struct {
 	Decider          uint32         `protobuf:"varint,10,opt,name=decider,proto3" json:"decider,omitempty"`
 	DeciderLeafIndex uint64         `protobuf:"varint,11,opt,name=decider_leaf_index,json=deciderLeafIndex,proto3" json:"decider_leaf_index,omitempty"`
 	DeciderLeafHash  []byte         `protobuf:"bytes,12,opt,name=decider_leaf_hash,json=deciderLeafHash,proto3" json:"decider_leaf_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The inputs of the run that needs missing_read.
+	MissingReadRun *RunInputs `protobuf:"bytes,13,opt,name=missing_read_run,json=missingReadRun,proto3" json:"missing_read_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +969,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +982,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -1005,6 +1069,13 @@ func (x *Outcome) GetDeciderLeafHash() []byte {
 	return nil
 }
 
+func (x *Outcome) GetMissingReadRun() *RunInputs {
+	if x != nil {
+		return x.MissingReadRun
+	}
+	return nil
+}
+
 type Metadata struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1024,7 +1095,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1107,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1120,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -1127,7 +1198,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1210,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1223,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -1197,7 +1268,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1280,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1293,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -1265,7 +1336,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1348,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1361,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1323,7 +1394,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1406,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1419,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -1404,7 +1475,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1487,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1500,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -1460,7 +1531,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1543,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1556,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -1528,7 +1599,7 @@ type RootReport struct {
 
 func (x *RootReport) Reset() {
 	*x = RootReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1611,7 @@ func (x *RootReport) String() string {
 func (*RootReport) ProtoMessage() {}
 
 func (x *RootReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1624,7 @@ func (x *RootReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootReport.ProtoReflect.Descriptor instead.
 func (*RootReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RootReport) GetEpoch() uint64 {
@@ -1618,7 +1689,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcomeB\x06\n" +
-	"\x04body\"\xaf\x02\n" +
+	"\x04body\"\xe8\x02\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -1630,7 +1701,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"discovered\x18\x06 \x03(\v2\x15.quorate.core.v1.ReadR\n" +
 	"discovered\x12/\n" +
 	"\afetched\x18\a \x03(\v2\x15.quorate.core.v1.ReadR\afetched\x12#\n" +
-	"\rrestart_count\x18\b \x01(\rR\frestartCount\"j\n" +
+	"\rrestart_count\x18\b \x01(\rR\frestartCount\x127\n" +
+	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\">\n" +
+	"\tRunInputs\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"j\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1638,7 +1714,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe3\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa9\x04\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -1653,7 +1729,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\adecider\x18\n" +
 	" \x01(\rR\adecider\x12,\n" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
-	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\"\x88\x03\n" +
+	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
+	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\"\x88\x03\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -1722,7 +1799,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(*Entry)(nil),                // 1: quorate.core.v1.Entry
@@ -1732,63 +1809,66 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ChannelBatch)(nil),         // 5: quorate.core.v1.ChannelBatch
 	(*ChannelMessage)(nil),       // 6: quorate.core.v1.ChannelMessage
 	(*Attempt)(nil),              // 7: quorate.core.v1.Attempt
-	(*Read)(nil),                 // 8: quorate.core.v1.Read
-	(*Row)(nil),                  // 9: quorate.core.v1.Row
-	(*Outcome)(nil),              // 10: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 11: quorate.core.v1.Metadata
-	(*Epoch)(nil),                // 12: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 13: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 14: quorate.core.v1.Hold
-	(*Channel)(nil),              // 15: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 16: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 17: quorate.core.v1.PeerMessage
-	(*RootReport)(nil),           // 18: quorate.core.v1.RootReport
-	(*wire.Command)(nil),         // 19: quorate.v1.Command
-	(*wire.Query)(nil),           // 20: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 21: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 22: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 23: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 24: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 25: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 26: quorate.v1.Intent
-	(*wire.Receipt)(nil),         // 27: quorate.v1.Receipt
+	(*RunInputs)(nil),            // 8: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 9: quorate.core.v1.Read
+	(*Row)(nil),                  // 10: quorate.core.v1.Row
+	(*Outcome)(nil),              // 11: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 12: quorate.core.v1.Metadata
+	(*Epoch)(nil),                // 13: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 14: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 15: quorate.core.v1.Hold
+	(*Channel)(nil),              // 16: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 17: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 18: quorate.core.v1.PeerMessage
+	(*RootReport)(nil),           // 19: quorate.core.v1.RootReport
+	(*wire.Command)(nil),         // 20: quorate.v1.Command
+	(*wire.Query)(nil),           // 21: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 22: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 23: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 24: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 25: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 26: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 27: quorate.v1.Intent
+	(*wire.Receipt)(nil),         // 28: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	19, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	20, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	20, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	21, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	5,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	21, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	22, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	23, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	24, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	22, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	23, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	24, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	25, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	3,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
 	4,  // 9: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	4,  // 10: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
 	7,  // 11: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	10, // 12: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	19, // 13: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	8,  // 14: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	8,  // 15: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	9,  // 16: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 17: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	8,  // 18: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	25, // 19: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	9,  // 20: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	26, // 21: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	27, // 22: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	25, // 23: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	7,  // 24: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	4,  // 25: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 26: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 27: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	5,  // 28: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	18, // 29: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	11, // 12: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	20, // 13: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	9,  // 14: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	9,  // 15: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	8,  // 16: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	10, // 17: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 18: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	9,  // 19: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	26, // 20: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	10, // 21: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	27, // 22: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	8,  // 23: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	28, // 24: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	26, // 25: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	7,  // 26: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	4,  // 27: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 28: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 29: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	5,  // 30: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	19, // 31: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -1816,7 +1896,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
