@@ -1,0 +1,72 @@
+//go:build !race
+
+// An execution runs on one goroutine, so the race detector would only slow it down.
+
+package sim
+
+import (
+	"context"
+	"io"
+	"maps"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/probe"
+)
+
+// Any change to protocol code changes what each seed does. Seeds beyond
+// minSeedCount therefore run, in order, while a count is still zero.
+const (
+	minSeedCount  = 50
+	seedCountStep = 10
+	maxSeedCount  = 400
+)
+
+// optionalSteps gives the reason why a step's count may be zero.
+var optionalSteps = map[string]string{
+	"replica.rebuild":                      "unreachable: no production code calls Replica.Rebuild yet",
+	"replica.leave_obsolete_epoch":         "about 1 seed in 100 reaches it, so only the long mode does reliably",
+	"core.discard_duplicate_effect_result": "about 1 seed in 100 reaches it, so only the long mode does reliably",
+}
+
+func TestSimulator(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	module, err := BuildModule(context.Background(), "../testmodules/family")
+	require.NoError(t, err)
+	defer module.Close()
+
+	t.Run("FixedSeedsKeepPromisesAndReachEveryStep", func(t *testing.T) {
+		counts := map[string]uint64{}
+		runSeeds := func(firstSeed, seedCount uint64) {
+			for name, count := range RunSeeds(t.Context(), module, firstSeed, seedCount, runtime.GOMAXPROCS(0), func(result Result) {
+				assert.NoError(t, result.Err, "replay with: go run ./cmd/quorate-sim replay %d", result.Seed)
+			}) {
+				counts[name] += count
+			}
+			maps.Copy(counts, probe.GetCounts())
+		}
+		runSeeds(0, minSeedCount)
+		for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
+			runSeeds(seed, seedCountStep)
+		}
+		require.Empty(t, listUnreached(counts), "faults and steps with a count of zero")
+	})
+	t.Run("SeedDeterminesExecution", func(t *testing.T) {
+		var previous Result
+		for seed := uint64(2); seed < 5; seed++ {
+			result := Run(module, seed, nil)
+			require.Equal(t, result, Run(module, seed, io.Discard))
+			require.NotEqual(t, previous.Digest, result.Digest)
+			previous = result
+		}
+	})
+}
+
+func listUnreached(counts map[string]uint64) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(counts)), func(name string) bool { return counts[name] > 0 || optionalSteps[name] != "" })
+}

@@ -1,0 +1,294 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	clientCount  = 6
+	maxThinkTime = 120 * time.Millisecond
+	// responseTimeout is the bound that P7 sets on every response.
+	responseTimeout = 2 * time.Second
+	clientTimeout   = responseTimeout + 10*time.Millisecond
+)
+
+// workload is what the clients have sent and received.
+type workload struct {
+	isStopped  bool
+	claims     []*claim
+	reads      []*read
+	codeHashes []execution.CodeHash
+	// setupClient has created the entities. Every session begins with its positions.
+	setupClient client
+	// resolvedKeys are the intents that the operator has resolved.
+	resolvedKeys []string
+}
+
+// client is one session.
+type client struct {
+	positions session.Vector
+	// The tokens of claims and reads are in positions.
+	claims []*claim
+	reads  []*read
+}
+
+func (s *simulation) drawPartition() group.ID {
+	return group.ID(s.random.IntN(s.cluster.Placement.PartitionCount))
+}
+
+// placeEntities puts family 0 on one partition, and every other entity on a random one.
+func (s *simulation) placeEntities() {
+	firstPartition := s.drawPartition()
+	for m := range member(memberCount) {
+		for _, id := range []string{m.getID(), m.getFamilyID(), m.getProviderID()} {
+			if s.cluster.Placement.NamedGroups[id] = firstPartition; m.getFamily() != 0 {
+				s.cluster.Placement.NamedGroups[id] = s.drawPartition()
+			}
+		}
+	}
+}
+
+// generateID returns a UUIDv7 that is stamped clockError after the true time.
+func (s *simulation) generateID(clockError time.Duration) []byte {
+	const versionBits, variantBit = 0x7000, 1 << 63
+	id := binary.BigEndian.AppendUint64(nil, uint64((s.GetUnixNanos()+int64(clockError))/1e6)<<16|versionBits)
+	return binary.BigEndian.AppendUint64(id, variantBit|s.random.Uint64()>>2)
+}
+
+// sendRequest calls done once, with CODE_OUTCOME_UNKNOWN if there is no response within clientTimeout.
+func (s *simulation) sendRequest(m *machine, request *wire.Request, done func(*wire.Response)) {
+	process, pauseCount, wasResponsive := m.process, m.pauseCount, m.node != nil && !m.isPaused
+	isDone, isAnswered := false, false
+	finish := func(response *wire.Response) {
+		if !isDone {
+			isDone = true
+			done(response)
+		}
+	}
+	m.deliverInput(func() {
+		m.node.Handle(request.CloneVT(), func(response *wire.Response) {
+			s.require(!isAnswered, "node %s responded twice to %T", m.id, request.Operation)
+			isAnswered, response = true, response.CloneVT()
+			s.addToDigest(fmt.Append(nil, int32(response.Code), response.Result, response.Receipt.GetAuditRoot()))
+			s.Schedule(0, func() { finish(response) })
+		})
+	})
+	timeout := clientTimeout
+	if m.node == nil {
+		timeout = s.drawLatency()
+	}
+	s.Schedule(timeout, func() {
+		mustAnswer := wasResponsive && m.process == process && m.pauseCount == pauseCount && request.GetDeploy() == nil
+		s.require(isAnswered || !mustAnswer, "P7: node %s did not respond to %T within %s", m.id, request.Operation, responseTimeout)
+		finish(&wire.Response{Code: wire.Code_CODE_OUTCOME_UNKNOWN, Message: "client timeout"})
+	})
+}
+
+func (s *simulation) waitForResponse(m *machine, request *wire.Request) (response *wire.Response) {
+	s.sendRequest(m, request, func(received *wire.Response) { response = received })
+	s.runUntil(recoveryTimeout, func() bool { return response != nil })
+	return response
+}
+
+// waitForSuccess repeats request at random nodes until it gets CODE_OK.
+func (s *simulation) waitForSuccess(request *wire.Request) (response *wire.Response) {
+	s.waitUntil(fmt.Sprintf("the success of %T", request.Operation), func() bool {
+		if response = s.waitForResponse(drawElement(s, s.machines...), request); response.Code != wire.Code_CODE_OK {
+			s.logger.Info("response", "group", request.Group, "code", response.Code, "message", response.Message)
+		}
+		return response.Code == wire.Code_CODE_OK
+	})
+	return response
+}
+
+func (s *simulation) createEntities() {
+	s.waitForSuccess(s.createDeployment())
+	runCommand := func(handlerName, fields string) {
+		command := s.createCommand(handlerName, fields)
+		command.Id = s.generateID(0)
+		response := s.waitForSuccess(wrapCommand(command))
+		s.require(response.Rejection == nil, "%s was rejected with %s, expected a result", handlerName, response.Rejection.GetCode())
+		s.mergeToken(&s.workload.setupClient, response)
+	}
+	for m := range member(memberCount) {
+		if m%membersPerFamily == 0 {
+			runCommand("create_family", fmt.Sprintf(`"family_id":%q,"deductible_cents":%d`, m.getFamilyID(), m.getDeductibleCents()))
+		}
+		runCommand("enroll_member", fmt.Sprintf(`"family_id":%q,"member_id":%q`, m.getFamilyID(), m.getID()))
+	}
+}
+
+func (s *simulation) startClients() {
+	for range clientCount {
+		s.scheduleOperation(&client{positions: s.workload.setupClient.positions})
+	}
+}
+
+func (s *simulation) scheduleOperation(c *client) {
+	s.Schedule(s.drawDuration(maxThinkTime), func() {
+		if !s.workload.isStopped {
+			s.startOperation(c)
+		}
+	})
+}
+
+func (s *simulation) startOperation(c *client) {
+	// A client does not wait long for a response, so that one blocked partition leaves load on the others.
+	isContinued := false
+	continueOnce := func(*wire.Response) {
+		if !isContinued {
+			isContinued = true
+			s.scheduleOperation(c)
+		}
+	}
+	s.Schedule(3*maxThinkTime, func() { continueOnce(nil) })
+	switch claims, choice := s.workload.claims, s.random.IntN(10); {
+	case choice < 4 || len(claims) == 0:
+		created := s.createClaim()
+		s.sendClaim(created, c, continueOnce)
+		if s.drawChance(0.1) {
+			s.sendClaim(created, c, continueOnce)
+		}
+	case choice < 6:
+		recentCount := min(len(claims), drawElement(s, 5, 50, len(claims)))
+		s.sendClaim(drawElement(s, claims[len(claims)-recentCount:]...), c, continueOnce)
+	default:
+		s.sendRead(c, continueOnce)
+	}
+}
+
+func formatSummaryFields(m member) string {
+	return fmt.Sprintf(`"member_id":%q,"provider_id":%q,"service_date":"2027-01-01"`, m.getID(), m.getProviderID())
+}
+
+func (s *simulation) createClaim() *claim {
+	return s.createClaimFor(member(s.random.IntN(memberCount)), drawElement(s, 0, 0, 0, s.drawDuration(3*time.Second)-time.Second))
+}
+
+func (s *simulation) createClaimFor(m member, clockError time.Duration) *claim {
+	c := &claim{index: len(s.workload.claims), member: m, billedCents: 1 + s.random.Int64N(1<<30), startTime: s.GetElapsed()}
+	if s.drawChance(0.05) {
+		c.billedCents = -c.billedCents
+	}
+	if s.drawChance(0.5) {
+		c.rebateCents = 1 + s.random.Int64N(1<<30)
+	}
+	handlerName := "submit_claim"
+	fields := fmt.Sprintf(`%s,"claim_id":"%d","billed_cents":%d,"rebate_cents":%d`, formatSummaryFields(m), c.index, c.billedCents, c.rebateCents)
+	if s.drawChance(0.5) {
+		handlerName, fields = "submit_family_claim", fmt.Sprintf(`%s,"family_id":%q`, fields, m.getFamilyID())
+	}
+	c.command = s.createCommand(handlerName, fields)
+	c.command.Id = s.generateID(clockError)
+	s.workload.claims = append(s.workload.claims, c)
+	return c
+}
+
+func (s *simulation) sendClaim(c *claim, sender *client, done func(*wire.Response)) {
+	request, target, sendTime := wrapCommand(c.command), drawElement(s, s.machines...), s.GetElapsed()
+	request.BatchPriority = s.drawChance(0.2)
+	c.unrefusedCount++
+	s.sendRequest(target, request, func(response *wire.Response) {
+		s.logger.Debug("claim", "index", c.index, "member", c.member, "node", target.id, "sent", sendTime,
+			"code", response.Code, "message", response.Message, "leaf_index", response.Receipt.GetLeafIndex())
+		switch response.Code {
+		case wire.Code_CODE_OK:
+			s.recordReceipt(c, response)
+			sender.claims = append(sender.claims, c)
+			s.mergeToken(sender, response)
+		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_CLOCK_SKEW:
+			c.unrefusedCount--
+		case wire.Code_CODE_TOO_OLD, wire.Code_CODE_OUTCOME_UNKNOWN:
+		default:
+			s.require(false, "claim %d got the unexpected code %s: %s", c.index, response.Code, response.Message)
+		}
+		s.counts[responseCounterPrefix+response.Code.String()]++
+		done(response)
+	})
+}
+
+func (s *simulation) mergeToken(c *client, response *wire.Response) {
+	positions, err := session.Decode(response.SessionToken)
+	s.require(err == nil, "P5: decode the session token: %v", err)
+	c.positions = c.positions.Merge(positions)
+}
+
+// recordReceipt checks the result of c, and that c has only one receipt.
+func (s *simulation) recordReceipt(c *claim, response *wire.Response) {
+	if c.billedCents < 0 {
+		s.require(response.Rejection.GetCode() == "invalid_claim", "claim %d got the rejection %v, expected invalid_claim", c.index, response.Rejection)
+	} else {
+		var result claimResult
+		s.decodeResult(c.command.Handler, response, &result)
+		s.require(result == c.getExpectedResult(), "claim %d got the result %+v, expected %+v", c.index, result, c.getExpectedResult())
+	}
+	s.require(bytes.Equal(response.Receipt.GetCommandId(), c.command.Id), "P1: claim %d got no receipt with its ID", c.index)
+	if c.receipt != nil && bytes.Equal(wire.Marshal(c.receipt), wire.Marshal(response.Receipt)) {
+		c.lastReceiptTime = s.GetElapsed()
+		return
+	}
+	// A rollback may keep a transaction's decision and discard the home's record of it, which the home then writes again.
+	s.require(c.receipt == nil || s.mayBeLost(c) && c.startTime <= s.nemesis.rollback.lastBackupTime && s.isCrossPartition(c.member),
+		"P2: claim %d got a receipt at %s, and earlier one at %s", c.index, receiptPosition{response.Receipt}, receiptPosition{c.receipt})
+	if c.receipt == nil {
+		c.firstReceiptTime = s.GetElapsed()
+	}
+	c.receipt, c.lastReceiptTime = response.Receipt, s.GetElapsed()
+	if onReceipt := s.nemesis.onReceipt; onReceipt != nil {
+		s.nemesis.onReceipt = nil
+		onReceipt()
+	}
+}
+
+func (s *simulation) isCrossPartition(m member) bool {
+	partitions := s.cluster.Placement.NamedGroups
+	return partitions[m.getID()] != partitions[m.getFamilyID()] || partitions[m.getID()] != partitions[m.getProviderID()]
+}
+
+// mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
+func (s *simulation) mayBeLost(c *claim) bool {
+	rollback := s.nemesis.rollback
+	return c.firstReceiptTime >= rollback.firstBackupTime && c.lastReceiptTime <= rollback.restoreTime
+}
+
+func (s *simulation) sendRead(c *client, done func(*wire.Response)) {
+	r := &read{
+		member: member(s.random.IntN(memberCount)), isSummary: s.drawChance(0.3), isSessionRead: s.drawChance(0.5),
+		startTime: s.GetElapsed(), sessionClaims: c.claims, sessionReads: c.reads,
+	}
+	handlerName, fields, destination := "get_family", fmt.Sprintf(`"family_id":%q`, r.member.getFamilyID()), any(&r.summary.Family)
+	if r.isSummary {
+		handlerName, fields, destination = "get_summary", formatSummaryFields(r.member), &r.summary
+	}
+	request, target := s.createQuery(handlerName, fields, r.isSessionRead), drawElement(s, s.machines...)
+	if r.isSessionRead {
+		request.SessionToken = c.positions.Encode()
+	}
+	s.sendRequest(target, request, func(response *wire.Response) {
+		switch response.Code {
+		case wire.Code_CODE_OK:
+			s.decodeResult(handlerName, response, destination)
+			r.endTime = s.GetElapsed()
+			s.workload.reads, c.reads = append(s.workload.reads, r), append(c.reads, r)
+			s.mergeToken(c, response)
+		case wire.Code_CODE_SESSION_LOST:
+			s.require(s.nemesis.rollback.restoreTime != 0, "P5: a session was lost without a rollback: %s", response.Message)
+			*c = client{positions: s.workload.setupClient.positions}
+		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_OUTCOME_UNKNOWN:
+		default:
+			s.require(false, "%s got the unexpected code %s: %s", handlerName, response.Code, response.Message)
+		}
+		s.logger.Debug(handlerName, "member", r.member, "node", target.id, "sent", r.startTime, "session", r.isSessionRead,
+			"code", response.Code, "message", response.Message, "family_claim_count", r.summary.Family.ClaimCount)
+		s.counts[responseCounterPrefix+response.Code.String()]++
+		done(response)
+	})
+}
