@@ -144,11 +144,11 @@ func (c *testCluster) generateID() []byte {
 	return binary.BigEndian.AppendUint64(id, variantBit|c.scheduler.GetRandom().Uint64()>>2)
 }
 
-func (c *testCluster) newDeployment() *wire.Request {
+func (c *testCluster) newDeployment(requestFields ...*wire.Field) *wire.Request {
 	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: c.generateID(), Manifest: wire.Marshal(&wire.Manifest{
 		Module: "empty", EntityTypes: []*wire.EntityType{{Name: "account"}},
 		Handlers: []*wire.Handler{{
-			Name: "run", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND,
+			Name: "run", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Request: requestFields,
 			Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "home"}},
 		}},
 	})})

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/node/nodepb"
+	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -23,6 +24,31 @@ func TestEveryNodeReturnsTheSameReceipt(t *testing.T) {
 		require.Equal(t, wire.Marshal(first.Receipt), wire.Marshal(response.Receipt))
 		require.Equal(t, uint32(1), response.LeaderNode)
 	}
+}
+
+// A zero value has no binary form, so only the command's version restriction can refuse it.
+func TestDroppedFieldIsValidOnlyInARetry(t *testing.T) {
+	c := startCluster(t, 1)
+	m := c.machines[3]
+	deploy := func(requestFields ...*wire.Field) {
+		m.requireSuccess(c.newDeployment(requestFields...))
+		c.scheduler.RunFor(5 * time.Second)
+	}
+	buildRequest := func(id []byte) *wire.Request {
+		command, err := m.GetCatalog().BuildCommand(id, "empty", "run", []byte(`{"note": ""}`))
+		require.NoError(t, err)
+		return &wire.Request{Operation: &wire.Request_Command{Command: command}}
+	}
+	note := schematest.NewOptional(schematest.NewString(1, "note"))
+	deploy(note)
+	firstID := c.generateID()
+	m.requireSuccess(buildRequest(firstID))
+
+	deploy()
+	require.True(t, m.requireSuccess(buildRequest(firstID)).Replayed)
+	refusal := m.sendRequest(buildRequest(c.generateID()))
+	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, refusal.Code)
+	require.Equal(t, "field note: is unknown", refusal.Message)
 }
 
 func TestSeedDeterminesExecution(t *testing.T) {
