@@ -10,22 +10,23 @@ import (
 
 // Names in Result.Counts.
 const (
-	faultCounterPrefix       = "fault."
-	responseCounterPrefix    = "response."
-	counterMessageLost       = faultCounterPrefix + "message_lost"
-	counterMessageReordered  = faultCounterPrefix + "message_reordered"
-	counterMessageDuplicated = faultCounterPrefix + "message_duplicated"
-	counterLoopStalled       = faultCounterPrefix + "loop_stalled"
-	counterQuarantine        = "outcome.quarantine"
-	counterIntentResolved    = "outcome.intent_resolved"
-	counterHalt              = "outcome.halt"
+	faultCounterPrefix           = "fault."
+	responseCounterPrefix        = "response."
+	counterMessageLost           = faultCounterPrefix + "message_lost"
+	counterMessageReordered      = faultCounterPrefix + "message_reordered"
+	counterMessageDuplicated     = faultCounterPrefix + "message_duplicated"
+	counterLoopStalled           = faultCounterPrefix + "loop_stalled"
+	counterPowerLossAfterReceipt = "outcome.power_loss_after_receipt"
+	counterQuarantine            = "outcome.quarantine"
+	counterIntentResolved        = "outcome.intent_resolved"
+	counterHalt                  = "outcome.halt"
 )
 
 // ListCounterNames returns the faults, responses and outcomes that executions count.
 func ListCounterNames() []string {
 	names := []string{
 		counterMessageLost, counterMessageReordered, counterMessageDuplicated, counterLoopStalled,
-		counterQuarantine, counterIntentResolved, counterHalt,
+		counterPowerLossAfterReceipt, counterQuarantine, counterIntentResolved, counterHalt,
 		faultCounterPrefix + string(ModeRollback), faultCounterPrefix + string(ModeUnevenRollback),
 	}
 	for _, f := range faults {

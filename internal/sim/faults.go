@@ -82,6 +82,7 @@ func (s *simulation) cutPower(m *machine) bool {
 func (s *simulation) cutAllPower(*machine) bool {
 	s.nemesis.onReceipt = func() {
 		s.logger.Info("all nodes lose power")
+		s.counts[counterPowerLossAfterReceipt]++
 		for _, m := range s.machines {
 			s.cutPower(m)
 		}
