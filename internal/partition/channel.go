@@ -51,8 +51,8 @@ type peerChannel struct {
 	reportedSequence uint64
 	// proposedAcknowledgement is the last outgoing message whose deletion this leader has proposed.
 	proposedAcknowledgement uint64
-	// nextComparisonTime limits the rate of batches that are proposed without new messages.
-	nextComparisonTime time.Duration
+	// nextMismatchTime is when a mismatch may be proposed again: apply may not have confirmed the last one.
+	nextMismatchTime time.Duration
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -214,10 +214,9 @@ func (l *leader) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelB
 	case !mismatch && start <= received && end > received:
 		channel.proposedSequence = end
 		l.addChannelBatch(batch)
-	case state.GetMismatch() || l.loop.GetElapsed() < channel.nextComparisonTime:
-	case mismatch || l.machine.HasPositionBefore(channel.peer, batch.SenderEpoch):
+	case mismatch && !state.GetMismatch() && l.loop.GetElapsed() >= channel.nextMismatchTime:
 		// Only apply decides: a deposed leader's state may merely be stale.
-		channel.nextComparisonTime = l.loop.GetElapsed() + resendTimeout
+		channel.nextMismatchTime = l.loop.GetElapsed() + resendTimeout
 		l.addChannelBatch(batch)
 	}
 	channel.verified = true

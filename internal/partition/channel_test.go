@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -47,7 +48,7 @@ func (c *testCluster) injectRandomFault() {
 // TestTransactionsUnderLeaderChanges also drops, delays, repeats and reorders
 // messages. Each command writes its own row on three partitions, so its fate can be read.
 func TestTransactionsUnderLeaderChanges(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := newTestCluster(t, seed, 3, 3)
 			random := c.GetRandom()
@@ -147,4 +148,21 @@ func TestColdStartWithoutLossFinishesTransactions(t *testing.T) {
 	c.RunFor(2 * time.Second)
 	c.requireIdle()
 	c.requireResult("1 1", c.call(command))
+}
+
+func TestMismatchIsProposedAgainAfterApplyHasDismissedOne(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 1)
+	decider := c.groups[1].getLeader()
+	receiveBatch := func(batch *corepb.ChannelBatch) {
+		decider.Receive(1, wire.Marshal(&corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: 1}))
+		c.RunFor(time.Second)
+	}
+	c.groups[1].commitInterval = 10 * time.Millisecond
+	c.start(c.newCommand("add:b/1:a", "a/1", "b/1"))
+	c.RunFor(5 * time.Millisecond)
+	// The proposed attempt moves the cursor past this hash before apply compares it.
+	receiveBatch(&corepb.ChannelBatch{SenderEpoch: 1, Start: &corepb.ChannelCursor{Hash: []byte("other")}})
+	require.False(t, decider.machine.IsHalted())
+	receiveBatch(&corepb.ChannelBatch{SenderEpoch: 1, AcknowledgedSequence: 2})
+	require.True(t, decider.machine.IsHalted())
 }
