@@ -1,0 +1,57 @@
+# The cluster simulator
+
+## Problem
+
+Packages had their own fault tests, with stand-ins for their neighbours. Nothing ran transactions, recovery, the
+executor and the router together under faults, in a form that a seed replays.
+
+## Choices
+
+- **Real Wasm, stand-in artifacts.** A 16-byte artifact with the real manifest travels through the logs, and the loader
+  maps it to one shared program. Handler invocations were 4% of a CPU profile, so native handlers would gain little.
+  Allocation was 24%, and the rest was flat. A seed costs about 0.6 s of CPU.
+- **A commutative model, not a linearizability search.** Deductibles are zero or never met, so the state is a sum over
+  the executed claims, and each read has a lower and an upper bound. The price: it does not check the order of claims.
+- **The audit tree decides what was executed.** That settles every unknown outcome, also past the dedup retention.
+- **Coverage extends the seed range.** Any change to protocol code changes what each seed does, so a list of seeds chosen
+  for rare steps would go stale at once.
+
+## What it found
+
+One product bug, which a code review found at the same time: the node did not pass `OnFault` to its partitions, so a read
+fault outside `Apply` was a nil call. After that fix, 10,000 consecutive seeds passed.
+
+Two bugs of the harness looked like violations:
+
+- 5 of 400 seeds reported lost receipts or impossible reads after a rollback. My first guess was a delayed response from
+  the discarded history. In fact a negative duration moved simulated time backwards.
+- 1 of 1,000 seeds read a member before its enrolment. The session had an empty token, so the answer was right. Sessions
+  now begin with the positions of the setup.
+
+The first 400 seeds reached `clockguard.disagreement_detected` 4 times and `storage.reset_log_to_state` twice. Two added
+faults, a wrong clock at boot and repeated power loss during recovery, raised that to 5,204 and 548 in 10,000 seeds.
+
+## Planted bugs
+
+Each was enabled alone in a copy of the tree, on seeds 0 to 49. With none enabled, all 50 passed.
+
+| Bug | Failed seeds | Caught by |
+|---|---|---|
+| Acknowledge before the sync | 16 | A corrupt log without an injected corruption (12), P1 (2), P5 (2) |
+| Skip the dedup floor | 25 | P2, a second receipt (14); an unexpected rejection of the second run (11) |
+| Skip the fence | 5 | P2, a second receipt after a rollback |
+| Unlock after 1 s | 3 | P4, a read of part of a claim (2); P5 (1) |
+| Read without ReadIndex | 8 | P5: a session lost without a rollback (7), a read out of bounds (1) |
+| Trust an old disk: cold start with a bare majority | 11 | P5, a session lost without a rollback (10); P1 (1) |
+| A new effect key on each leader's node | 40 | P3 (39), P4 (1) |
+| Send intents at admission, before the commit | 47 | P3, an intent of an uncommitted claim |
+| Ignore session tokens in reads | 5 | P5 |
+| Refuse a request that is already in the log | 14 | P7 |
+| Ignore a channel mismatch | 3 | A node stops without an injected fault |
+| Reuse attempt numbers after a cold start | **0** | **Not caught in these seeds** |
+
+The last one needs the home to lose an attempt that its decider keeps, over three partitions. Only 10 of the 50 seeds roll
+back unevenly, and no fault aims at that window.
+
+My first version of the sync bug ran the waiters before the log's synced position had advanced. No cluster ever started,
+which showed nothing about durability, so I replaced it.
