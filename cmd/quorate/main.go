@@ -35,6 +35,7 @@ type commandLine struct {
 	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
 	Bench       benchCommand       `cmd:"" help:"Measure a cluster under an open-loop workload, and check every answer."`
+	Check       checkCommand       `cmd:"" help:"Load a temporary cluster under faults, and check its history against every guarantee."`
 	GatewayStub gatewayStubCommand `cmd:"" help:"Run the stand-in bank."`
 }
 
@@ -55,6 +56,7 @@ func runCommandLine(arguments []string) (exitCode int) {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		getDefaultVariables(),
+		kong.Vars(getCheckVariables()),
 	)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}

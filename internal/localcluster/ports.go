@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
+	"syscall"
 )
 
 // The reservable ports lie below every common ephemeral range, so that no
@@ -50,6 +52,11 @@ func ReservePorts(nodeCount int) (*PortReservation, error) {
 func (r *PortReservation) Release() { closeListeners(r.guards) }
 
 func checkPortsFree(firstPort, portCount int) error {
+	// A child forked meanwhile would keep the ports bound until its exec. On other systems net.Listen takes this lock.
+	if runtime.GOOS == "linux" {
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
 	listeners, err := listenOnPorts(firstPort, portCount)
 	closeListeners(listeners)
 	return err

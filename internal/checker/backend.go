@@ -1,0 +1,149 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/workload"
+)
+
+const (
+	// forwardedShare of the workload's attempts go to a random node instead of the leader.
+	forwardedShare = 0.25
+	pollInterval   = 50 * time.Millisecond
+)
+
+// recordingBackend is a workload.Backend that makes one attempt for each Send,
+// over the streaming protocol, and records everything that it sees.
+type recordingBackend struct {
+	cluster  *localcluster.Cluster
+	recorder *recorder
+	// routingClient sends to leaders, and nodeClients[i] only to node i.
+	routingClient *client.Client
+	nodeClients   []*client.Client
+}
+
+// connect creates the clients. Call close even if it fails.
+func (b *recordingBackend) connect(ctx context.Context) (err error) {
+	config := b.cluster.GetClusterFile().GetConfig()
+	config.DisableRetries = true
+	if b.routingClient, err = client.New(config); err != nil {
+		return err
+	}
+	err = b.routingClient.Connect(ctx)
+	for _, node := range b.cluster.Nodes {
+		config.URLs, config.DisableDirectRouting = []string{node.URL}, true
+		nodeClient, createErr := client.New(config)
+		if createErr != nil {
+			return createErr
+		}
+		b.nodeClients = append(b.nodeClients, nodeClient)
+		err = errors.Join(err, nodeClient.Connect(ctx))
+	}
+	return err
+}
+
+func (b *recordingBackend) close() {
+	for _, closed := range appendPresent(b.nodeClients, b.routingClient) {
+		closed.Close()
+	}
+}
+
+// GetPlacement implements workload.Backend.
+func (b *recordingBackend) GetPlacement() workload.Placement {
+	getPartition := func(entityID string) (int, error) {
+		return b.routingClient.GetPartition(context.Background(), entityID)
+	}
+	return workload.Placement{PartitionCount: b.cluster.PartitionCount, GetPartition: getPartition}
+}
+
+// NewCommandID implements workload.Backend.
+func (b *recordingBackend) NewCommandID() client.CommandID { return b.routingClient.NewCommandID() }
+
+// Send implements workload.Backend.
+func (b *recordingBackend) Send(ctx context.Context, request workload.Request, done func(workload.Answer, error)) {
+	attempt := &Attempt{CommandID: request.ID, Handler: request.Handler, Request: request.Body, Start: b.recorder.getElapsed()}
+	sender := b.routingClient
+	if rand.Float64() < forwardedShare {
+		nodeIndex := rand.IntN(len(b.nodeClients))
+		sender, attempt.Node = b.nodeClients[nodeIndex], b.cluster.Nodes[nodeIndex].Name
+	}
+	handleResult := func(result *client.Result, err error) {
+		answer, err := fillAttempt(attempt, result, err)
+		b.recorder.finishAttempt(attempt)
+		done(answer, err)
+	}
+	if attempt.isRead() {
+		sender.QueryAsync(ctx, client.Query{Module: workload.ModuleName, Name: request.Handler, Request: request.Body}, handleResult)
+	} else {
+		sender.SubmitAsync(ctx, client.Command{ID: request.ID, Module: workload.ModuleName, Name: request.Handler, Request: request.Body}, handleResult)
+	}
+}
+
+func fillAttempt(attempt *Attempt, result *client.Result, err error) (workload.Answer, error) {
+	if err != nil {
+		attempt.Code, attempt.Message = client.GetCode(err), err.Error()
+		return workload.Answer{}, err
+	}
+	attempt.Receipt, attempt.IsReplayed = result.Receipt, result.Replayed
+	if result.Rejection != nil {
+		attempt.Rejection = result.Rejection.Code
+	} else {
+		attempt.Result, err = result.GetJSON()
+	}
+	return workload.Answer{Receipt: result.Receipt, Rejection: attempt.Rejection, Result: result}, err
+}
+
+// VerifyProof implements workload.Backend. It only records the proof; Check verifies it.
+func (b *recordingBackend) VerifyProof(ctx context.Context, receipt client.Receipt) error {
+	proof, err := b.cluster.Client.GetProof(ctx, receipt)
+	if err != nil {
+		return fmt.Errorf("get the proof of leaf %d on partition %d: %w", receipt.LeafIndex, receipt.Partition, err)
+	}
+	appendRecord(b.recorder, &b.recorder.history.Proofs, &ProofRecord{Receipt: receipt, Proof: *proof})
+	return nil
+}
+
+// ReadRoots implements workload.Backend. Every node must answer.
+func (b *recordingBackend) ReadRoots(ctx context.Context, partition int, treeSize uint64) (map[string]client.Hash, error) {
+	roots, greatestSize := map[string]client.Hash{}, treeSize
+	for _, node := range b.cluster.Nodes {
+		record := &RootRecord{Node: node.Name, Partition: partition}
+		err := retryUntilRecovered(ctx, func() (err error) {
+			record.Root, err = b.cluster.Client.GetRoot(ctx, node.URL, partition, treeSize)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("read the root of partition %d at tree size %d on %s: %w", partition, treeSize, node.Name, err)
+		}
+		appendRecord(b.recorder, &b.recorder.history.Roots, record)
+		roots[node.Name], greatestSize = record.AuditRoot, max(greatestSize, record.TreeSize)
+	}
+	if treeSize == 0 && greatestSize != 0 {
+		return b.ReadRoots(ctx, partition, greatestSize)
+	}
+	return roots, nil
+}
+
+// retryUntilRecovered calls action until it succeeds, for at most recoveryTimeout.
+func retryUntilRecovered(ctx context.Context, action func() error) error {
+	for deadline := time.Now().Add(recoveryTimeout); ; {
+		if err := action(); err == nil || time.Now().After(deadline) || !sleepFor(ctx, pollInterval) {
+			return err
+		}
+	}
+}
+
+// sleepFor returns false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,53 @@
+package checker
+
+import "github.com/nivara-health/quorate/client"
+
+type treePosition struct {
+	partition int
+	treeSize  uint64
+}
+
+func (x *index) checkProofs(result *CheckResult) {
+	for _, record := range x.Proofs {
+		result.SubjectCount++
+		if err := record.Proof.Verify(record.Receipt); err != nil {
+			result.addViolation("the proof of leaf %d on partition %d: %v", record.Receipt.LeafIndex, record.Receipt.Partition, err)
+		}
+	}
+}
+
+// checkRoots checks that receipts and replicas give one root for each position,
+// and that every replica has reached each partition's last receipt.
+func (x *index) checkRoots(result *CheckResult) {
+	roots, lastSizes := map[treePosition]client.Hash{}, map[int]uint64{}
+	compareRoot := func(source string, position treePosition, root client.Hash) {
+		if expected, isKnown := roots[position]; !isKnown {
+			roots[position] = root
+		} else if root != expected {
+			result.addViolation("%s gives the root %s for partition %d at tree size %d, expected %s", source, root, position.partition, position.treeSize, expected)
+		}
+	}
+	for _, current := range x.commands {
+		if current.acknowledgement != nil {
+			receipt := current.acknowledgement.Receipt
+			compareRoot("a receipt", treePosition{receipt.Partition, receipt.TreeSize}, receipt.AuditRoot)
+			lastSizes[receipt.Partition] = max(lastSizes[receipt.Partition], receipt.TreeSize)
+		}
+	}
+	currentNodes := map[int]map[string]bool{}
+	for partition := range lastSizes {
+		currentNodes[partition] = map[string]bool{}
+	}
+	for _, record := range x.Roots {
+		result.SubjectCount++
+		compareRoot(record.Node, treePosition{record.Partition, record.TreeSize}, record.AuditRoot)
+		if lastSize, hasReceipt := lastSizes[record.Partition]; hasReceipt && record.TreeSize == lastSize {
+			currentNodes[record.Partition][record.Node] = true
+		}
+	}
+	for partition, nodes := range currentNodes {
+		if x.Header.IsComplete && len(nodes) != x.Header.ReplicaCount {
+			result.addViolation("%d replicas of partition %d gave the root of its last receipt, expected %d", len(nodes), partition, x.Header.ReplicaCount)
+		}
+	}
+}

@@ -1,0 +1,298 @@
+package checker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/workload"
+)
+
+const (
+	// MaxOperationCount bounds rate times duration. The history is held in memory.
+	MaxOperationCount = 3_000_000
+	// MaxRate bounds Options.Rate.
+	MaxRate = 100_000
+	// MaxDuration bounds each duration in Options.
+	MaxDuration = time.Hour
+
+	// recoveryTimeout bounds each wait for the cluster once a fault has ended.
+	recoveryTimeout = 2 * time.Minute
+	// finalStateTimeout bounds all the work after the last fault.
+	finalStateTimeout = 15 * time.Minute
+	gatewayTimeout    = 2 * time.Second
+	sendInterval      = 2 * time.Millisecond
+	// auditSampleCount receipts of each partition, evenly spaced, get a proof and every replica's root.
+	auditSampleCount = 64
+)
+
+// Options describe a run.
+type Options struct {
+	Seed uint64
+	// Duration is the least time under load. The load also lasts until each fault has run once.
+	Duration time.Duration
+	// Rate is the workload's operations a second.
+	Rate int
+	// Faults are names from GetFaultNames.
+	Faults []string
+	// FaultDuration is the longest time for which a fault is held.
+	FaultDuration time.Duration
+	// RefusalTimeout bounds the answer to a write that is sent to a minority.
+	RefusalTimeout time.Duration
+	// Directory receives the cluster's files. It must be empty.
+	Directory string
+	// Executable is the quorate binary. The default is the running program.
+	Executable string
+	// Output receives progress lines, from several goroutines.
+	Output io.Writer
+}
+
+// Validate returns an error that names the first invalid option.
+func (o *Options) Validate() error {
+	durations := map[string]time.Duration{"duration": o.Duration, "fault duration": o.FaultDuration, "refusal timeout": o.RefusalTimeout}
+	for _, name := range slices.Sorted(maps.Keys(durations)) {
+		if durations[name] <= 0 || durations[name] > MaxDuration {
+			return fmt.Errorf("%s is %s, expected above 0 and at most %s", name, durations[name], MaxDuration)
+		}
+	}
+	if o.Rate < 1 || o.Rate > MaxRate {
+		return fmt.Errorf("rate is %d, expected 1 to %d", o.Rate, MaxRate)
+	}
+	if operationCount := float64(o.Rate) * o.Duration.Seconds(); operationCount > MaxOperationCount {
+		return fmt.Errorf("rate times duration is %.0f operations, expected at most %d", operationCount, MaxOperationCount)
+	}
+	for _, name := range o.Faults {
+		if !slices.Contains(GetFaultNames(), name) {
+			return fmt.Errorf("fault is %q, expected one of %v", name, GetFaultNames())
+		}
+	}
+	return nil
+}
+
+type runner struct {
+	Options
+	outputMutex sync.Mutex
+	recorder    *recorder
+	network     localcluster.Network
+	cluster     *localcluster.Cluster
+	backend     *recordingBackend
+	workload    *workload.Run
+	registers   *registerLoad
+}
+
+// Run starts a cluster, loads it under faults, and returns the history. A
+// cluster that crashes or does not recover is a finding in the history; an
+// error means that the run could not start. It leaves no process behind.
+func Run(ctx context.Context, options Options) (*History, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 {
+		return nil, fmt.Errorf("directory %s is not empty", options.Directory)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r := &runner{Options: options, recorder: &recorder{}}
+	defer r.close()
+	if err := r.setUp(ctx, cancel); err != nil {
+		return nil, err
+	}
+	err := r.runFaults(ctx, cancel)
+	if err == nil {
+		err = r.recordFinalState(ctx)
+	}
+	r.cluster.KillAll()
+	if err = errors.Join(err, r.recordGatewayCalls()); err != nil {
+		r.addFinding(CheckRecovery, err.Error())
+	}
+	return r.recorder.copyHistory(), nil
+}
+
+func (r *runner) printLine(format string, arguments ...any) {
+	r.outputMutex.Lock()
+	defer r.outputMutex.Unlock()
+	fmt.Fprintf(r.Output, format+"\n", arguments...)
+}
+
+func (r *runner) addFinding(check, message string) {
+	appendRecord(r.recorder, &r.recorder.history.Findings, &Violation{Check: check, Message: message})
+}
+
+func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err error) {
+	r.printLine("Starting %d nodes and the gateway stub (seed %d)", localcluster.DefaultNodeCount, r.Seed)
+	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
+		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit,
+		Gateway: config.Gateway{RequestTimeout: config.Duration(gatewayTimeout)},
+		ConfigureNode: func(node *config.Node) {
+			r.network.ConfigureNode(node)
+			node.WallOffsetFile = getWallOffsetFileName(node.ID.String())
+		},
+	})
+	if err := errors.Join(err, r.network.GetError()); err != nil {
+		return err
+	}
+	r.recorder.history.Header = Header{
+		FormatVersion: historyFormatVersion, Seed: r.Seed, StartTime: time.Now(),
+		ReplicaCount: localcluster.DefaultReplicaCount, RefusalTimeout: r.RefusalTimeout,
+	}
+	r.backend = &recordingBackend{cluster: r.cluster, recorder: r.recorder}
+	if err := r.backend.connect(ctx); err != nil {
+		return fmt.Errorf("connect to the cluster: %w", err)
+	}
+	if r.workload, err = workload.NewRun(r.backend, r.getWorkloadParameters()); err != nil {
+		return err
+	}
+	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+	r.registers = &registerLoad{
+		httpSender:    httpSender{recorder: r.recorder, token: r.cluster.GetClusterFile().Token, httpClient: httpClient},
+		cluster:       r.cluster,
+		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
+	}
+	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx))
+}
+
+// getWorkloadParameters returns the standard workload with more cross-partition claims, retries and reads.
+func (r *runner) getWorkloadParameters() workload.Parameters {
+	parameters := workload.GetStandardParameters(r.Seed)
+	parameters.ProviderCount, parameters.MemberCount = 100+r.Rate/2, 500+4*r.Rate
+	parameters.CrossPartitionShare, parameters.RetryShare, parameters.ReadShare = 0.25, 0.05, 0.05
+	return parameters
+}
+
+func (r *runner) close() {
+	if r.backend != nil {
+		r.backend.close()
+	}
+	if r.registers != nil {
+		r.registers.httpClient.CloseIdleConnections()
+	}
+	if r.cluster != nil {
+		r.cluster.KillAll()
+		_ = r.cluster.Close() // It only removes cluster.json.
+	}
+	r.network.Close()
+}
+
+// runFaults returns once every fault has ended and every operation has a final answer.
+func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc) error {
+	r.printLine("Sending %d operations a second for at least %s", r.Rate, r.Duration)
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	var load, faults sync.WaitGroup
+	load.Go(func() { r.sendWorkload(ctx, loadContext) })
+	load.Go(func() { r.registers.sendLoad(loadContext) })
+	deadline := time.Now().Add(r.Duration)
+	for _, isBackground := range []bool{false, true} {
+		faults.Go(func() {
+			if err := r.injectFaults(ctx, isBackground, deadline); err != nil {
+				abortRun(err)
+			}
+		})
+	}
+	faults.Wait()
+	sleepFor(ctx, max(time.Until(deadline), r.FaultDuration/2))
+	stopLoad()
+	timer := time.AfterFunc(recoveryTimeout, func() {
+		abortRun(fmt.Errorf("operations had no final answer %s after the last fault", recoveryTimeout))
+	})
+	defer timer.Stop()
+	load.Wait()
+	return context.Cause(ctx)
+}
+
+// sendWorkload sends operations until loadContext ends. It skips those that
+// are due while half a second's operations are unanswered, as in an outage.
+func (r *runner) sendWorkload(ctx, loadContext context.Context) {
+	semaphore := make(chan struct{}, max(r.Rate/2, 64))
+	start := time.Now()
+	for dueCount := 0; sleepFor(loadContext, sendInterval); {
+		for ; float64(dueCount) < time.Since(start).Seconds()*float64(r.Rate) && loadContext.Err() == nil; dueCount++ {
+			select {
+			case semaphore <- struct{}{}:
+				r.workload.SendNext(ctx, time.Now(), func(workload.Completion) { <-semaphore })
+			default:
+			}
+		}
+	}
+	r.workload.WaitForAnswers()
+}
+
+func (r *runner) recordFinalState(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, finalStateTimeout)
+	defer cancel()
+	for _, step := range []struct {
+		description string
+		run         func(context.Context) error
+	}{
+		{"Sending the workload's commands again", r.workload.ResendCommands},
+		{"Sending the registers' writes again", r.registers.resendWrites},
+		{"Comparing the workload with the model", r.verifyWorkload},
+		{"Reading the registers", r.registers.readFinalState},
+		{"Reading proofs and roots", r.recordAudit},
+	} {
+		r.printLine("%6.1f s  %s", r.recorder.getElapsed().Seconds(), step.description)
+		if err := step.run(ctx); err != nil {
+			return errors.Join(err, context.Cause(ctx))
+		}
+	}
+	r.recorder.history.Header.IsComplete = true
+	return context.Cause(ctx)
+}
+
+func (r *runner) verifyWorkload(ctx context.Context) error {
+	_, err := r.workload.Verify(ctx, workload.VerifyOptions{CallLogPath: r.cluster.GetClusterFile().Gateway.CallLog})
+	if violations, found := errors.AsType[*workload.ViolationError](err); found {
+		r.addFinding(CheckModel, violations.Error())
+		return nil
+	}
+	return err
+}
+
+// recordAudit samples each partition's receipts from the last one back, so that it covers every epoch of some length.
+func (r *runner) recordAudit(ctx context.Context) error {
+	receipts := make([]map[uint64]client.Receipt, r.cluster.PartitionCount)
+	for partition := range receipts {
+		receipts[partition] = map[uint64]client.Receipt{}
+	}
+	for _, attempt := range r.recorder.copyHistory().Attempts {
+		if receipt := attempt.Receipt; receipt.TreeSize != 0 && receipt.Partition < len(receipts) {
+			receipts[receipt.Partition][receipt.TreeSize] = receipt
+		}
+	}
+	var requests errgroup.Group
+	for partition, receiptsBySize := range receipts {
+		requests.Go(func() error {
+			sizes := slices.Sorted(maps.Keys(receiptsBySize))
+			for position := len(sizes) - 1; position >= 0; position -= len(sizes)/auditSampleCount + 1 {
+				_, err := r.backend.ReadRoots(ctx, partition, sizes[position])
+				if err := errors.Join(err, r.backend.VerifyProof(ctx, receiptsBySize[sizes[position]])); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return requests.Wait()
+}
+
+func (r *runner) recordGatewayCalls() error {
+	return gatewaystub.ReadCallLog(r.cluster.GetClusterFile().Gateway.CallLog, func(call *gatewaystub.Call) error {
+		copied := *call
+		copied.Body = slices.Clone(call.Body)
+		appendRecord(r.recorder, &r.recorder.history.Calls, &copied)
+		return nil
+	})
+}
