@@ -34,7 +34,7 @@ choice rests on reasoning and not on a measured comparison.
 - **The decider checks the command ID against its own fence**, instead of the attempt's start time. With
   the start time, a retry from a home that had no cold start would begin a fresh attempt after the
   fence and could run a lost command again. The home records `too_old`, because a deployment may change
-  the decider.
+  the decider. That was not enough: every partition of the route must check its fence (`model-checking.md`).
 - **Session tokens keep a position for each epoch.** With one position per partition, a token from
   another partition could replace a lost position with one of the new epoch, and the session would go
   backwards without `session_lost`.
