@@ -46,7 +46,7 @@ type benchCommand struct {
 
 type scenarioFlags struct {
 	Scenario       string        `enum:",failover,overload,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run failover, overload, outage, stranded or dedup. --rate then defaults to 25000."`
-	Faults         []string      `enum:"kill,pause" default:"kill,pause" help:"failover: the faults of the leader's node, one trial each."`
+	Faults         []string      `enum:"kill,pause,cut" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause or cut."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
 	OverloadFactor int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
 	QueuedPayouts  int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`

@@ -43,6 +43,8 @@ type Options struct {
 
 	// wrapBackend, if set, lets a scenario intercept the workload's requests.
 	wrapBackend func(workload.Backend) workload.Backend
+	// network, if set, holds the proxies between the nodes. Run closes it.
+	network *localcluster.Network
 }
 
 // Harness is a cluster with the workload's entities, as a Scenario uses it.
@@ -72,6 +74,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	h := &Harness{options: options, ClusterFile: options.ClusterFile, failedAttemptCounts: map[client.Code]int{}}
+	if options.network != nil {
+		defer options.network.Close()
+	}
 	if h.ClusterFile == nil {
 		options.ReportProgress("Starting a cluster")
 		if h.LocalCluster, err = localcluster.Start(ctx, options.LocalCluster); err != nil {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -21,7 +23,22 @@ func requireLocalCluster(options *Options) error {
 	if options.ClusterFile != nil {
 		return errors.New("the scenario starts its own cluster, and cannot use an existing one")
 	}
+	// A resumed cluster would keep its placement, proxies' addresses and retention.
+	if entries, _ := os.ReadDir(options.LocalCluster.Directory); len(entries) > 0 {
+		return fmt.Errorf("the data directory %s has %d entries, expected a new or empty one", options.LocalCluster.Directory, len(entries))
+	}
 	return nil
+}
+
+// addNodeConfiguration applies configure to each node's config, after the edits that options already has.
+func addNodeConfiguration(options *Options, configure func(*config.Node)) {
+	previous := options.LocalCluster.ConfigureNode
+	options.LocalCluster.ConfigureNode = func(node *config.Node) {
+		if previous != nil {
+			previous(node)
+		}
+		configure(node)
+	}
 }
 
 func requirePositive[T int | time.Duration](name string, value T) error {

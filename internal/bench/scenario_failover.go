@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/localcluster"
@@ -14,7 +15,7 @@ import (
 // Each fault has a trial of three periods: normal, the fault, and the node's return.
 type Failover struct {
 	Rate int
-	// Faults are "kill" or "pause".
+	// Faults are "kill", "pause" or "cut". With "cut", all traffic between nodes passes through proxies in this process.
 	Faults        []string
 	FaultDuration time.Duration
 }
@@ -46,6 +47,10 @@ type failoverPeriod struct {
 func (s Failover) Configure(options *Options) error {
 	options.Scenario = s.runTrials
 	options.LocalCluster.PartitionCount = cmp.Or(options.LocalCluster.PartitionCount, fullPartitionCount)
+	if slices.Contains(s.Faults, "cut") {
+		options.network = &localcluster.Network{}
+		addNodeConfiguration(options, options.network.ConfigureNode)
+	}
 	return errors.Join(requireLocalCluster(options), requirePositive("fault count", len(s.Faults)), requirePositive("fault duration", s.FaultDuration))
 }
 
@@ -79,7 +84,7 @@ func (s Failover) runFault(ctx context.Context, h *Harness, result *failoverResu
 			return err
 		}
 		failed.start = events.getOffset()
-		endFault, err := startFault(node, result.Fault)
+		endFault, err := h.startFault(node, result.Fault)
 		if err != nil {
 			return err
 		}
@@ -118,15 +123,23 @@ func (h *Harness) findHotLeader(ctx context.Context, result *failoverResult) (*l
 	return node, err
 }
 
-func startFault(node *localcluster.Node, fault string) (endFault func() error, err error) {
+func (h *Harness) startFault(node *localcluster.Node, fault string) (endFault func() error, err error) {
 	switch fault {
 	case "kill":
 		node.Kill()
 		return node.Start, nil
 	case "pause":
 		return node.Resume, node.Pause()
+	case "cut":
+		setLinks := func(state localcluster.LinkState) error {
+			network, failedNodes := h.options.network, []*localcluster.Node{node}
+			network.SetLinks(failedNodes, h.LocalCluster.Nodes, state)
+			network.SetLinks(h.LocalCluster.Nodes, failedNodes, state)
+			return network.GetError()
+		}
+		return func() error { return setLinks(localcluster.LinkOpen) }, setLinks(localcluster.LinkStalled)
 	}
-	return nil, fmt.Errorf("fault is %q, expected kill or pause", fault)
+	return nil, fmt.Errorf("fault is %q, expected kill, pause or cut", fault)
 }
 
 func (s *failoverSummary) writeRows(writeRow rowWriter) {

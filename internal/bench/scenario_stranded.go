@@ -66,7 +66,7 @@ func (s Stranded) Configure(options *Options) error {
 	cluster := &options.LocalCluster
 	cluster.PartitionCount = cmp.Or(cluster.PartitionCount, fullPartitionCount)
 	cluster.ReplicaCount = cmp.Or(cluster.ReplicaCount, localcluster.DefaultReplicaCount)
-	replicaCount, configureNode := cluster.ReplicaCount, cluster.ConfigureNode
+	replicaCount := cluster.ReplicaCount
 	if cluster.NodeCount != 0 {
 		return fmt.Errorf("node count is %d, expected none: the scenario derives it from the replica count", cluster.NodeCount)
 	}
@@ -75,12 +75,7 @@ func (s Stranded) Configure(options *Options) error {
 	}
 	options.Scenario = s.runTrials
 	cluster.NodeCount = replicaCount + len(listDedicatedNodes(hotPartition, replicaCount))*2
-	cluster.ConfigureNode = func(node *config.Node) {
-		isolateReplicas(&node.Cluster, replicaCount)
-		if configureNode != nil {
-			configureNode(node)
-		}
-	}
+	addNodeConfiguration(options, func(node *config.Node) { isolateReplicas(&node.Cluster, replicaCount) })
 	return errors.Join(requireLocalCluster(options), requirePositive("fault duration", s.FaultDuration))
 }
 
