@@ -1,0 +1,22 @@
+# Checking the guarantees on real processes
+
+The promises are listed in [docs/guarantees.md](../docs/guarantees.md), with what the check does not cover.
+
+## Design
+
+The standard workload's receipts cannot order reads across two partitions. The checker adds registers: a member and a provider whose totals are the same bit set of claims, so that a read of either half names the claims that it saw.
+
+Wrong guess: a plain set model would be fast enough for porcupine. An outage makes many writes concurrent, and three registers of seed 1 ran into a 60 s timeout. The model now refuses a write until every read that lacks it is ordered, which excludes no linearization. The same saved history then passed in 4.9 s, all checks included.
+
+## Runs
+
+All faults, on a shared machine; ten cores, except for the test. Rates are offered rates.
+
+| Seed | Rate | Duration | Faults | Acknowledged commands | Result |
+|---|---|---|---|---|---|
+| 1 | 3,000/s | 20 s | 25 | 68,630 | Passed, after the change above |
+| 2 | 4,000/s | 60 s | 30 | 216,704 | Passed |
+| 3 | 4,000/s | 25 s | | | No verdict: it shared its cores with seed 2, and a 75 s limit stopped it while it resent commands |
+| 1 (the test, two cores) | 100/s | 10 s | 23 | 3,106 | Passed, in 35 s |
+
+Each node fault ran only once in seeds 1 and 2, so rare interleavings are not covered. The slowest answer of a minority took 1.81 s.
