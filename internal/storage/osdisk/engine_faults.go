@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,6 +48,8 @@ type faultReporter struct {
 	// failed is closed once fault is set.
 	failed chan struct{}
 	fault  error
+	// isAbandoned is set once Pebble has failed to close within closeTimeout.
+	isAbandoned atomic.Bool
 }
 
 func (r *faultReporter) reportFault(err error) {
@@ -120,6 +123,7 @@ func (r *faultReporter) runToCompletion(operation func() error) error {
 	case err := <-result:
 		return err
 	case <-time.After(closeTimeout):
+		r.isAbandoned.Store(true)
 		return r.fault
 	}
 }

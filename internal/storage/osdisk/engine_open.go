@@ -27,6 +27,7 @@ const (
 func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
 	memTableBytes := cmp.Or(settings.MemTableBytes, defaultMemTableBytes)
 	options := &pebble.Options{
+		FS:                 newEngineFileSystem(faults),
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.

@@ -2,8 +2,12 @@ package osdisk
 
 import (
 	"crypto/rand"
+	"errors"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -34,4 +38,27 @@ func TestFailedFlushIsFaultButNotCorruption(t *testing.T) {
 	require.NotErrorIs(t, <-faults, disk.ErrCorrupt)
 	require.ErrorIs(t, engine.NewBatch(0).Commit(), unix.EFBIG)
 	require.NoError(t, engine.Close())
+}
+
+func TestAbandonedEngineDoesNotAffectItsSuccessor(t *testing.T) {
+	device, err := Open(t.TempDir(), Options{})
+	require.NoError(t, err)
+	defer device.Close()
+	opened, err := device.OpenEngine(true, func(error) {})
+	require.NoError(t, err)
+	abandoned := opened.(*engine)
+	require.NoError(t, abandoned.db.Set([]byte("key"), []byte("value"), pebble.NoSync))
+	abandoned.faults.reportFault(errors.New("checksum mismatch"))
+	require.ErrorIs(t, abandoned.faults.runToCompletion(func() error { select {} }), disk.ErrCorrupt)
+
+	require.NoError(t, device.Quarantine())
+	successor, err := device.OpenEngine(true, func(error) {})
+	require.NoError(t, err)
+	_, err = abandoned.db.AsyncFlush()
+	require.NoError(t, err)
+	require.Never(t, func() bool {
+		tables, _ := filepath.Glob(filepath.Join(device.getPath(engineName), "*.sst"))
+		return len(tables) > 0
+	}, 300*time.Millisecond, 10*time.Millisecond)
+	require.NoError(t, successor.Close())
 }
