@@ -20,3 +20,15 @@ All faults, on a shared machine; ten cores, except for the test. Rates are offer
 | 1 (the test, two cores) | 100/s | 10 s | 23 | 3,106 | Passed, in 35 s |
 
 Each node fault ran only once in seeds 1 and 2, so rare interleavings are not covered. The slowest answer of a minority took 1.81 s.
+
+## A node exited instead of rebuilding
+
+The test then failed under the race detector: after a table was corrupted, a node exited. The first guess, a
+corruption error that was not classified as one, was wrong: about 1,080 starts of a single node on randomly damaged
+copies gave no exit. Sixteen parallel runs of the test's own seed gave seven, all with one cause. After a checksum
+mismatch Pebble did not close within 2 s and was abandoned, but it kept its directory lock, so the empty store could not
+be opened. Why it does not close was not investigated.
+
+Releasing only the lock would have let the abandoned instance write into the new directory, which has the same path.
+Its file system now blocks every operation once it is abandoned. The same sixteen runs then passed, though only two of
+them logged a checksum mismatch on that node; `TestAbandonedEngineDoesNotAffectItsSuccessor` reproduces the case every time.
