@@ -32,3 +32,6 @@ be opened. Why it does not close was not investigated.
 Releasing only the lock would have let the abandoned instance write into the new directory, which has the same path.
 Its file system now blocks every operation once it is abandoned. The same sixteen runs then passed, though only two of
 them logged a checksum mismatch on that node; `TestAbandonedEngineDoesNotAffectItsSuccessor` reproduces the case every time.
+
+After that fix, at `53b6cc9`, seeds 11 and 12 each ran for 60 s at an offered 5,000/s, side by side on 32 cores. Both passed all
+twelve checks, with 35 and 37 faults and 251,791 and 262,961 acknowledged commands.
