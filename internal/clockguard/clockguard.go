@@ -10,13 +10,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
 const (
 	// MaxSkew is the permitted difference between two nodes' wall clocks.
-	MaxSkew = 250 * time.Millisecond
+	MaxSkew = time.Duration(core.MaxClockSkewNanos)
 	// MaxStep is the permitted step of the wall clock against uptime.
 	MaxStep = 250 * time.Millisecond
 

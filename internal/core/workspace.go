@@ -79,7 +79,7 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 		return entity, ruleError(err.Error())
 	}
 	switch {
-	case !slices.ContainsFunc(w.call.version.Manifest.EntityTypes, func(t *wire.EntityType) bool { return t.Name == entityType }):
+	case !w.call.version.HasEntityType(entityType):
 		return entity, newRuleError("entity type is not in the module's manifest")
 	case len(w.entities) == maxEntityCount:
 		return entity, newRuleError("handler accessed more than %d entities", maxEntityCount)
