@@ -31,6 +31,7 @@ func (m *Machine) loadChannels() {
 			m.mismatchedPeers = append(m.mismatchedPeers, group.ID(channel.Peer))
 		}
 	}
+	m.updateUncomparedPeers()
 }
 
 // GetChannel returns the channel with peer, for reading, or nil if it has never been used.
@@ -105,6 +106,8 @@ func (m *Machine) BuildChannelBatch(peer group.ID, afterSequence, lastSequence u
 		AcknowledgedSequence: acknowledged,
 		Received:             channel.GetReceived(),
 		Mismatch:             channel.GetMismatch(),
+		LoggedReceiverEpoch:  channel.GetPeerEpoch(),
+		ComparisonRequested:  m.NeedsComparison(peer),
 	}
 	for byteCount := 0; sequence < min(sent, lastSequence) && byteCount < maxBytes; {
 		sequence++
@@ -162,6 +165,8 @@ func (m *Machine) applyChannelBatch(batch *corepb.ChannelBatch) {
 		stepChannelMismatch.Record()
 		channel.Mismatch = true
 		m.mismatchedPeers = append(m.mismatchedPeers, peer)
+	} else {
+		m.recordComparison(channel, batch)
 	}
 	if m.IsHalted() {
 		return

@@ -53,6 +53,9 @@ type peerChannel struct {
 	proposedAcknowledgement uint64
 	// nextMismatchTime is when a mismatch may be proposed again: apply may not have confirmed the last one.
 	nextMismatchTime time.Duration
+	// proposedEpoch and isComparisonProposed keep proposeComparison from repeating itself.
+	proposedEpoch        uint64
+	isComparisonProposed bool
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -150,7 +153,8 @@ func (l *leader) tickChannels() bool {
 		state, node := l.machine.GetChannel(channel.peer), l.getPeerNode(channel)
 		unacknowledged := l.getSendLimit(channel) > channel.getAcknowledgedSequence()
 		// A halted partition keeps telling its peer, until the peer has halted too.
-		unsettled := !channel.verified || unacknowledged || state.GetMismatch() && !channel.acknowledgement.GetMismatch()
+		unsettled := !channel.verified || unacknowledged || state.GetMismatch() && !channel.acknowledgement.GetMismatch() ||
+			!state.GetMismatch() && l.machine.NeedsComparison(channel.peer)
 		waiting = waiting || unsettled
 		switch {
 		case unsettled && (node != channel.node || l.loop.GetElapsed()-channel.progressTime > resendTimeout):
@@ -211,13 +215,15 @@ func (l *leader) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelB
 	switch {
 	case len(l.internalItems) >= maxQueuedChannelBatches:
 		return
-	case !mismatch && start <= received && end > received:
+	case !mismatch && start <= received && end > received && len(l.machine.ListUncomparedPeers()) == 0:
 		channel.proposedSequence = end
 		l.addChannelBatch(batch)
 	case mismatch && !state.GetMismatch() && l.loop.GetElapsed() >= channel.nextMismatchTime:
 		// Only apply decides: a deposed leader's state may merely be stale.
 		channel.nextMismatchTime = l.loop.GetElapsed() + resendTimeout
 		l.addChannelBatch(batch)
+	case !mismatch:
+		l.proposeComparison(channel, batch)
 	}
 	channel.verified = true
 	if mismatch && !batch.Mismatch {

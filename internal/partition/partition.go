@@ -282,9 +282,9 @@ func (p *Partition) updateReadiness() {
 // getUnavailableReason says why this replica may not stamp a new command, or is empty.
 func (p *Partition) getUnavailableReason() string {
 	unixNanos, trusted := p.config.ReadTrustedClock()
-	switch {
-	case p.machine.IsHalted():
-		return p.machine.GetHaltReason()
+	switch reason := p.getUnreadableReason(); {
+	case reason != "":
+		return reason
 	case !trusted:
 		return "the leader's clock is not trusted"
 	case unixNanos <= p.machine.GetFenceUnixNanos():

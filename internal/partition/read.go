@@ -75,8 +75,8 @@ func (p *Partition) runQuery(r *request) {
 	if r.isAnswered() {
 		return
 	}
-	if p.machine.IsHalted() {
-		p.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", p.machine.GetHaltReason())
+	if reason := p.getUnreadableReason(); reason != "" {
+		p.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
 		return
 	}
 	unixNanos, trusted := p.config.ReadTrustedClock()

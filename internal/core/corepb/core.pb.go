@@ -469,9 +469,13 @@ type ChannelBatch struct {
 	// The sender's session vector.
 	Positions []byte `protobuf:"bytes,7,opt,name=positions,proto3" json:"positions,omitempty"`
 	// Set if the sender found that the two ends disagree.
-	Mismatch      bool `protobuf:"varint,8,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mismatch bool `protobuf:"varint,8,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// The receiver's epoch in the sender's log, which rejects the batches of earlier epochs.
+	LoggedReceiverEpoch uint64 `protobuf:"varint,9,opt,name=logged_receiver_epoch,json=loggedReceiverEpoch,proto3" json:"logged_receiver_epoch,omitempty"`
+	// Set while the sender, after a cold start, waits for the receiver to log sender_epoch.
+	ComparisonRequested bool `protobuf:"varint,10,opt,name=comparison_requested,json=comparisonRequested,proto3" json:"comparison_requested,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ChannelBatch) Reset() {
@@ -556,6 +560,20 @@ func (x *ChannelBatch) GetPositions() []byte {
 func (x *ChannelBatch) GetMismatch() bool {
 	if x != nil {
 		return x.Mismatch
+	}
+	return false
+}
+
+func (x *ChannelBatch) GetLoggedReceiverEpoch() uint64 {
+	if x != nil {
+		return x.LoggedReceiverEpoch
+	}
+	return 0
+}
+
+func (x *ChannelBatch) GetComparisonRequested() bool {
+	if x != nil {
+		return x.ComparisonRequested
 	}
 	return false
 }
@@ -1385,9 +1403,11 @@ type Channel struct {
 	PeerEpoch uint64                 `protobuf:"varint,2,opt,name=peer_epoch,json=peerEpoch,proto3" json:"peer_epoch,omitempty"`
 	Sent      *ChannelCursor         `protobuf:"bytes,3,opt,name=sent,proto3" json:"sent,omitempty"`
 	// Messages up to here have been deleted.
-	Acknowledged  *ChannelCursor `protobuf:"bytes,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Received      *ChannelCursor `protobuf:"bytes,5,opt,name=received,proto3" json:"received,omitempty"`
-	Mismatch      bool           `protobuf:"varint,6,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	Acknowledged *ChannelCursor `protobuf:"bytes,4,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Received     *ChannelCursor `protobuf:"bytes,5,opt,name=received,proto3" json:"received,omitempty"`
+	Mismatch     bool           `protobuf:"varint,6,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
+	// This partition's last epoch in which both ends were found to agree.
+	ComparedEpoch uint64 `protobuf:"varint,7,opt,name=compared_epoch,json=comparedEpoch,proto3" json:"compared_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1462,6 +1482,13 @@ func (x *Channel) GetMismatch() bool {
 		return x.Mismatch
 	}
 	return false
+}
+
+func (x *Channel) GetComparedEpoch() uint64 {
+	if x != nil {
+		return x.ComparedEpoch
+	}
+	return 0
 }
 
 // StoredMessage is an encoded ChannelMessage and the running hash after it.
@@ -1676,7 +1703,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xc6\x02\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xad\x03\n" +
 	"\fChannelBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12!\n" +
 	"\fsender_epoch\x18\x02 \x01(\x04R\vsenderEpoch\x124\n" +
@@ -1685,7 +1712,10 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15acknowledged_sequence\x18\x05 \x01(\x04R\x14acknowledgedSequence\x12:\n" +
 	"\breceived\x18\x06 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\breceived\x12\x1c\n" +
 	"\tpositions\x18\a \x01(\fR\tpositions\x12\x1a\n" +
-	"\bmismatch\x18\b \x01(\bR\bmismatch\"\x84\x01\n" +
+	"\bmismatch\x18\b \x01(\bR\bmismatch\x122\n" +
+	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
+	"\x14comparison_requested\x18\n" +
+	" \x01(\bR\x13comparisonRequested\"\x84\x01\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcomeB\x06\n" +
@@ -1755,7 +1785,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"c\n" +
 	"\x04Hold\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptR\aattempt\x12'\n" +
-	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\"\x8c\x02\n" +
+	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\"\xb3\x02\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1d\n" +
 	"\n" +
@@ -1763,7 +1793,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04sent\x18\x03 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\x04sent\x12B\n" +
 	"\facknowledged\x18\x04 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\facknowledged\x12:\n" +
 	"\breceived\x18\x05 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\breceived\x12\x1a\n" +
-	"\bmismatch\x18\x06 \x01(\bR\bmismatch\"=\n" +
+	"\bmismatch\x18\x06 \x01(\bR\bmismatch\x12%\n" +
+	"\x0ecompared_epoch\x18\a \x01(\x04R\rcomparedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"\xdf\x01\n" +

@@ -132,9 +132,7 @@ func (m *Item_EffectOperation) CloneVT() isItem_Operation {
 	}
 	r := new(Item_EffectOperation)
 	if rhs := m.EffectOperation; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *wirepb.EffectOperation
-		}); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.EffectOperation }); ok {
 			r.EffectOperation = vtpb.CloneVT()
 		} else {
 			r.EffectOperation = proto.Clone(rhs).(*wirepb.EffectOperation)
@@ -233,6 +231,8 @@ func (m *ChannelBatch) CloneVT() *ChannelBatch {
 	r.AcknowledgedSequence = m.AcknowledgedSequence
 	r.Received = m.Received.CloneVT()
 	r.Mismatch = m.Mismatch
+	r.LoggedReceiverEpoch = m.LoggedReceiverEpoch
+	r.ComparisonRequested = m.ComparisonRequested
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -605,6 +605,7 @@ func (m *Channel) CloneVT() *Channel {
 	r.Acknowledged = m.Acknowledged.CloneVT()
 	r.Received = m.Received.CloneVT()
 	r.Mismatch = m.Mismatch
+	r.ComparedEpoch = m.ComparedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1142,6 +1143,21 @@ func (m *ChannelBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ComparisonRequested {
+		i--
+		if m.ComparisonRequested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.LoggedReceiverEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoggedReceiverEpoch))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Mismatch {
 		i--
@@ -2038,6 +2054,11 @@ func (m *Channel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ComparedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComparedEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Mismatch {
 		i--
 		if m.Mismatch {
@@ -2503,6 +2524,12 @@ func (m *ChannelBatch) SizeVT() (n int) {
 	if m.Mismatch {
 		n += 2
 	}
+	if m.LoggedReceiverEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoggedReceiverEpoch))
+	}
+	if m.ComparisonRequested {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2877,6 +2904,9 @@ func (m *Channel) SizeVT() (n int) {
 	}
 	if m.Mismatch {
 		n += 2
+	}
+	if m.ComparedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComparedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4064,6 +4094,45 @@ func (m *ChannelBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Mismatch = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedReceiverEpoch", wireType)
+			}
+			m.LoggedReceiverEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedReceiverEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparisonRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ComparisonRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6276,6 +6345,25 @@ func (m *Channel) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Mismatch = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparedEpoch", wireType)
+			}
+			m.ComparedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComparedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7816,6 +7904,45 @@ func (m *ChannelBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Mismatch = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoggedReceiverEpoch", wireType)
+			}
+			m.LoggedReceiverEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoggedReceiverEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparisonRequested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ComparisonRequested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10002,6 +10129,25 @@ func (m *Channel) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Mismatch = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparedEpoch", wireType)
+			}
+			m.ComparedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComparedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
