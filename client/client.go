@@ -8,10 +8,10 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,6 +29,8 @@ type Config struct {
 	// URLs lists one or more nodes. The client learns the others from them.
 	URLs  []string
 	Token string
+	// CertificateAuthorityFile names the cluster's ca.pem, for https URLs. Empty selects the system's authorities.
+	CertificateAuthorityFile string
 	// MaxInFlight bounds the unfinished commands and queries; further calls block.
 	MaxInFlight int
 	// RequestTimeout bounds a request with all its retries.
@@ -62,6 +64,7 @@ type Attempt struct {
 type Client struct {
 	config     Config
 	httpClient *http.Client
+	tlsConfig  *tls.Config
 	// lifetime ends with Close.
 	lifetime   context.Context
 	cancel     context.CancelFunc
@@ -93,16 +96,20 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("client.Config: MaxInFlight and RequestTimeout must not be negative")
 	}
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
+	transport, err := newHTTPTransport(config.CertificateAuthorityFile)
+	if err != nil {
+		return nil, fmt.Errorf("client.Config: %w", err)
+	}
 	c := &Client{
 		config:     config,
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute}},
+		httpClient: &http.Client{Transport: transport},
+		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		nodes:      map[string]*node{},
 	}
 	for index, nodeURL := range config.URLs {
-		parsed, err := url.Parse(nodeURL)
-		if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
-			return nil, fmt.Errorf("client.Config: URLs[%d] is not an http or https URL", index)
+		if err := validateNodeURL(nodeURL); err != nil {
+			return nil, fmt.Errorf("client.Config: URLs[%d] %w", index, err)
 		}
 		c.seeds = append(c.seeds, c.getNode(nodeURL))
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"path/filepath"
 )
 
 // ClusterFile is the cluster.json that "quorate dev" writes.
@@ -13,6 +14,8 @@ type ClusterFile struct {
 	TrustRoot string         `json:"trust_root"`
 	Gateway   ClusterGateway `json:"gateway"`
 	Nodes     []ClusterNode  `json:"nodes"`
+	// CertificateAuthority names the ca.pem of a cluster with TLS. In the file it may be relative to the file's directory.
+	CertificateAuthority string `json:"certificate_authority,omitempty"`
 }
 
 // ClusterGateway locates the gateway stub.
@@ -44,12 +47,15 @@ func LoadClusterFile(path string) (*ClusterFile, error) {
 	if file.Token == "" || len(file.Nodes) == 0 {
 		return nil, fmt.Errorf(`cluster file %s: "token" and "nodes" are required`, path)
 	}
+	if file.CertificateAuthority != "" && !filepath.IsAbs(file.CertificateAuthority) {
+		file.CertificateAuthority = filepath.Join(filepath.Dir(path), file.CertificateAuthority)
+	}
 	return file, nil
 }
 
 // GetConfig returns a Config for every node of the cluster.
 func (f *ClusterFile) GetConfig() Config {
-	config := Config{Token: f.Token}
+	config := Config{Token: f.Token, CertificateAuthorityFile: f.CertificateAuthority}
 	for _, node := range f.Nodes {
 		config.URLs = append(config.URLs, node.URL)
 	}

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"time"
 
@@ -82,8 +81,8 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 		request.GetBody = nil
 	}
 	response, err := c.httpClient.Do(request)
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
-		return newError(CodeUnavailable, "node %s: %v", destination.url, failure)
+	if isConnectFailure(err) {
+		return newError(CodeUnavailable, "node %s: %v", destination.url, errors.Unwrap(err))
 	} else if err != nil {
 		return newError(CodeOutcomeUnknown, "%v", err)
 	}

@@ -133,7 +133,7 @@ func (m monitoredConnection) Read(buffer []byte) (int, error) {
 
 // newTransport returns an HTTP/2 transport whose connections are closed when streamContext ends.
 func (n *node) newTransport(streamContext context.Context) *http.Transport {
-	transport := &http.Transport{Protocols: &http.Protocols{}, DisableCompression: true}
+	transport := &http.Transport{Protocols: &http.Protocols{}, DisableCompression: true, TLSClientConfig: n.client.tlsConfig.Clone()}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {

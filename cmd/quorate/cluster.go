@@ -17,13 +17,14 @@ import (
 
 type clusterCommand struct {
 	Create       clusterCreateCommand       `cmd:"" help:"Write the config files of a new cluster, without starting it."`
+	Certificates clusterCertificatesCommand `cmd:"" help:"Issue new TLS certificates for the nodes."`
 	Recover      clusterRecoverCommand      `cmd:"" help:"Recover a group from a bare majority of its replicas."`
 	ConfirmClock clusterConfirmClockCommand `cmd:"" help:"Tell a node that its clock is correct after a step."`
 }
 
 type clusterCreateCommand struct {
 	Directory string   `arg:"" help:"Directory that receives the files."`
-	NodeURL   []string `required:"" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as http://127.0.0.1:7100."`
+	NodeURL   []string `required:"" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as https://10.0.0.1:7100. http is allowed only on loopback."`
 	replicationFlags
 	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
 	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
@@ -59,6 +60,10 @@ func (c *clusterCreateCommand) Run() error {
 		return err
 	}
 	file := client.ClusterFile{Token: created.Token, TrustRoot: created.TrustRootPath, Gateway: client.ClusterGateway{URL: c.GatewayURL}}
+	if created.AuthorityPath != "" {
+		// A relative path stays valid when the directory is copied to another machine.
+		file.CertificateAuthority = filepath.Join(daemon.CertificateDirectoryName, filepath.Base(created.AuthorityPath))
+	}
 	for _, node := range created.Nodes {
 		file.Nodes = append(file.Nodes, client.ClusterNode{
 			ID: node.ID.String(), URL: node.URL, DataDirectory: node.DataDirectory, Command: []string{executable, "node", "--config", node.ConfigPath},

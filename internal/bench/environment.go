@@ -53,9 +53,14 @@ func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
 	if environment.Fsync, err = measureFsync(filepath.Dir(h.ClusterFile.Nodes[0].DataDirectory)); err != nil {
 		h.options.ReportProgress("Cannot measure the fsync time: " + err.Error())
 	}
+	httpClient, err := h.ClusterFile.NewHTTPClient()
+	if err != nil {
+		return Environment{}, err
+	}
+	defer httpClient.CloseIdleConnections()
 	for _, node := range status.Nodes {
 		if node.ID == status.Node {
-			environment.RoundTrip, err = measureLatency(func() error { return sendHealthCheck(ctx, node.URL) })
+			environment.RoundTrip, err = measureLatency(func() error { return sendHealthCheck(ctx, httpClient, node.URL) })
 			return environment, err
 		}
 	}
@@ -75,12 +80,12 @@ func measureFsync(directory string) (latency Latency, err error) {
 	})
 }
 
-func sendHealthCheck(ctx context.Context, nodeURL string) error {
+func sendHealthCheck(ctx context.Context, httpClient *http.Client, nodeURL string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, nodeURL+"/healthz", nil)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,10 @@ type Node struct {
 	ClusterSecret []byte `json:"cluster_secret"`
 	// SigningKey is this node's Ed25519 key in the format of sumdb/note.
 	SigningKey string `json:"signing_key"`
+	// TLS is set exactly if the node URLs are https URLs.
+	TLS TLS `json:"tls,omitzero"`
+	// ListenAddress overrides the host:port of the node's own URL, for a machine behind address translation.
+	ListenAddress string `json:"listen_address,omitempty"`
 	// DialAddresses overrides the host:port that this node dials for a peer.
 	DialAddresses map[group.NodeID]string `json:"dial_addresses,omitempty"`
 	// CacheDirectory holds compiled modules. Nodes may share it. Empty selects a subdirectory of DataDirectory.
@@ -72,7 +76,7 @@ func LoadNode(path string) (*Node, error) {
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
-	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile} {
+	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.TLS.CertificateFile, &node.TLS.AuthorityFile} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
@@ -116,11 +120,11 @@ func (n *Node) Validate() error {
 		if _, found := n.Cluster.GetPeer(peerID); !found {
 			return fmt.Errorf("dial_addresses: node %d is not in cluster.nodes", peerID)
 		}
-		if err := validateLoopbackAddress(address); err != nil {
+		if err := validateAddress(address, n.TLS.IsEnabled()); err != nil {
 			return fmt.Errorf("dial_addresses: node %d: %w", peerID, err)
 		}
 	}
-	return nil
+	return n.validateTLS()
 }
 
 // GetAddress returns the host:port of a validated peer.

@@ -3,11 +3,8 @@ package config
 import (
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"net/url"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
@@ -66,27 +63,9 @@ func (c *Cluster) validateNodes() error {
 		if peer.ID == 0 || slices.ContainsFunc(c.Nodes[:index], isDuplicate) {
 			return fmt.Errorf("nodes[%d] has id %d and url %q, expected both unique and id above 0", index, peer.ID, peer.URL)
 		}
-		if peer.URL != "http://"+peer.GetAddress() {
-			return fmt.Errorf("nodes[%d].url is %q, expected http://HOST:PORT", index, peer.URL)
+		if err := peer.ValidateURL(); err != nil {
+			return fmt.Errorf("nodes[%d].%w", index, err)
 		}
-		if err := validateLoopbackAddress(peer.GetAddress()); err != nil {
-			return fmt.Errorf("nodes[%d].url: %w", index, err)
-		}
-	}
-	return nil
-}
-
-// validateLoopbackAddress enforces that unencrypted traffic stays on the machine.
-func validateLoopbackAddress(address string) error {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return fmt.Errorf("expected HOST:PORT: %w", err)
-	}
-	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-		return fmt.Errorf("port is %q, expected 1 to 65535", port)
-	}
-	if ip, err := netip.ParseAddr(host); err != nil || !ip.IsLoopback() {
-		return fmt.Errorf("host is %q, expected a loopback IP address such as 127.0.0.1, because connections are not encrypted", host)
 	}
 	return nil
 }

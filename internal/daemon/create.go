@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/mod/sumdb/note"
 
+	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/placement"
@@ -42,6 +43,8 @@ type CreatedCluster struct {
 	Token string
 	// TrustRootPath names the file of the nodes' sumdb/note verifier keys, one a line.
 	TrustRootPath string
+	// AuthorityPath names the file of the TLS certificate authority; empty without TLS.
+	AuthorityPath string
 	Nodes         []CreatedNode
 }
 
@@ -88,6 +91,12 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 		})
 	}
 	if err := writeClusterFiles(created, nodes, trustRoot); err != nil {
+		return nil, err
+	}
+	if cluster.Nodes[0].UsesTLS() {
+		created.AuthorityPath = filepath.Join(directory, CertificateDirectoryName, certificate.AuthorityFileName)
+	}
+	if err := IssueCertificates(directory, cluster.ID, cluster.Nodes, certificate.DefaultValidity); err != nil {
 		return nil, err
 	}
 	return created, nil
@@ -166,6 +175,7 @@ func buildNodes(cluster *config.Cluster, token string, configure func(*config.No
 			SigningKey:    signingKey,
 			Cluster:       *cluster,
 		}
+		ConfigureTLS(node, peer)
 		if configure != nil {
 			configure(node)
 		}
@@ -179,7 +189,7 @@ func buildNodes(cluster *config.Cluster, token string, configure func(*config.No
 
 func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot []byte) error {
 	for _, node := range created.Nodes {
-		for _, path := range []string{node.ConfigPath, node.DataDirectory} {
+		for _, path := range []string{node.ConfigPath, node.DataDirectory, filepath.Join(filepath.Dir(node.ConfigPath), CertificateDirectoryName)} {
 			if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 				return errors.Join(fmt.Errorf("cannot create a cluster: %s exists or is not accessible", path), err)
 			}

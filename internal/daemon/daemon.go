@@ -47,6 +47,15 @@ func Run(ctx context.Context, options Options) error {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	}
+	certificates, err := loadCertificates(nodeConfig)
+	if err != nil {
+		return err
+	}
+	if certificates != nil {
+		watchContext, stopWatching := context.WithCancel(ctx)
+		defer stopWatching()
+		go certificates.Watch(watchContext, logger)
+	}
 	disk, err := osdisk.Open(nodeConfig.DataDirectory, osdisk.Options{Logger: logger})
 	if err != nil {
 		return err
@@ -57,7 +66,7 @@ func Run(ctx context.Context, options Options) error {
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
-			err = (&instance{configPath: options.ConfigPath, config: nodeConfig, disk: disk, logger: logger}).run(ctx)
+			err = (&instance{configPath: options.ConfigPath, config: nodeConfig, disk: disk, logger: logger, certificates: certificates}).run(ctx)
 		}
 		if !errors.Is(err, storage.ErrCorrupt) {
 			return err

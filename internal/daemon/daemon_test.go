@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
 )
 
@@ -27,24 +28,30 @@ type testNode struct {
 	CreatedNode
 	t     *testing.T
 	token string
+	// authorityPath is empty without TLS.
+	authorityPath string
 	// stop waits for Run to return.
 	stop func()
 }
 
 func createNodes(t *testing.T, nodeCount int, configure func(*config.Node)) []*testNode {
+	return createNodesWithScheme(t, "http", nodeCount, configure)
+}
+
+func createNodesWithScheme(t *testing.T, scheme string, nodeCount int, configure func(*config.Node)) []*testNode {
 	options := newClusterOptions(t, nodeCount, 2, nodeCount)
 	options.ConfigureNode = configure
 	for index := range options.NodeURLs {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
-		options.NodeURLs[index] = "http://" + listener.Addr().String()
+		options.NodeURLs[index] = scheme + "://" + listener.Addr().String()
 	}
 	created, err := CreateCluster(options)
 	require.NoError(t, err)
 	var nodes []*testNode
 	for _, node := range created.Nodes {
-		nodes = append(nodes, &testNode{CreatedNode: node, t: t, token: created.Token})
+		nodes = append(nodes, &testNode{CreatedNode: node, t: t, token: created.Token, authorityPath: created.AuthorityPath})
 	}
 	return nodes
 }
@@ -73,13 +80,26 @@ func startNodes(nodes ...*testNode) {
 	}
 }
 
+func (n *testNode) newHTTPClient() *http.Client {
+	httpClient, err := (&client.ClusterFile{CertificateAuthority: n.authorityPath}).NewHTTPClient()
+	require.NoError(n.t, err)
+	return httpClient
+}
+
+func (n *testNode) newClient(token string) *client.Client {
+	clusterClient, err := client.New(client.Config{URLs: []string{n.URL}, Token: token, CertificateAuthorityFile: n.authorityPath})
+	require.NoError(n.t, err)
+	n.t.Cleanup(clusterClient.Close)
+	return clusterClient
+}
+
 // sendRequest returns status 0 if the node does not answer.
 func (n *testNode) sendRequest(method, path, token string) (statusCode int, body string) {
 	request, err := http.NewRequest(method, n.URL+path, nil)
 	require.NoError(n.t, err)
 	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := http.DefaultClient.Do(request)
+	response, err := n.newHTTPClient().Do(request)
 	if err != nil {
 		return 0, ""
 	}

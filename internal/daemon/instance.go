@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/group"
@@ -38,6 +39,8 @@ type instance struct {
 	config     *config.Node
 	disk       disk.Disk
 	logger     *slog.Logger
+	// certificates is nil without TLS.
+	certificates *certificate.Store
 
 	// faults holds the first fault.
 	faults        chan error
@@ -71,7 +74,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	defer func() { err = i.closeComponents(err) }()
 
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
-	listener, err := net.Listen("tcp", self.GetAddress())
+	listener, err := i.openListener(self)
 	if err != nil {
 		return err
 	}
@@ -88,9 +91,13 @@ func (i *instance) createTransport() *transport.Transport {
 	for _, peer := range i.config.Cluster.Nodes {
 		addresses[peer.ID] = cmp.Or(i.config.DialAddresses[peer.ID], peer.GetAddress())
 	}
-	return transport.New(transport.Config{
+	transportConfig := transport.Config{
 		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: addresses, Logger: i.logger,
-	})
+	}
+	if i.certificates != nil {
+		transportConfig.Certificates = i.certificates
+	}
+	return transport.New(transportConfig)
 }
 
 // startNode returns once the node may receive messages.
@@ -125,7 +132,7 @@ func (i *instance) startNode() error {
 func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	metrics := newMetrics(i.node, i.transport, i.store)
 	clientServer := server.New(server.Config{
-		Backend: metrics, NodeID: i.config.ID, TokenHash: i.config.TokenHash, Metrics: metrics.newHandler(), Logger: i.logger,
+		Backend: metrics, NodeID: i.config.ID, TokenHash: i.config.TokenHash, Metrics: metrics.newHandler(i.listHostCollectors()...), Logger: i.logger,
 	})
 	httpServer := &http.Server{Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)

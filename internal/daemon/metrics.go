@@ -49,8 +49,9 @@ func (m *metrics) Handle(request *wire.Request, respond func(*wire.Response)) {
 	})
 }
 
-func (m *metrics) newHandler() http.Handler {
+func (m *metrics) newHandler(others ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(others...)
 	registry.MustRegister(m.requests, prometheus.CollectorFunc(m.collect),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{Timeout: 10 * time.Second})

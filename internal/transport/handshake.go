@@ -62,6 +62,7 @@ func (t *Transport) dialPeer(peer *peer, lane network.Lane) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	connection = t.secureConnection(connection, peer.id)
 	cancelInterrupt := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })
 	err = t.requestUpgrade(connection, peer, lane)
 	if !cancelInterrupt() {

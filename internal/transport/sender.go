@@ -120,7 +120,7 @@ func (s *sender) recordDialFailure(err error) {
 		return
 	}
 	logger := s.transport.config.Logger
-	if errors.Is(err, errHandshakeRefused) && !s.peer.isRefusalLogged.Swap(true) {
+	if isAuthenticationFailure(err) && !s.peer.isRefusalLogged.Swap(true) {
 		logger.Error("cannot authenticate with peer", "peer", s.peer.id.String(), "address", s.peer.address, "error", err)
 	}
 	if !s.peer.isReachable.Swap(false) {

@@ -41,8 +41,9 @@ type Config struct {
 	Secret    []byte
 	// Addresses gives the host:port to dial for each peer.
 	Addresses map[group.NodeID]string
-	// Dial opens a connection; nil selects plain TCP. The handshake and the
-	// frames work on any net.Conn, a *tls.Conn included.
+	// Certificates is nil without TLS.
+	Certificates Certificates
+	// Dial opens a connection; nil selects TCP.
 	Dial   func(ctx context.Context, address string) (net.Conn, error)
 	Logger *slog.Logger
 }
@@ -144,6 +145,9 @@ func (t *Transport) startGoroutine(task func()) bool {
 // ServeHTTP accepts a peer's connection.
 func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	exchange, err := t.parseUpgradeRequest(request)
+	if err == nil {
+		err = t.verifyDialer(request.TLS, exchange.from)
+	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusForbidden)
 		return
@@ -154,6 +158,7 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, "peer connections require HTTP/1.1", http.StatusBadRequest)
 		return
 	}
+	connection = disableCloseNotify(connection)
 	if !t.startGoroutine(func() { t.serveConnection(connection, exchange) }) {
 		_ = connection.Close()
 	}

@@ -1,0 +1,61 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"time"
+)
+
+// newHTTPTransport returns a transport that trusts the authorities in
+// authorityFile, or the system's if authorityFile is empty.
+func newHTTPTransport(authorityFile string) (*http.Transport, error) {
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
+	if authorityFile != "" {
+		authorityPEM, err := os.ReadFile(authorityFile)
+		if err != nil {
+			return nil, fmt.Errorf("read the certificate authority: %w", err)
+		}
+		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(authorityPEM) {
+			return nil, fmt.Errorf("certificate authority file %s has no PEM certificate", authorityFile)
+		}
+	}
+	return &http.Transport{
+		MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: attemptTimeout,
+	}, nil
+}
+
+// NewHTTPClient returns an HTTP client that trusts the cluster's certificate authority. It adds no token.
+func (f *ClusterFile) NewHTTPClient() (*http.Client, error) {
+	transport, err := newHTTPTransport(f.CertificateAuthority)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Client{Transport: transport}, nil
+}
+
+// validateNodeURL keeps the token and request bodies from leaving the machine unencrypted.
+func validateNodeURL(nodeURL string) error {
+	parsed, err := url.Parse(nodeURL)
+	if err != nil || (parsed.Scheme != "http" && parsed.Scheme != "https") || parsed.Host == "" {
+		return errors.New("is not an http or https URL")
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname())
+	if parsed.Scheme == "http" && !address.IsLoopback() && parsed.Hostname() != "localhost" {
+		return fmt.Errorf("has scheme http and host %q, expected https for a host other than loopback", parsed.Hostname())
+	}
+	return nil
+}
+
+// isConnectFailure reports whether err shows that no request was sent.
+func isConnectFailure(err error) bool {
+	operation, isOperation := errors.AsType[*net.OpError](err)
+	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
+	return isUnverified || isOperation && operation.Op == "dial"
+}
