@@ -17,6 +17,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/server/servertest"
@@ -181,17 +182,14 @@ func TestDeploymentReachesAConnectedClient(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestCommandIsRestrictedOnlyByTheCurrentCatalog(t *testing.T) {
+func TestCommandCarriesItsFieldPresence(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
-	connection, command := newClient(t, cluster, client.Config{}), sampleCommand
+	cluster.Deploy(t, schematest.NewManifestWithNote(), schematest.NewManifest())
+	command := sampleCommand
 	command.Request = `{"note":"",` + schematest.ClaimJSON[1:]
-	withNote := schematest.NewManifestWithNote()
-	cluster.Deploy(t, withNote, schematest.NewManifest())
-	mustSubmit(t, connection, command)
-	require.NotNil(t, cluster.Nodes[0].LastRequest.Load().GetCommand().Restriction)
-	cluster.Deploy(t, withNote, schematest.NewManifest(), withNote)
-	mustSubmit(t, connection, command)
-	require.Nil(t, cluster.Nodes[0].LastRequest.Load().GetCommand().Restriction)
+	mustSubmit(t, newClient(t, cluster, client.Config{}), command)
+	expected := schema.EncodeDeclaredPresence(schematest.NewManifestWithNote().Handlers[0].Request)
+	require.Equal(t, expected, cluster.Nodes[0].LastRequest.Load().GetCommand().FieldPresence)
 }
 
 func TestSessionCoversEveryAcknowledgedCommand(t *testing.T) {

@@ -97,7 +97,7 @@ type requestBuilder func(modules *catalog.Catalog, text []byte) (home string, er
 
 func (c *Client) startCall(ctx context.Context, pending *call, request any, build requestBuilder) {
 	start := time.Now()
-	home, failure := c.buildRequest(ctx, pending, request, build)
+	home, failure := c.buildRequest(ctx, request, build)
 	if failure == nil {
 		failure = c.acquireSlot(ctx, start)
 	}
@@ -117,8 +117,8 @@ func (c *Client) startCall(ctx context.Context, pending *call, request any, buil
 	pending.start(ctx, c.config.RequestTimeout-time.Since(start))
 }
 
-// buildRequest reloads the catalog if the active version refuses a request, since a deployment may have made it valid.
-func (c *Client) buildRequest(ctx context.Context, pending *call, request any, build requestBuilder) (home string, failure *Error) {
+// buildRequest reloads the catalog if every known version refuses a request, since a deployment may have made it valid.
+func (c *Client) buildRequest(ctx context.Context, request any, build requestBuilder) (home string, failure *Error) {
 	text, err := encodeRequest(request)
 	if err != nil {
 		return "", newError(CodeInvalidRequest, "encode %T as JSON: %v", request, err)
@@ -128,7 +128,7 @@ func (c *Client) buildRequest(ctx context.Context, pending *call, request any, b
 		failure, _ = errors.AsType[*Error](err)
 		return "", failure
 	}
-	if home, err := build(current.catalog, text); err == nil && pending.request.GetCommand().GetRestriction() == nil {
+	if home, err := build(current.catalog, text); err == nil {
 		return home, nil
 	}
 	return c.buildWithRefresh(ctx, text, build)

@@ -4,6 +4,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -28,34 +29,29 @@ type Catalog struct {
 	source *wire.Catalog
 	// modules lists each module's versions, the active one first and the rest
 	// newest first. The list is empty until a version is active.
-	modules map[string][]moduleVersion
+	modules map[string][]*schema.Module
 	// versions is indexed by code hash.
 	versions map[string]*schema.Module
 }
 
-type moduleVersion struct {
-	*schema.Module
-	codeHash []byte
-}
-
 // Compile validates source, which must not change afterwards.
 func Compile(source *wire.Catalog) (*Catalog, error) {
-	catalog := &Catalog{source: source, modules: map[string][]moduleVersion{}, versions: map[string]*schema.Module{}}
+	catalog := &Catalog{source: source, modules: map[string][]*schema.Module{}, versions: map[string]*schema.Module{}}
 	for _, module := range source.GetModules() {
-		var versions []moduleVersion
+		var versions []*schema.Module
 		for _, version := range slices.Backward(module.Versions) {
 			compiled, err := schema.Compile(version.Manifest)
 			if err != nil {
 				return nil, fmt.Errorf("version %x of module %s: %w", version.CodeHash, module.Name, err)
 			}
 			catalog.versions[string(version.CodeHash)] = compiled
-			versions = append(versions, moduleVersion{compiled, version.CodeHash})
+			if bytes.Equal(version.CodeHash, module.ActiveCodeHash) {
+				versions = slices.Insert(versions, 0, compiled)
+			} else if len(module.ActiveCodeHash) > 0 {
+				versions = append(versions, compiled)
+			}
 		}
-		catalog.modules[module.Name] = nil
-		isActive := func(version moduleVersion) bool { return bytes.Equal(version.codeHash, module.ActiveCodeHash) }
-		if index := slices.IndexFunc(versions, isActive); index >= 0 {
-			catalog.modules[module.Name] = slices.Concat(versions[index:index+1], versions[:index], versions[index+1:])
-		}
+		catalog.modules[module.Name] = versions
 	}
 	return catalog, nil
 }
@@ -84,45 +80,42 @@ func (c *Catalog) GetVersion(codeHash []byte) *schema.Module {
 
 // BuildCommand converts a JSON request. Its error is an *Error; c may be nil.
 //
-// A retry must reach its dedup record after a deployment or rollback, so a
-// request that the active version refuses is tried with the others. The
-// partition looks up dedup first, and otherwise runs the command only if its
-// own active version is one that accepted the request.
+// The catalog may be stale, and a retry must reach its dedup record after a
+// deployment, so any version that accepts the request serves: all encode it
+// identically. The partition then applies its own active version's rules.
 func (c *Catalog) BuildCommand(id []byte, module, handler string, json []byte) (*wire.Command, error) {
-	versions, err := c.getVersions(module)
+	request, err := c.encodeWithAnyVersion(module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
 	if err != nil {
 		return nil, err
 	}
-	command := &wire.Command{Id: id, Module: module, Handler: handler}
-	command.Payload, command.Home, err = encodeRequest(versions[0].Module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
-	if err == nil {
-		return command, nil
-	}
-	restriction := &wire.VersionRestriction{Refusal: err.Message}
-	for _, inactive := range versions[1:] {
-		if payload, home, refusal := encodeRequest(inactive.Module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json); refusal == nil {
-			// Compatible versions encode a request identically.
-			command.Payload, command.Home, command.Restriction = payload, home, restriction
-			restriction.AcceptingCodeHashes = append(restriction.AcceptingCodeHashes, inactive.codeHash)
-		}
-	}
-	if command.Restriction == nil {
-		return nil, err
-	}
-	return command, nil
+	return &wire.Command{Id: id, Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, nil
 }
 
-// BuildQuery converts a JSON request with the active version. Its error is an *Error; c may be nil.
+// BuildQuery is BuildCommand for a query.
 func (c *Catalog) BuildQuery(module, handler string, json []byte) (*wire.Query, error) {
-	versions, err := c.getVersions(module)
+	request, err := c.encodeWithAnyVersion(module, wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
 	if err != nil {
 		return nil, err
 	}
-	payload, home, err := encodeRequest(versions[0].Module, wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
-	if err != nil {
-		return nil, err
+	return &wire.Query{Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, nil
+}
+
+type encodedRequest struct {
+	payload, presence []byte
+	home              string
+}
+
+// encodeWithAnyVersion returns the active version's error if no version accepts json.
+func (c *Catalog) encodeWithAnyVersion(module string, kind wire.HandlerKind, handler string, json []byte) (encodedRequest, *Error) {
+	versions, firstErr := c.getVersions(module)
+	for _, version := range versions {
+		request, err := encodeRequest(version, kind, handler, json)
+		if err == nil {
+			return request, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return &wire.Query{Module: module, Handler: handler, Payload: payload, Home: home}, nil
+	return encodedRequest{}, firstErr
 }
 
 // DecodeResult converts a handler's result to JSON with the version that produced it.
@@ -134,7 +127,7 @@ func (c *Catalog) DecodeResult(codeHash []byte, handler string, result []byte) (
 	return schema.DecodeToJSON(version.GetHandler(handler).Result, result)
 }
 
-func (c *Catalog) getVersions(module string) ([]moduleVersion, *Error) {
+func (c *Catalog) getVersions(module string) ([]*schema.Module, *Error) {
 	if c == nil || c.source == nil {
 		return nil, newError(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
@@ -153,24 +146,24 @@ var kindNames = map[wire.HandlerKind]string{
 	wire.HandlerKind_HANDLER_KIND_QUERY:   "query",
 }
 
-func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, json []byte) (payload []byte, home string, _ *Error) {
+func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, json []byte) (encodedRequest, *Error) {
 	handler := version.GetHandler(name)
 	if handler == nil || handler.Kind != kind {
-		return nil, "", newError(wire.Code_CODE_NOT_FOUND, "module %s has no %s %.64q", version.Manifest.Module, kindNames[kind], name)
+		return encodedRequest{}, newError(wire.Code_CODE_NOT_FOUND, "module %s has no %s %.64q", version.Manifest.Module, kindNames[kind], name)
 	}
 	if len(json) > schema.MaxPayloadBytes {
-		return nil, "", newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes, expected at most %d", len(json), schema.MaxPayloadBytes)
+		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes, expected at most %d", len(json), schema.MaxPayloadBytes)
 	}
-	payload, err := schema.EncodeJSON(handler.Request, json)
+	payload, presence, err := schema.EncodeRequest(handler.Request, json)
 	if err != nil {
-		return nil, "", newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		return encodedRequest{}, newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if len(payload) > schema.MaxPayloadBytes {
-		return nil, "", newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes in binary form, expected at most %d", len(payload), schema.MaxPayloadBytes)
+		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes in binary form, expected at most %d", len(payload), schema.MaxPayloadBytes)
 	}
 	accesses, err := handler.Resolve(payload)
 	if err != nil {
-		return nil, "", newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		return encodedRequest{}, newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
-	return payload, accesses[0].Entity, nil
+	return encodedRequest{payload, presence, accesses[0].Entity}, nil
 }

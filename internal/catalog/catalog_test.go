@@ -28,8 +28,6 @@ func TestRetryBuildsTheSameCommandAfterRollback(t *testing.T) {
 	rolledBack := mustCompile(t, source)
 	retry, err := rolledBack.BuildCommand(nil, "claims", "submit", request)
 	require.NoError(t, err)
-	require.Nil(t, original.Restriction)
-	original.Restriction = &wire.VersionRestriction{AcceptingCodeHashes: [][]byte{schematest.GetCodeHash(1)}, Refusal: "field note: is unknown"}
 	require.Equal(t, original, retry)
 
 	_, err = rolledBack.BuildCommand(nil, "claims", "submit", []byte(`{"note":1}`))

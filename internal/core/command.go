@@ -1,9 +1,6 @@
 package core
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
@@ -55,17 +52,14 @@ func (m *Machine) resolveActiveCall(command *wire.Command) (call, Result) {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", m.config.Partition)
 	}
 	version := m.getActiveVersion(command.Module)
-	if version != nil && version.GetHandler(command.Handler) != nil && !isAccepted(command.Restriction, version) {
-		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "%.512s", command.Restriction.Refusal)
+	if version != nil {
+		if handler := version.GetHandler(command.Handler); handler != nil {
+			if refusal := m.checkActiveHandler(command, handler); refusal.Code != wire.Code_CODE_OK {
+				return call{}, refusal
+			}
+		}
 	}
 	return resolveCall(command, version)
-}
-
-// isAccepted reports whether restriction, which may be nil, permits version.
-func isAccepted(restriction *wire.VersionRestriction, version *moduleVersion) bool {
-	return restriction == nil || slices.ContainsFunc(restriction.AcceptingCodeHashes, func(codeHash []byte) bool {
-		return bytes.Equal(codeHash, version.codeHash[:])
-	})
 }
 
 func (m *Machine) getPartition(entity string) group.ID {
@@ -93,7 +87,7 @@ func (m *Machine) applyCommand(command *wire.Command) Result {
 }
 
 func convertQuery(query *wire.Query) *wire.Command {
-	return &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home}
+	return &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home, FieldPresence: query.FieldPresence}
 }
 
 func (m *Machine) applyQuery(query *wire.Query) Result {

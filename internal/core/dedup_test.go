@@ -159,15 +159,3 @@ func TestDeploymentKeepsReceiptsAndPinsAttempts(t *testing.T) {
 	require.Equal(t, "- - v1", c.formatResult(c.getFinalResult(undecided.Home, pending)))
 	require.Equal(t, "v2", c.run("version:a/1", "a/1", "b/1"), "a delayed activation changes nothing")
 }
-
-func TestRestrictionAppliesToNewCommandsOnly(t *testing.T) {
-	c := newTestCluster(t, 0)
-	stage, _ := coretest.NewDeployment("v1", 1)
-	finished, refused := c.newCommand("add:a/1:a", "a/1"), c.newCommand("add:a/1:a", "a/1")
-	finished.Restriction = &wire.VersionRestriction{AcceptingCodeHashes: [][]byte{stage.CodeHash}, Refusal: "unknown field"}
-	refused.Restriction = finished.Restriction
-	first := c.submit(finished)
-	c.deploy("v2", 2)
-	requireSameRecord(t, first, c.submit(finished))
-	require.Equal(t, Result{Code: wire.Code_CODE_INVALID_REQUEST, Message: "unknown field"}, c.submit(refused))
-}

@@ -41,13 +41,20 @@ type encoder struct {
 	output    []byte
 	scratch   []byte
 	// spans is a stack with the fields of every open object.
-	spans []span
+	spans    []span
+	presence presenceTable
 }
 
 // EncodeJSON converts one JSON object to the canonical binary form of fields,
 // which must come from a manifest that Compile accepts. Key order, white space,
 // escapes and a leading byte-order mark make no difference.
 func EncodeJSON(fields []*wire.Field, json []byte) ([]byte, error) {
+	payload, _, err := EncodeRequest(fields, json)
+	return payload, err
+}
+
+// EncodeRequest is EncodeJSON that also returns the input of Handler.CheckPresence.
+func EncodeRequest(fields []*wire.Field, json []byte) (payload, presence []byte, err error) {
 	e := encoderPool.Get().(*encoder)
 	defer e.release()
 	e.json = bytes.TrimPrefix(json, byteOrderMark)
@@ -55,18 +62,21 @@ func EncodeJSON(fields []*wire.Field, json []byte) ([]byte, error) {
 	e.input = *bytes.NewBuffer(e.json)
 	e.tokenizer.Reset(&e.input, tokenizerOptions...)
 	if err := e.encodeObject(fields); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	endOffset := e.tokenizer.InputOffset()
 	if len(bytes.TrimLeft(e.json[endOffset:], " \t\r\n")) > 0 {
-		return nil, fmt.Errorf("unexpected data after the JSON object, which ends at byte %d", endOffset)
+		return nil, nil, fmt.Errorf("unexpected data after the JSON object, which ends at byte %d", endOffset)
 	}
-	return bytes.Clone(e.output), nil
+	payloadLength := len(e.output)
+	e.output = e.presence.appendStruct(e.output, fields)
+	output := bytes.Clone(e.output)
+	return output[:payloadLength:payloadLength], output[payloadLength:], nil
 }
 
 func (e *encoder) release() {
 	if max(len(e.json), cap(e.output)) <= maxPooledBufferBytes {
-		e.output, e.spans = e.output[:0], e.spans[:0]
+		e.output, e.spans, e.presence = e.output[:0], e.spans[:0], e.presence[:0]
 		encoderPool.Put(e)
 	}
 }
@@ -75,7 +85,7 @@ func (e *encoder) encodeObject(fields []*wire.Field) error {
 	if err := e.readDelimiter('{', "an object"); err != nil {
 		return err
 	}
-	var isPresent [MaxFieldCount]bool
+	var present fieldSet
 	firstSpan, index := len(e.spans), -1
 	for e.tokenizer.PeekKind() != '}' {
 		name, err := e.readString()
@@ -86,10 +96,10 @@ func (e *encoder) encodeObject(fields []*wire.Field) error {
 			return newUnknownFieldError(name)
 		}
 		field, start := fields[index], len(e.output)
-		if isPresent[index] {
+		if present.contains(index) {
 			return prefixPath(field.Name, errors.New("appears twice"))
 		}
-		isPresent[index] = true
+		present.add(index)
 		if err := e.encodeField(field); err != nil {
 			return prefixPath(field.Name, err)
 		}
@@ -99,10 +109,11 @@ func (e *encoder) encodeObject(fields []*wire.Field) error {
 		return err
 	}
 	for index, field := range fields {
-		if !isPresent[index] && !field.Optional {
+		if !present.contains(index) && !field.Optional {
 			return prefixPath(field.Name, errors.New("is required"))
 		}
 	}
+	e.presence.addObject(fields, present)
 	e.sortFields(e.spans[firstSpan:])
 	e.spans = e.spans[:firstSpan]
 	return nil

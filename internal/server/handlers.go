@@ -55,7 +55,7 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 	}
 	modules := s.backend.GetCatalog()
 	err := build(modules, body)
-	if err != nil || request.GetCommand().GetRestriction() != nil {
+	if err != nil {
 		// A deployment that this node has not heard of may have made the request valid.
 		if refreshed := s.refreshCatalog(ctx); refreshed != modules {
 			err = build(refreshed, body)

@@ -181,7 +181,7 @@ func TestLaggingCatalogDoesNotRestrictACommand(t *testing.T) {
 	node.Catalog.Store(cluster.Catalog.Load())
 	cluster.Deploy(t, withNote, schematest.NewManifest(), withNote)
 	require.Equal(t, http.StatusOK, sendRequest(t, node, submitRoute, `{"note":"",`+schematest.ClaimJSON[1:]).status)
-	require.Nil(t, node.LastRequest.Load().GetCommand().Restriction)
+	require.NotEmpty(t, node.LastRequest.Load().GetCommand().FieldPresence)
 }
 
 func TestUndecodableResultIsOutcomeUnknown(t *testing.T) {

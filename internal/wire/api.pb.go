@@ -364,8 +364,9 @@ type Command struct {
 	Payload []byte `protobuf:"bytes,4,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The home entity, "type:id". The partition verifies it against payload.
 	Home string `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`
-	// Set if the sender's active version refuses the request's JSON. It is no part of the command's identity.
-	Restriction   *VersionRestriction `protobuf:"bytes,6,opt,name=restriction,proto3" json:"restriction,omitempty"`
+	// Which fields the request's JSON had, in the format of internal/schema/presence.go.
+	// It is no part of the command's identity.
+	FieldPresence []byte `protobuf:"bytes,6,opt,name=field_presence,json=fieldPresence,proto3" json:"field_presence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,66 +436,11 @@ func (x *Command) GetHome() string {
 	return ""
 }
 
-func (x *Command) GetRestriction() *VersionRestriction {
+func (x *Command) GetFieldPresence() []byte {
 	if x != nil {
-		return x.Restriction
+		return x.FieldPresence
 	}
 	return nil
-}
-
-// VersionRestriction lets a command find its dedup record, but run only under the versions that accept its JSON.
-// The partition cannot tell from payload, where a zero value equals an absent field.
-type VersionRestriction struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	AcceptingCodeHashes [][]byte               `protobuf:"bytes,1,rep,name=accepting_code_hashes,json=acceptingCodeHashes,proto3" json:"accepting_code_hashes,omitempty"`
-	// The message of the refusal under any other version.
-	Refusal       string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VersionRestriction) Reset() {
-	*x = VersionRestriction{}
-	mi := &file_internal_wire_api_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VersionRestriction) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VersionRestriction) ProtoMessage() {}
-
-func (x *VersionRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VersionRestriction.ProtoReflect.Descriptor instead.
-func (*VersionRestriction) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *VersionRestriction) GetAcceptingCodeHashes() [][]byte {
-	if x != nil {
-		return x.AcceptingCodeHashes
-	}
-	return nil
-}
-
-func (x *VersionRestriction) GetRefusal() string {
-	if x != nil {
-		return x.Refusal
-	}
-	return ""
 }
 
 type Query struct {
@@ -504,14 +450,15 @@ type Query struct {
 	Payload []byte                 `protobuf:"bytes,3,opt,name=payload,proto3" json:"payload,omitempty"`
 	Home    string                 `protobuf:"bytes,4,opt,name=home,proto3" json:"home,omitempty"`
 	// False selects a strong read.
-	SessionConsistency bool `protobuf:"varint,5,opt,name=session_consistency,json=sessionConsistency,proto3" json:"session_consistency,omitempty"`
+	SessionConsistency bool   `protobuf:"varint,5,opt,name=session_consistency,json=sessionConsistency,proto3" json:"session_consistency,omitempty"`
+	FieldPresence      []byte `protobuf:"bytes,6,opt,name=field_presence,json=fieldPresence,proto3" json:"field_presence,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_wire_api_proto_msgTypes[3]
+	mi := &file_internal_wire_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +470,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[3]
+	mi := &file_internal_wire_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +483,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Query) GetModule() string {
@@ -574,6 +521,13 @@ func (x *Query) GetSessionConsistency() bool {
 	return false
 }
 
+func (x *Query) GetFieldPresence() []byte {
+	if x != nil {
+		return x.FieldPresence
+	}
+	return nil
+}
+
 type ProofRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	LeafIndex uint64                 `protobuf:"varint,1,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
@@ -585,7 +539,7 @@ type ProofRequest struct {
 
 func (x *ProofRequest) Reset() {
 	*x = ProofRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[4]
+	mi := &file_internal_wire_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +551,7 @@ func (x *ProofRequest) String() string {
 func (*ProofRequest) ProtoMessage() {}
 
 func (x *ProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[4]
+	mi := &file_internal_wire_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +564,7 @@ func (x *ProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProofRequest.ProtoReflect.Descriptor instead.
 func (*ProofRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProofRequest) GetLeafIndex() uint64 {
@@ -637,7 +591,7 @@ type RootRequest struct {
 
 func (x *RootRequest) Reset() {
 	*x = RootRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[5]
+	mi := &file_internal_wire_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +603,7 @@ func (x *RootRequest) String() string {
 func (*RootRequest) ProtoMessage() {}
 
 func (x *RootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[5]
+	mi := &file_internal_wire_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +616,7 @@ func (x *RootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRequest.ProtoReflect.Descriptor instead.
 func (*RootRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RootRequest) GetTreeSize() uint64 {
@@ -682,7 +636,7 @@ type PartitionStatusRequest struct {
 
 func (x *PartitionStatusRequest) Reset() {
 	*x = PartitionStatusRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[6]
+	mi := &file_internal_wire_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +648,7 @@ func (x *PartitionStatusRequest) String() string {
 func (*PartitionStatusRequest) ProtoMessage() {}
 
 func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[6]
+	mi := &file_internal_wire_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +661,7 @@ func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatusRequest.ProtoReflect.Descriptor instead.
 func (*PartitionStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PartitionStatusRequest) GetLocal() bool {
@@ -729,7 +683,7 @@ type StageModule struct {
 
 func (x *StageModule) Reset() {
 	*x = StageModule{}
-	mi := &file_internal_wire_api_proto_msgTypes[7]
+	mi := &file_internal_wire_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +695,7 @@ func (x *StageModule) String() string {
 func (*StageModule) ProtoMessage() {}
 
 func (x *StageModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[7]
+	mi := &file_internal_wire_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +708,7 @@ func (x *StageModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModule.ProtoReflect.Descriptor instead.
 func (*StageModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StageModule) GetCompressedArtifact() []byte {
@@ -784,7 +738,7 @@ type ActivateModule struct {
 
 func (x *ActivateModule) Reset() {
 	*x = ActivateModule{}
-	mi := &file_internal_wire_api_proto_msgTypes[8]
+	mi := &file_internal_wire_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +750,7 @@ func (x *ActivateModule) String() string {
 func (*ActivateModule) ProtoMessage() {}
 
 func (x *ActivateModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[8]
+	mi := &file_internal_wire_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +763,7 @@ func (x *ActivateModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateModule.ProtoReflect.Descriptor instead.
 func (*ActivateModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ActivateModule) GetCodeHash() []byte {
@@ -839,13 +793,15 @@ type DeployRequest struct {
 	OperationId []byte `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// A zstd-compressed Artifact.
 	CompressedArtifact []byte `protobuf:"bytes,2,opt,name=compressed_artifact,json=compressedArtifact,proto3" json:"compressed_artifact,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// For a rollback, instead of compressed_artifact: a version that has been deployed before.
+	CodeHash      []byte `protobuf:"bytes,3,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[9]
+	mi := &file_internal_wire_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +813,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[9]
+	mi := &file_internal_wire_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +826,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeployRequest) GetOperationId() []byte {
@@ -883,6 +839,13 @@ func (x *DeployRequest) GetOperationId() []byte {
 func (x *DeployRequest) GetCompressedArtifact() []byte {
 	if x != nil {
 		return x.CompressedArtifact
+	}
+	return nil
+}
+
+func (x *DeployRequest) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
 	}
 	return nil
 }
@@ -915,7 +878,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_api_proto_msgTypes[10]
+	mi := &file_internal_wire_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +890,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[10]
+	mi := &file_internal_wire_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +903,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1094,7 +1057,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_wire_api_proto_msgTypes[11]
+	mi := &file_internal_wire_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1069,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[11]
+	mi := &file_internal_wire_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1082,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1152,7 +1115,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_api_proto_msgTypes[12]
+	mi := &file_internal_wire_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1127,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[12]
+	mi := &file_internal_wire_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1140,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Receipt) GetCommandId() []byte {
@@ -1252,7 +1215,7 @@ type Proof struct {
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_wire_api_proto_msgTypes[13]
+	mi := &file_internal_wire_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1227,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[13]
+	mi := &file_internal_wire_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1240,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Proof) GetPartition() uint32 {
@@ -1339,7 +1302,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1314,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1327,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Root) GetTreeSize() uint64 {
@@ -1404,14 +1367,15 @@ type PartitionStatus struct {
 	CurrentNodes     []uint32 `protobuf:"varint,15,rep,packed,name=current_nodes,json=currentNodes,proto3" json:"current_nodes,omitempty"`
 	DedupRecordCount uint64   `protobuf:"varint,16,opt,name=dedup_record_count,json=dedupRecordCount,proto3" json:"dedup_record_count,omitempty"`
 	// Up to 100 locked entities' types, without their IDs.
-	LockedEntityTypes []string `protobuf:"bytes,17,rep,name=locked_entity_types,json=lockedEntityTypes,proto3" json:"locked_entity_types,omitempty"`
+	LockedEntityTypes []string        `protobuf:"bytes,17,rep,name=locked_entity_types,json=lockedEntityTypes,proto3" json:"locked_entity_types,omitempty"`
+	Sends             *SendQueueState `protobuf:"bytes,50,opt,name=sends,proto3" json:"sends,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1387,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1400,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -1556,6 +1520,103 @@ func (x *PartitionStatus) GetLockedEntityTypes() []string {
 		return x.LockedEntityTypes
 	}
 	return nil
+}
+
+func (x *PartitionStatus) GetSends() *SendQueueState {
+	if x != nil {
+		return x.Sends
+	}
+	return nil
+}
+
+// SendQueueState is the replicated summary of a partition's send queue.
+type SendQueueState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Includes timers, and cancelled timers that are not yet due.
+	QueuedCount uint64 `protobuf:"varint,1,opt,name=queued_count,json=queuedCount,proto3" json:"queued_count,omitempty"`
+	// Sends that the receiver's active version cannot take.
+	BlockedCount uint64 `protobuf:"varint,2,opt,name=blocked_count,json=blockedCount,proto3" json:"blocked_count,omitempty"`
+	// The newest cause of blocked_count.
+	BlockedReason string `protobuf:"bytes,3,opt,name=blocked_reason,json=blockedReason,proto3" json:"blocked_reason,omitempty"`
+	// Sent commands that have run with their home on this partition, and those that their handler rejected.
+	ExecutedCount uint64 `protobuf:"varint,4,opt,name=executed_count,json=executedCount,proto3" json:"executed_count,omitempty"`
+	RejectedCount uint64 `protobuf:"varint,5,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
+	// No queued send is due earlier.
+	NextDueUnixNanos int64 `protobuf:"varint,6,opt,name=next_due_unix_nanos,json=nextDueUnixNanos,proto3" json:"next_due_unix_nanos,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SendQueueState) Reset() {
+	*x = SendQueueState{}
+	mi := &file_internal_wire_api_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendQueueState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendQueueState) ProtoMessage() {}
+
+func (x *SendQueueState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendQueueState.ProtoReflect.Descriptor instead.
+func (*SendQueueState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SendQueueState) GetQueuedCount() uint64 {
+	if x != nil {
+		return x.QueuedCount
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetBlockedCount() uint64 {
+	if x != nil {
+		return x.BlockedCount
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetBlockedReason() string {
+	if x != nil {
+		return x.BlockedReason
+	}
+	return ""
+}
+
+func (x *SendQueueState) GetExecutedCount() uint64 {
+	if x != nil {
+		return x.ExecutedCount
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetRejectedCount() uint64 {
+	if x != nil {
+		return x.RejectedCount
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetNextDueUnixNanos() int64 {
+	if x != nil {
+		return x.NextDueUnixNanos
+	}
+	return 0
 }
 
 type RequestBatch struct {
@@ -1922,23 +1983,21 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\fstage_module\x18\x11 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
 	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deployB\v\n" +
-	"\toperation\"\xbb\x01\n" +
+	"\toperation\"\xa0\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x03 \x01(\tR\ahandler\x12\x18\n" +
 	"\apayload\x18\x04 \x01(\fR\apayload\x12\x12\n" +
-	"\x04home\x18\x05 \x01(\tR\x04home\x12@\n" +
-	"\vrestriction\x18\x06 \x01(\v2\x1e.quorate.v1.VersionRestrictionR\vrestriction\"b\n" +
-	"\x12VersionRestriction\x122\n" +
-	"\x15accepting_code_hashes\x18\x01 \x03(\fR\x13acceptingCodeHashes\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"\x98\x01\n" +
+	"\x04home\x18\x05 \x01(\tR\x04home\x12%\n" +
+	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\"\xbf\x01\n" +
 	"\x05Query\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\fR\apayload\x12\x12\n" +
 	"\x04home\x18\x04 \x01(\tR\x04home\x12/\n" +
-	"\x13session_consistency\x18\x05 \x01(\bR\x12sessionConsistency\"J\n" +
+	"\x13session_consistency\x18\x05 \x01(\bR\x12sessionConsistency\x12%\n" +
+	"\x0efield_presence\x18\x06 \x01(\fR\rfieldPresence\"J\n" +
 	"\fProofRequest\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x01 \x01(\x04R\tleafIndex\x12\x1b\n" +
@@ -1953,10 +2012,11 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x0eActivateModule\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
 	"\rcontrol_epoch\x18\x02 \x01(\x04R\fcontrolEpoch\x12#\n" +
-	"\rcontrol_index\x18\x03 \x01(\x04R\fcontrolIndex\"c\n" +
+	"\rcontrol_index\x18\x03 \x01(\x04R\fcontrolIndex\"\x80\x01\n" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
-	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\"\xb2\x04\n" +
+	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xb2\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2003,7 +2063,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x97\x06\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xc9\x06\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2025,10 +2085,18 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x12active_code_hashes\x18\x0e \x03(\v21.quorate.v1.PartitionStatus.ActiveCodeHashesEntryR\x10activeCodeHashes\x12#\n" +
 	"\rcurrent_nodes\x18\x0f \x03(\rR\fcurrentNodes\x12,\n" +
 	"\x12dedup_record_count\x18\x10 \x01(\x04R\x10dedupRecordCount\x12.\n" +
-	"\x13locked_entity_types\x18\x11 \x03(\tR\x11lockedEntityTypes\x1aC\n" +
+	"\x13locked_entity_types\x18\x11 \x03(\tR\x11lockedEntityTypes\x120\n" +
+	"\x05sends\x182 \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"?\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfc\x01\n" +
+	"\x0eSendQueueState\x12!\n" +
+	"\fqueued_count\x18\x01 \x01(\x04R\vqueuedCount\x12#\n" +
+	"\rblocked_count\x18\x02 \x01(\x04R\fblockedCount\x12%\n" +
+	"\x0eblocked_reason\x18\x03 \x01(\tR\rblockedReason\x12%\n" +
+	"\x0eexecuted_count\x18\x04 \x01(\x04R\rexecutedCount\x12%\n" +
+	"\x0erejected_count\x18\x05 \x01(\x04R\rrejectedCount\x12-\n" +
+	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\"?\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"o\n" +
 	"\rResponseBatch\x122\n" +
@@ -2094,20 +2162,20 @@ var file_internal_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
 	(*Command)(nil),                // 2: quorate.v1.Command
-	(*VersionRestriction)(nil),     // 3: quorate.v1.VersionRestriction
-	(*Query)(nil),                  // 4: quorate.v1.Query
-	(*ProofRequest)(nil),           // 5: quorate.v1.ProofRequest
-	(*RootRequest)(nil),            // 6: quorate.v1.RootRequest
-	(*PartitionStatusRequest)(nil), // 7: quorate.v1.PartitionStatusRequest
-	(*StageModule)(nil),            // 8: quorate.v1.StageModule
-	(*ActivateModule)(nil),         // 9: quorate.v1.ActivateModule
-	(*DeployRequest)(nil),          // 10: quorate.v1.DeployRequest
-	(*Response)(nil),               // 11: quorate.v1.Response
-	(*Rejection)(nil),              // 12: quorate.v1.Rejection
-	(*Receipt)(nil),                // 13: quorate.v1.Receipt
-	(*Proof)(nil),                  // 14: quorate.v1.Proof
-	(*Root)(nil),                   // 15: quorate.v1.Root
-	(*PartitionStatus)(nil),        // 16: quorate.v1.PartitionStatus
+	(*Query)(nil),                  // 3: quorate.v1.Query
+	(*ProofRequest)(nil),           // 4: quorate.v1.ProofRequest
+	(*RootRequest)(nil),            // 5: quorate.v1.RootRequest
+	(*PartitionStatusRequest)(nil), // 6: quorate.v1.PartitionStatusRequest
+	(*StageModule)(nil),            // 7: quorate.v1.StageModule
+	(*ActivateModule)(nil),         // 8: quorate.v1.ActivateModule
+	(*DeployRequest)(nil),          // 9: quorate.v1.DeployRequest
+	(*Response)(nil),               // 10: quorate.v1.Response
+	(*Rejection)(nil),              // 11: quorate.v1.Rejection
+	(*Receipt)(nil),                // 12: quorate.v1.Receipt
+	(*Proof)(nil),                  // 13: quorate.v1.Proof
+	(*Root)(nil),                   // 14: quorate.v1.Root
+	(*PartitionStatus)(nil),        // 15: quorate.v1.PartitionStatus
+	(*SendQueueState)(nil),         // 16: quorate.v1.SendQueueState
 	(*RequestBatch)(nil),           // 17: quorate.v1.RequestBatch
 	(*ResponseBatch)(nil),          // 18: quorate.v1.ResponseBatch
 	(*DescribeRequest)(nil),        // 19: quorate.v1.DescribeRequest
@@ -2124,27 +2192,27 @@ var file_internal_wire_api_proto_goTypes = []any{
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
-	4,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
-	5,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
-	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
-	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
+	3,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
+	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
+	5,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
+	6,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
 	25, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
 	26, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
-	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
-	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
-	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
-	3,  // 10: quorate.v1.Command.restriction:type_name -> quorate.v1.VersionRestriction
-	0,  // 11: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 12: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 13: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 14: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	15, // 15: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	16, // 16: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	27, // 17: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	28, // 18: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	23, // 19: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	7,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
+	8,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
+	9,  // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
+	0,  // 10: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	11, // 11: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	12, // 12: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	13, // 13: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	14, // 14: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	15, // 15: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	27, // 16: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	28, // 17: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	23, // 18: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	16, // 19: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
 	1,  // 20: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 21: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	10, // 21: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
 	29, // 22: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
 	24, // 23: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
 	21, // 24: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
@@ -2180,7 +2248,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_ActivateModule)(nil),
 		(*Request_Deploy)(nil),
 	}
-	file_internal_wire_api_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_wire_api_proto_msgTypes[9].OneofWrappers = []any{
 		(*Response_Proof)(nil),
 		(*Response_Root)(nil),
 		(*Response_PartitionStatus)(nil),

@@ -226,6 +226,7 @@ type Manifest struct {
 	Handlers      []*Handler    `protobuf:"bytes,2,rep,name=handlers,proto3" json:"handlers,omitempty"`
 	EntityTypes   []*EntityType `protobuf:"bytes,3,rep,name=entity_types,json=entityTypes,proto3" json:"entity_types,omitempty"`
 	Effects       []*Effect     `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
+	Targets       []*Target     `protobuf:"bytes,5,rep,name=targets,proto3" json:"targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +289,74 @@ func (x *Manifest) GetEffects() []*Effect {
 	return nil
 }
 
+func (x *Manifest) GetTargets() []*Target {
+	if x != nil {
+		return x.Targets
+	}
+	return nil
+}
+
+// Target is a command that the module sends, with the request as the sender declares it.
+type Target struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	Handler       string                 `protobuf:"bytes,2,opt,name=handler,proto3" json:"handler,omitempty"`
+	Request       []*Field               `protobuf:"bytes,3,rep,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Target) Reset() {
+	*x = Target{}
+	mi := &file_internal_wire_module_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Target) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Target) ProtoMessage() {}
+
+func (x *Target) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_module_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Target.ProtoReflect.Descriptor instead.
+func (*Target) Descriptor() ([]byte, []int) {
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Target) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *Target) GetHandler() string {
+	if x != nil {
+		return x.Handler
+	}
+	return ""
+}
+
+func (x *Target) GetRequest() []*Field {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 type Handler struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -295,14 +364,16 @@ type Handler struct {
 	Request []*Field               `protobuf:"bytes,3,rep,name=request,proto3" json:"request,omitempty"`
 	Result  []*Field               `protobuf:"bytes,4,rep,name=result,proto3" json:"result,omitempty"`
 	// The first entity is the home. The handler runs on the partition of the last.
-	Entities      []*EntityDeclaration `protobuf:"bytes,5,rep,name=entities,proto3" json:"entities,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entities []*EntityDeclaration `protobuf:"bytes,5,rep,name=entities,proto3" json:"entities,omitempty"`
+	// Whether only a module's send may run this command.
+	HiddenFromClients bool `protobuf:"varint,6,opt,name=hidden_from_clients,json=hiddenFromClients,proto3" json:"hidden_from_clients,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Handler) Reset() {
 	*x = Handler{}
-	mi := &file_internal_wire_module_proto_msgTypes[2]
+	mi := &file_internal_wire_module_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +385,7 @@ func (x *Handler) String() string {
 func (*Handler) ProtoMessage() {}
 
 func (x *Handler) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[2]
+	mi := &file_internal_wire_module_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +398,7 @@ func (x *Handler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handler.ProtoReflect.Descriptor instead.
 func (*Handler) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Handler) GetName() string {
@@ -365,6 +436,13 @@ func (x *Handler) GetEntities() []*EntityDeclaration {
 	return nil
 }
 
+func (x *Handler) GetHiddenFromClients() bool {
+	if x != nil {
+		return x.HiddenFromClients
+	}
+	return false
+}
+
 // EntityDeclaration names an entity and the rows that a handler expects to read.
 // A template is literal text with placeholders for string fields of the request:
 // "{member_id}", "{outer.inner}", or "{service_date:4}" for the first 4 bytes.
@@ -379,7 +457,7 @@ type EntityDeclaration struct {
 
 func (x *EntityDeclaration) Reset() {
 	*x = EntityDeclaration{}
-	mi := &file_internal_wire_module_proto_msgTypes[3]
+	mi := &file_internal_wire_module_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +469,7 @@ func (x *EntityDeclaration) String() string {
 func (*EntityDeclaration) ProtoMessage() {}
 
 func (x *EntityDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[3]
+	mi := &file_internal_wire_module_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +482,7 @@ func (x *EntityDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntityDeclaration.ProtoReflect.Descriptor instead.
 func (*EntityDeclaration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EntityDeclaration) GetEntityType() string {
@@ -438,7 +516,7 @@ type RowDeclaration struct {
 
 func (x *RowDeclaration) Reset() {
 	*x = RowDeclaration{}
-	mi := &file_internal_wire_module_proto_msgTypes[4]
+	mi := &file_internal_wire_module_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +528,7 @@ func (x *RowDeclaration) String() string {
 func (*RowDeclaration) ProtoMessage() {}
 
 func (x *RowDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[4]
+	mi := &file_internal_wire_module_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +541,7 @@ func (x *RowDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDeclaration.ProtoReflect.Descriptor instead.
 func (*RowDeclaration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RowDeclaration) GetTable() string {
@@ -490,7 +568,7 @@ type EntityType struct {
 
 func (x *EntityType) Reset() {
 	*x = EntityType{}
-	mi := &file_internal_wire_module_proto_msgTypes[5]
+	mi := &file_internal_wire_module_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -502,7 +580,7 @@ func (x *EntityType) String() string {
 func (*EntityType) ProtoMessage() {}
 
 func (x *EntityType) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[5]
+	mi := &file_internal_wire_module_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -515,7 +593,7 @@ func (x *EntityType) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntityType.ProtoReflect.Descriptor instead.
 func (*EntityType) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntityType) GetName() string {
@@ -542,7 +620,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_internal_wire_module_proto_msgTypes[6]
+	mi := &file_internal_wire_module_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +632,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[6]
+	mi := &file_internal_wire_module_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +645,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Table) GetName() string {
@@ -598,7 +676,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_module_proto_msgTypes[7]
+	mi := &file_internal_wire_module_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +688,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[7]
+	mi := &file_internal_wire_module_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +701,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Effect) GetName() string {
@@ -679,7 +757,7 @@ type Field struct {
 
 func (x *Field) Reset() {
 	*x = Field{}
-	mi := &file_internal_wire_module_proto_msgTypes[8]
+	mi := &file_internal_wire_module_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +769,7 @@ func (x *Field) String() string {
 func (*Field) ProtoMessage() {}
 
 func (x *Field) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[8]
+	mi := &file_internal_wire_module_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +782,7 @@ func (x *Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Field.ProtoReflect.Descriptor instead.
 func (*Field) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Field) GetNumber() uint32 {
@@ -773,7 +851,7 @@ type CallbackRequest struct {
 
 func (x *CallbackRequest) Reset() {
 	*x = CallbackRequest{}
-	mi := &file_internal_wire_module_proto_msgTypes[9]
+	mi := &file_internal_wire_module_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +863,7 @@ func (x *CallbackRequest) String() string {
 func (*CallbackRequest) ProtoMessage() {}
 
 func (x *CallbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[9]
+	mi := &file_internal_wire_module_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +876,7 @@ func (x *CallbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallbackRequest.ProtoReflect.Descriptor instead.
 func (*CallbackRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CallbackRequest) GetPayload() []byte {
@@ -848,7 +926,7 @@ type ModuleVersion struct {
 
 func (x *ModuleVersion) Reset() {
 	*x = ModuleVersion{}
-	mi := &file_internal_wire_module_proto_msgTypes[10]
+	mi := &file_internal_wire_module_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +938,7 @@ func (x *ModuleVersion) String() string {
 func (*ModuleVersion) ProtoMessage() {}
 
 func (x *ModuleVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[10]
+	mi := &file_internal_wire_module_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +951,7 @@ func (x *ModuleVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleVersion.ProtoReflect.Descriptor instead.
 func (*ModuleVersion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ModuleVersion) GetCodeHash() []byte {
@@ -910,7 +988,7 @@ type CatalogModule struct {
 
 func (x *CatalogModule) Reset() {
 	*x = CatalogModule{}
-	mi := &file_internal_wire_module_proto_msgTypes[11]
+	mi := &file_internal_wire_module_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1000,7 @@ func (x *CatalogModule) String() string {
 func (*CatalogModule) ProtoMessage() {}
 
 func (x *CatalogModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[11]
+	mi := &file_internal_wire_module_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1013,7 @@ func (x *CatalogModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogModule.ProtoReflect.Descriptor instead.
 func (*CatalogModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogModule) GetName() string {
@@ -972,7 +1050,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_wire_module_proto_msgTypes[12]
+	mi := &file_internal_wire_module_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1062,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[12]
+	mi := &file_internal_wire_module_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1075,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Catalog) GetEpoch() uint64 {
@@ -1033,18 +1111,24 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"fuel_limit\x18\x03 \x01(\x04R\tfuelLimit\x12,\n" +
 	"\x12memory_limit_pages\x18\x04 \x01(\rR\x10memoryLimitPages\x12'\n" +
-	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xbc\x01\n" +
+	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xea\x01\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12/\n" +
 	"\bhandlers\x18\x02 \x03(\v2\x13.quorate.v1.HandlerR\bhandlers\x129\n" +
 	"\fentity_types\x18\x03 \x03(\v2\x16.quorate.v1.EntityTypeR\ventityTypes\x12,\n" +
-	"\aeffects\x18\x04 \x03(\v2\x12.quorate.v1.EffectR\aeffects\"\xdd\x01\n" +
+	"\aeffects\x18\x04 \x03(\v2\x12.quorate.v1.EffectR\aeffects\x12,\n" +
+	"\atargets\x18\x05 \x03(\v2\x12.quorate.v1.TargetR\atargets\"g\n" +
+	"\x06Target\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
+	"\ahandler\x18\x02 \x01(\tR\ahandler\x12+\n" +
+	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\"\x8d\x02\n" +
 	"\aHandler\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.quorate.v1.HandlerKindR\x04kind\x12+\n" +
 	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\x12)\n" +
 	"\x06result\x18\x04 \x03(\v2\x11.quorate.v1.FieldR\x06result\x129\n" +
-	"\bentities\x18\x05 \x03(\v2\x1d.quorate.v1.EntityDeclarationR\bentities\"\x85\x01\n" +
+	"\bentities\x18\x05 \x03(\v2\x1d.quorate.v1.EntityDeclarationR\bentities\x12.\n" +
+	"\x13hidden_from_clients\x18\x06 \x01(\bR\x11hiddenFromClients\"\x85\x01\n" +
 	"\x11EntityDeclaration\x12\x1f\n" +
 	"\ventity_type\x18\x01 \x01(\tR\n" +
 	"entityType\x12\x1f\n" +
@@ -1120,46 +1204,49 @@ func file_internal_wire_module_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_module_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_module_proto_goTypes = []any{
 	(HandlerKind)(0),          // 0: quorate.v1.HandlerKind
 	(FieldKind)(0),            // 1: quorate.v1.FieldKind
 	(*Artifact)(nil),          // 2: quorate.v1.Artifact
 	(*Manifest)(nil),          // 3: quorate.v1.Manifest
-	(*Handler)(nil),           // 4: quorate.v1.Handler
-	(*EntityDeclaration)(nil), // 5: quorate.v1.EntityDeclaration
-	(*RowDeclaration)(nil),    // 6: quorate.v1.RowDeclaration
-	(*EntityType)(nil),        // 7: quorate.v1.EntityType
-	(*Table)(nil),             // 8: quorate.v1.Table
-	(*Effect)(nil),            // 9: quorate.v1.Effect
-	(*Field)(nil),             // 10: quorate.v1.Field
-	(*CallbackRequest)(nil),   // 11: quorate.v1.CallbackRequest
-	(*ModuleVersion)(nil),     // 12: quorate.v1.ModuleVersion
-	(*CatalogModule)(nil),     // 13: quorate.v1.CatalogModule
-	(*Catalog)(nil),           // 14: quorate.v1.Catalog
+	(*Target)(nil),            // 4: quorate.v1.Target
+	(*Handler)(nil),           // 5: quorate.v1.Handler
+	(*EntityDeclaration)(nil), // 6: quorate.v1.EntityDeclaration
+	(*RowDeclaration)(nil),    // 7: quorate.v1.RowDeclaration
+	(*EntityType)(nil),        // 8: quorate.v1.EntityType
+	(*Table)(nil),             // 9: quorate.v1.Table
+	(*Effect)(nil),            // 10: quorate.v1.Effect
+	(*Field)(nil),             // 11: quorate.v1.Field
+	(*CallbackRequest)(nil),   // 12: quorate.v1.CallbackRequest
+	(*ModuleVersion)(nil),     // 13: quorate.v1.ModuleVersion
+	(*CatalogModule)(nil),     // 14: quorate.v1.CatalogModule
+	(*Catalog)(nil),           // 15: quorate.v1.Catalog
 }
 var file_internal_wire_module_proto_depIdxs = []int32{
-	4,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
-	7,  // 1: quorate.v1.Manifest.entity_types:type_name -> quorate.v1.EntityType
-	9,  // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
-	0,  // 3: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
-	10, // 4: quorate.v1.Handler.request:type_name -> quorate.v1.Field
-	10, // 5: quorate.v1.Handler.result:type_name -> quorate.v1.Field
-	5,  // 6: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
-	6,  // 7: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
-	8,  // 8: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
-	10, // 9: quorate.v1.Table.row:type_name -> quorate.v1.Field
-	10, // 10: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
-	1,  // 11: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
-	10, // 12: quorate.v1.Field.fields:type_name -> quorate.v1.Field
-	3,  // 13: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
-	12, // 14: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
-	13, // 15: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	5,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
+	8,  // 1: quorate.v1.Manifest.entity_types:type_name -> quorate.v1.EntityType
+	10, // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
+	4,  // 3: quorate.v1.Manifest.targets:type_name -> quorate.v1.Target
+	11, // 4: quorate.v1.Target.request:type_name -> quorate.v1.Field
+	0,  // 5: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
+	11, // 6: quorate.v1.Handler.request:type_name -> quorate.v1.Field
+	11, // 7: quorate.v1.Handler.result:type_name -> quorate.v1.Field
+	6,  // 8: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
+	7,  // 9: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
+	9,  // 10: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
+	11, // 11: quorate.v1.Table.row:type_name -> quorate.v1.Field
+	11, // 12: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
+	1,  // 13: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
+	11, // 14: quorate.v1.Field.fields:type_name -> quorate.v1.Field
+	3,  // 15: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
+	13, // 16: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
+	14, // 17: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_module_proto_init() }
@@ -1173,7 +1260,7 @@ func file_internal_wire_module_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_module_proto_rawDesc), len(file_internal_wire_module_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,44 @@
+package core
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// checkActiveHandler applies the rules that only the home's active version can:
+// the sender may have encoded command with a catalog of any age.
+func (m *Machine) checkActiveHandler(command *wire.Command, handler *schema.Handler) Result {
+	err := handler.CheckPresence(command.FieldPresence)
+	if err == nil {
+		return Result{}
+	}
+	if unknown, isUnknown := errors.AsType[*schema.UnknownFieldError](err); isUnknown {
+		for _, version := range m.listStagedVersions() {
+			other := version.GetHandler(command.Handler)
+			if other == nil || version.Manifest.Module != command.Module {
+				continue
+			}
+			if described := unknown.Describe(other); described != nil {
+				return refuse(wire.Code_CODE_INVALID_REQUEST, "%v", described)
+			}
+		}
+	}
+	return refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+}
+
+func (m *Machine) listStagedVersions() (versions []*moduleVersion) {
+	var codeHashes [][]byte
+	m.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, _ []byte) bool {
+		codeHashes = append(codeHashes, bytes.Clone(key[1:]))
+		return true
+	})
+	for _, codeHash := range codeHashes {
+		if version := m.getVersion(codeHash); version != nil {
+			versions = append(versions, version)
+		}
+	}
+	return versions
+}
