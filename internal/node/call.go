@@ -18,7 +18,9 @@ type call struct {
 	respond    func(*wire.Response)
 	group      *groupEntry
 	isFinished atomic.Bool
-	next       *call
+	// isClaimed is set by the router when it tracks the call, or by an immediate refusal, whichever is first.
+	isClaimed atomic.Bool
+	next      *call
 
 	// deadline ends the call. holdDeadline ends it if no attempt is outstanding.
 	deadline, holdDeadline time.Duration

@@ -94,9 +94,8 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 	case c.isLocalOnly && entry.service == nil:
 		c.finish(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "node %s hosts no replica of partition %d", r.nodeID, entry.id))
 	case c.leaderAtAttempt == r.nodeID || c.isLocalOnly || isSessionQuery(request) && entry.status.Load().CaughtUp:
-		first := attempt{call: c, number: c.recordAttempt(), target: r.nodeID}
+		r.attemptLocally(attempt{call: c, number: c.recordAttempt(), target: r.nodeID})
 		r.track(c)
-		r.attemptLocally(first)
 	case r.reserve(c):
 		r.track(c)
 		r.loop.Post(func() { r.advance(c, r.loop.GetElapsed()) })
@@ -139,6 +138,9 @@ func (r *router) release(c *call) {
 }
 
 func (r *router) track(c *call) {
+	if c.isClaimed.Swap(true) {
+		return
+	}
 	for {
 		c.next = r.inbox.Load()
 		if r.inbox.CompareAndSwap(c.next, c) {
@@ -232,7 +234,8 @@ func (r *router) attemptLocally(local attempt) {
 	c := local.call
 	c.group.service.Handle(c.request, func(response *wire.Response) {
 		response.LeaderNode = uint32(c.group.getLeader())
-		if response.Code == wire.Code_CODE_OK {
+		// A call that is not tracked yet has no other attempt.
+		if response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_OVERLOADED && !c.isClaimed.Swap(true) {
 			c.finish(response)
 		} else {
 			r.loop.Post(func() { r.handleResult(local, response) })

@@ -57,6 +57,7 @@ func (l *leader) isStopped() bool { return l.leader != l }
 func (l *leader) stop() {
 	l.stopExecutor()
 	l.redirectQueued()
+	l.limits.removeLimits()
 }
 
 func (l *leader) stopExecutor() {
@@ -126,7 +127,7 @@ func (l *leader) proposeEntry() bool {
 	}
 	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
 
-	proposed := &proposal{term: l.term}
+	proposed := &proposal{term: l.term, proposeTime: now}
 	for len(proposed.requests) < maxItemsPerEntry && byteCount < maxEntryBytes {
 		r := l.admission.pop()
 		if r == nil {

@@ -19,7 +19,9 @@ const (
 	// maxWokenCommandCount bounds the commands that one unlock returns to the
 	// log, since all but the first may meet the next lock.
 	maxWokenCommandCount = 4
-	compilePollInterval  = 50 * time.Millisecond
+	// maxLockQueueDelay is the age of an entity's oldest waiting command above which no other joins it.
+	maxLockQueueDelay   = 250 * time.Millisecond
+	compilePollInterval = 50 * time.Millisecond
 )
 
 var (
@@ -29,7 +31,8 @@ var (
 
 // proposal is an entry that this replica has proposed.
 type proposal struct {
-	term uint64
+	term        uint64
+	proposeTime time.Duration
 	// requests belong to the entry's last items, in order.
 	requests []*request
 }
@@ -39,11 +42,21 @@ func (p *Partition) submit(r *request) {
 	if stage := r.GetStageModule(); stage != nil && p.machine.IsStaged(stage.CodeHash) {
 		p.answerWhenCompiled(r)
 	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
-		r.conflictCount++
-		p.lockWaiters.add(home, r)
+		p.joinLockQueue(home, r)
 	} else {
 		p.enqueue(r)
 	}
+}
+
+// joinLockQueue refuses r at once if it would probably wait until its timeout.
+func (p *Partition) joinLockQueue(entity string, r *request) {
+	if waiters := p.lockWaiters.byEntity[entity]; r.arrival-waiters[0].arrival > maxLockQueueDelay {
+		p.refuse(r, wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(waiters))
+		return
+	}
+	r.releaseSlot()
+	r.conflictCount++
+	p.lockWaiters.add(entity, r)
 }
 
 func (p *Partition) enqueue(r *request) {
@@ -71,6 +84,7 @@ func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
 		}
 	}
 	if len(p.proposals) > 0 && p.proposals[0].term == entry.Term && len(entry.Data) > 0 {
+		p.limits.recordCommit(p.lastEntryTime-p.proposals[0].proposeTime, p.lastEntryTime)
 		requests := p.popProposal().requests
 		for index, result := range applied.Results[len(applied.Results)-len(requests):] {
 			p.handleResult(requests[index], result)
@@ -94,6 +108,7 @@ func (p *Partition) popProposal() *proposal {
 }
 
 func (p *Partition) handleResult(r *request, result core.Result) {
+	p.recordResult(r)
 	switch {
 	case r.isAnswered():
 	case result.PendingAttempt != 0:

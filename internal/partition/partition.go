@@ -60,6 +60,7 @@ type Partition struct {
 
 	// Any goroutine may use these.
 	inbox           inbox
+	limits          concurrencyLimits
 	ready           atomic.Bool
 	queuedPeerBytes atomic.Int64
 
@@ -246,6 +247,7 @@ func (p *Partition) armBusyTick() {
 func (p *Partition) runBusyTick() {
 	p.busyTickArmed = false
 	p.expireRequests()
+	p.limits.updateLimits(p.loop.GetElapsed())
 	if p.machine == nil {
 		return
 	}
@@ -263,6 +265,7 @@ func (p *Partition) runBusyTick() {
 }
 
 func (p *Partition) runIdleTick() {
+	p.limits.updateLimits(p.loop.GetElapsed())
 	if p.machine == nil {
 		return
 	}

@@ -38,6 +38,8 @@ type request struct {
 	// joinedAttempt is true if the request waits for an attempt that another one began.
 	joinedAttempt bool
 	conflictCount int
+	// limit counts the request until its first result; otherwise it is nil.
+	limit *concurrencyLimit
 }
 
 func (r *request) isAnswered() bool { return r.respond == nil }
@@ -51,7 +53,12 @@ type inbox struct {
 
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
-	accepted := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT()}
+	limit := p.limits.selectLimit(message)
+	if limit != nil && !limit.acquireSlot() {
+		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the partition is at its concurrency limit"})
+		return
+	}
+	accepted := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT(), limit: limit}
 	box := &p.inbox
 	box.mutex.Lock()
 	full := box.requestCount >= maxUnansweredCount || box.byteCount+accepted.byteCount > maxUnansweredBytes
@@ -63,6 +70,7 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	first := len(box.arrived) == 1
 	box.mutex.Unlock()
 	if full {
+		accepted.releaseSlot()
 		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "partition %d has too many unanswered requests", p.config.ID))
 	} else if first {
 		p.loop.Post(p.drainInbox)
@@ -120,6 +128,7 @@ func (p *Partition) answer(r *request, response *wire.Response) {
 		return
 	}
 	r.respond = nil
+	r.releaseSlot()
 	p.inbox.mutex.Lock()
 	p.inbox.requestCount--
 	p.inbox.byteCount -= r.byteCount

@@ -1,0 +1,85 @@
+package partition
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// offerCommands sends commandsPerMillisecond for duration. It counts the receipts, and the refusals that Handle did and did not return itself.
+func (c *testCluster) offerCommands(commandsPerMillisecond int, duration time.Duration) (receiptCount, immediateCount, delayedCount int) {
+	var calls []*pendingCall
+	for range duration.Milliseconds() {
+		for range commandsPerMillisecond {
+			if call := c.start(c.newCommand("add:a/1:a", "a/1")); call.Response != nil {
+				immediateCount++
+			} else {
+				calls = append(calls, call)
+			}
+		}
+		c.RunFor(time.Millisecond)
+	}
+	for _, call := range calls {
+		if call.waitForResponse().Code == wire.Code_CODE_OK {
+			receiptCount++
+		}
+	}
+	return receiptCount, immediateCount, len(calls) - receiptCount
+}
+
+func TestSustainedOverloadIsRefusedBeforeTheApplyLoop(t *testing.T) {
+	const capacityPerMillisecond = 16
+	c := newTestCluster(t, 1, 1, 1)
+	c.groups[0].commitInterval = maxItemsPerEntry / capacityPerMillisecond * time.Millisecond
+	totalCount, _, _ := c.offerCommands(3*capacityPerMillisecond, 600*time.Millisecond)
+	receiptCount, immediateCount, delayedCount := c.offerCommands(3*capacityPerMillisecond, 500*time.Millisecond)
+	require.Greater(t, receiptCount, 500*capacityPerMillisecond*95/100)
+	require.Less(t, delayedCount, immediateCount/100)
+	totalCount += receiptCount
+
+	c.RunFor(2 * time.Second)
+	limits := &c.groups[0].getLeader().limits
+	require.Zero(t, limits.normal.maxCount.Load()+limits.normal.pendingCount.Load())
+	c.requireResult(fmt.Sprint(totalCount), c.call(newQuery("get:a/1:a", "a/1")))
+}
+
+func TestLongCommitTimeAloneBeginsNoLimit(t *testing.T) {
+	var limits concurrencyLimits
+	limits.recordCommit(80*time.Millisecond, 0)
+	for period := range time.Duration(limitPeriodCount) {
+		limits.normal.resultCount, limits.normal.totalLatency = 1000, 1000*120*time.Millisecond
+		limits.updateLimits((period + 1) * limitPeriod)
+	}
+	require.Zero(t, limits.normal.maxCount.Load())
+}
+
+func TestBatchPriorityIsLimitedWhenItDelaysOtherRequests(t *testing.T) {
+	var limits concurrencyLimits
+	limits.recordCommit(time.Millisecond, 0)
+	for period := range time.Duration(limitPeriodCount) {
+		limits.normal.resultCount, limits.normal.totalLatency = 100, 100*20*time.Millisecond
+		limits.batch.resultCount, limits.batch.totalLatency = 1000, 1000*20*time.Millisecond
+		limits.updateLimits((period + 1) * limitPeriod)
+	}
+	require.Zero(t, limits.normal.maxCount.Load())
+	require.EqualValues(t, 100, limits.batch.maxCount.Load(), "half of the mean concurrency of 200")
+}
+
+func TestOldLockQueueRefusesAtOnce(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 1)
+	c.blockMessagesTo(1)
+	c.start(c.newCommand("add:a/1:a", "a/1", "b/1"))
+	c.RunFor(10 * time.Millisecond)
+	waiting := c.start(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(maxLockQueueDelay + time.Millisecond)
+	refused := c.start(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(time.Millisecond)
+	require.Equal(t, wire.Code_CODE_OVERLOADED, refused.GetCode())
+	require.Zero(t, c.groups[0].getLeader().limits.normal.pendingCount.Load())
+	c.getDelays = getDefaultDelays
+	c.requireResult("2", waiting.waitForResponse())
+}
