@@ -1,0 +1,49 @@
+package replica
+
+// The raft loop keeps a leader in office while its apply loop is blocked, for
+// example in a read of a stuck disk. Proposals come from the apply loop, so no
+// unapplied entry need show that: the raft loop sends it a task and counts ticks.
+
+import (
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+)
+
+const (
+	// applyProbeIntervalTicks separates two probes of the apply loop.
+	applyProbeIntervalTicks = 5
+	// applyStallTicks without an answer make the replica unfit to lead.
+	applyStallTicks = 10
+)
+
+var stepApplyStall = probe.NewStep("replica.apply_loop_stalled")
+
+// applyProbe is the last task that the raft loop has sent to the apply loop to see it run.
+type applyProbe struct {
+	sendTick  int
+	isPending bool
+}
+
+func (r *Replica) isApplyStalled() bool {
+	return r.applyProbe.isPending && r.tickCount-r.applyProbe.sendTick >= applyStallTicks
+}
+
+func (r *Replica) checkApplyLoop() {
+	switch elapsedTicks := r.tickCount - r.applyProbe.sendTick; {
+	case r.applyProbe.isPending && elapsedTicks == applyStallTicks:
+		stepApplyStall.Record()
+		r.logger.Warn("the apply loop is stalled; this replica declines leadership until it continues")
+	case !r.applyProbe.isPending && elapsedTicks >= applyProbeIntervalTicks:
+		r.applyProbe = applyProbe{sendTick: r.tickCount, isPending: true}
+		r.config.ApplyLoop.Post(func() { r.post(func() { r.applyProbe.isPending = false }) })
+	}
+}
+
+// reportStalledStatus lets the node route requests to the new leader while status waits
+// for the apply loop. Call it before posting status, whose own report then follows this one.
+func (r *Replica) reportStalledStatus(status group.Status) {
+	if r.isApplyStalled() && !status.Leading && r.config.OnStatus != nil {
+		status.CaughtUp = false
+		r.config.OnStatus(status)
+	}
+}
