@@ -17,6 +17,9 @@ import (
 // NodeFormatVersion is the version of the node config files that this build writes.
 const NodeFormatVersion = 1
 
+// MinLogBytes is the least Node.LogBytes.
+const MinLogBytes = 2 << 20
+
 // MinClusterSecretBytes is the least length of Node.ClusterSecret.
 const MinClusterSecretBytes = 32
 
@@ -47,8 +50,13 @@ type Node struct {
 	// WallOffsetFile names a file with a duration, such as "72h", that the node
 	// adds to its wall clock. The node reads it at start and every 20 ms. It is
 	// empty by default; set it only in fault tests (journal/clock-guard.md).
-	WallOffsetFile string  `json:"wall_offset_file,omitempty"`
-	Cluster        Cluster `json:"cluster"`
+	WallOffsetFile string `json:"wall_offset_file,omitempty"`
+	// DiskFaultFile names a file that selects a fault of package faultdisk. It is empty
+	// by default; set it only in fault tests (journal/fault-catalogue.md).
+	DiskFaultFile string `json:"disk_fault_file,omitempty"`
+	// LogBytes is the size above which the node's Raft log is compacted; 0 selects 512 MiB.
+	LogBytes int     `json:"log_bytes,omitempty"`
+	Cluster  Cluster `json:"cluster"`
 }
 
 // HashToken returns the value of Node.TokenHash for token.
@@ -76,7 +84,7 @@ func LoadNode(path string) (*Node, error) {
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
-	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.TLS.CertificateFile, &node.TLS.AuthorityFile} {
+	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile, &node.TLS.CertificateFile, &node.TLS.AuthorityFile} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
@@ -106,6 +114,9 @@ func (n *Node) Validate() error {
 	}
 	if _, found := n.Cluster.GetPeer(n.ID); !found {
 		return fmt.Errorf("id %d is not in cluster.nodes", n.ID)
+	}
+	if n.LogBytes != 0 && n.LogBytes < MinLogBytes {
+		return fmt.Errorf("log_bytes is %d, expected 0 or at least %d", n.LogBytes, MinLogBytes)
 	}
 	if n.DataDirectory == "" {
 		return errors.New("data_directory is empty")

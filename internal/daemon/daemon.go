@@ -15,6 +15,8 @@ import (
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/storage"
+	storagedisk "github.com/nivara-health/quorate/internal/storage/disk"
+	"github.com/nivara-health/quorate/internal/storage/faultdisk"
 	"github.com/nivara-health/quorate/internal/storage/osdisk"
 )
 
@@ -36,8 +38,8 @@ type Options struct {
 }
 
 // Run serves a node until ctx ends, then hands leadership over and returns nil.
-// It sets corrupt data aside and starts again empty. After any other fault of
-// the host, such as a full disk, it returns an error and leaves the data as it is.
+// It sets corrupt data aside and starts again empty, and waits out a full disk.
+// After any other fault of the host, it returns an error and leaves the data as it is.
 func Run(ctx context.Context, options Options) error {
 	nodeConfig, err := config.LoadNode(options.ConfigPath)
 	if err != nil {
@@ -61,12 +63,25 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	defer disk.Close()
+	var nodeDisk storagedisk.Disk = disk
+	if nodeConfig.DiskFaultFile != "" {
+		faultyDisk := faultdisk.Wrap(disk, nodeConfig.DiskFaultFile, logger)
+		defer faultyDisk.Close()
+		nodeDisk = faultyDisk
+	}
+	space := spaceWaiter{directory: nodeConfig.DataDirectory, logger: logger}
 
 	var quarantineTimes []time.Time
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
-			err = (&instance{configPath: options.ConfigPath, config: nodeConfig, disk: disk, logger: logger, certificates: certificates}).run(ctx)
+			err = (&instance{configPath: options.ConfigPath, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates}).run(ctx)
+		}
+		if isDiskFull(err) {
+			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {
+				return err
+			}
+			continue
 		}
 		if !errors.Is(err, storage.ErrCorrupt) {
 			return err

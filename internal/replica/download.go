@@ -13,7 +13,11 @@ import (
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
-var stepInstallSnapshot = probe.NewStep("replica.install_snapshot")
+var (
+	stepBeginDownload   = probe.NewStep("replica.begin_download")
+	stepAbortDownload   = probe.NewStep("replica.abort_download")
+	stepInstallSnapshot = probe.NewStep("replica.install_snapshot")
+)
 
 // download is the receipt of one snapshot.
 type download struct {
@@ -31,6 +35,7 @@ func (d *download) matchesChunk(chunk *replicapb.SnapshotChunk) bool {
 
 func (r *Replica) abortDownload(m *member) {
 	if m.download != nil && m.download.install != nil {
+		stepAbortDownload.Record()
 		m.download.install.Abort()
 	}
 	m.download = nil
@@ -84,6 +89,7 @@ func (r *Replica) storeChunk(m *member, from uint64, chunk *replicapb.SnapshotCh
 			return false
 		}
 		r.abortDownload(m)
+		stepBeginDownload.Record()
 		m.download = &download{term: chunk.Term, transferID: chunk.TransferId, configuration: chunk.Configuration, install: r.config.State.BeginInstall()}
 	}
 	d := m.download

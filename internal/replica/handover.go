@@ -66,7 +66,7 @@ type handover struct {
 func (r *Replica) isDiskSlow() bool { return r.tickCount < r.fitness.diskSlowUntilTick }
 
 func (r *Replica) isFitToLead() bool {
-	return !r.fitness.isStopping && !r.fitness.isIneligible && !r.isDiskSlow()
+	return !r.fitness.isStopping && !r.fitness.isIneligible && !r.isDiskSlow() && !r.isApplyStalled()
 }
 
 func (r *Replica) acceptsLeadership(m *member) bool {

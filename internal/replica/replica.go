@@ -59,7 +59,7 @@ type Config struct {
 
 	// OnCreated is called if Create is true, once the replica's initial state is durable.
 	OnCreated func()
-	// OnStatus is called after each change of GetStatus.
+	// OnStatus is called after each change of GetStatus, and ahead of it while the apply loop is stalled.
 	OnStatus func(group.Status)
 	// OnFault is called once if the application or the storage fails. The replica has then stopped.
 	OnFault func(error)
@@ -122,6 +122,7 @@ type Replica struct {
 	proposal   *proposal
 	writes     []*pendingWrite
 	fitness    fitness
+	applyProbe applyProbe
 	queueReady func()
 }
 
@@ -246,6 +247,7 @@ func (r *Replica) handleTick() {
 	}
 	r.tickCount++
 	r.checkDisk()
+	r.checkApplyLoop()
 	if r.member != nil && r.member.node != nil {
 		r.tickMember()
 		r.processReady()
@@ -270,6 +272,7 @@ func (r *Replica) publishStatus() {
 	}
 	if !isStatusEqual(status, r.publishedStatus) {
 		r.publishedStatus = status
+		r.reportStalledStatus(status)
 		published := status
 		r.config.ApplyLoop.Post(func() { r.applier.updateStatus(published) })
 	}

@@ -27,6 +27,8 @@ var faults = []fault{
 	{"power_loss_of_all", (*simulation).cutAllPower},
 	{"power_loss_during_recovery", (*simulation).interruptRecovery},
 	{"pause", (*simulation).pauseNode},
+	{"stalled_apply_loop", (*simulation).stallApplyLoop},
+	{"cold_start_without_node", (*simulation).coldStartWithoutNode},
 	{"wipe", (*simulation).wipeDisk},
 	{"old_disk", (*simulation).rollBackDisk},
 	{"old_disk_with_lagging_peers", (*simulation).rollBackDiskWithLaggingPeers},

@@ -22,6 +22,8 @@ type nemesis struct {
 	// activeCount counts the faults that have not been repaired.
 	activeCount int
 	stallRate   float64
+	// loopToStall, if set, has its next task delayed by up to maxFaultDuration.
+	loopToStall loopKey
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
 	onReceipt func()
 	rollback  rollback
@@ -53,7 +55,14 @@ func (s *simulation) injectFaults() {
 }
 
 // drawTaskDelay spares the router's loop, so that its timeouts can be checked.
-func (s *simulation) drawTaskDelay(_ *simloop.Process, loopName string) time.Duration {
+func (s *simulation) drawTaskDelay(process *simloop.Process, loopName string) time.Duration {
+	if s.nemesis.loopToStall == (loopKey{process, loopName}) {
+		s.nemesis.loopToStall = loopKey{}
+		stall := s.drawDuration(maxFaultDuration)
+		s.nemesis.activeCount++
+		s.Schedule(stall, func() { s.nemesis.activeCount-- })
+		return stall
+	}
 	if loopName != "router" && s.drawChance(s.nemesis.stallRate) {
 		s.counts[counterLoopStalled]++
 		return s.drawDuration(maxTaskStall)

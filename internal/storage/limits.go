@@ -42,10 +42,11 @@ func GetSmallLimits() Limits {
 }
 
 func (l Limits) applyDefaults() Limits {
+	logBytes := cmp.Or(l.LogBytes, 512<<20)
 	return Limits{
 		MinSegmentBytes: cmp.Or(l.MinSegmentBytes, 512<<10),
-		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, 32<<20),
-		LogBytes:        cmp.Or(l.LogBytes, 512<<20),
+		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, min(max(logBytes/16, 512<<10), 32<<20)),
+		LogBytes:        logBytes,
 		EntryCacheBytes: cmp.Or(l.EntryCacheBytes, 32<<20),
 		DirtyBytes:      cmp.Or(l.DirtyBytes, 8<<20),
 		DirtyInterval:   cmp.Or(l.DirtyInterval, 2*time.Second),
