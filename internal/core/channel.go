@@ -31,7 +31,7 @@ func (m *Machine) loadChannels() {
 			m.mismatchedPeers = append(m.mismatchedPeers, group.ID(channel.Peer))
 		}
 	}
-	m.updateUncomparedPeers()
+	m.summarizeComparisons()
 }
 
 // GetChannel returns the channel with peer, for reading, or nil if it has never been used.
@@ -107,7 +107,8 @@ func (m *Machine) BuildChannelBatch(peer group.ID, afterSequence, lastSequence u
 		Received:             channel.GetReceived(),
 		Mismatch:             channel.GetMismatch(),
 		LoggedReceiverEpoch:  channel.GetPeerEpoch(),
-		ComparisonRequested:  m.NeedsComparison(peer),
+		ComparisonRequested:  m.GetComparisonStage(peer) != StageConfirmed,
+		AllChannelsAgree:     !m.IsHalted() && !m.comparison.hasUncomparedPeer,
 	}
 	for byteCount := 0; sequence < min(sent, lastSequence) && byteCount < maxBytes; {
 		sequence++

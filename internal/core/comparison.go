@@ -1,11 +1,13 @@
 package core
 
-// A cold start may have discarded this partition's half of a transaction, and
-// also every record of the peer that holds the other half. The partition
-// therefore serves nothing until it has compared its channel with every peer.
+// A cold start may have discarded this partition's part of a transaction, and
+// also every record of the peers that hold the other parts. The partition
+// therefore serves nothing until two stages have ended with every peer:
 //
-// A peer's batch settles the comparison only if the peer has already logged
-// the new epoch: until then, its log can still accept a message of the lost history.
+//  1. Compared: both ends of the channel agree, and the peer has logged the new
+//     epoch. Until it has, its log can still accept a message of the lost history.
+//  2. Confirmed: the peer has also compared all its other channels, and has not
+//     halted. If the next partition of a route lost the attempt too, the mismatch is on one of those.
 
 import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -13,37 +15,72 @@ import (
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
-var stepChannelCompared = probe.NewStep("core.channel_compared")
+// ComparisonStage is how far the comparison with one peer has come in the current epoch.
+type ComparisonStage int
 
-// NeedsComparison reports whether the channel with peer has not been compared since the last cold start.
-func (m *Machine) NeedsComparison(peer group.ID) bool {
-	return len(m.epochs) > 0 && !m.epochs[len(m.epochs)-1].Genesis &&
-		peer != m.config.Partition && m.channels[peer].GetComparedEpoch() != m.GetEpoch()
+// The stages, in order.
+const (
+	StageUncompared ComparisonStage = iota
+	StageCompared
+	StageConfirmed
+)
+
+var stepChannelConfirmed = probe.NewStep("core.channel_confirmed")
+
+// comparisonSummary is derived from the stages of all peers.
+type comparisonSummary struct {
+	unconfirmedPeers  []group.ID
+	hasUncomparedPeer bool
 }
 
-// SettlesComparison reports whether batch ends the comparison with its sender, unless it is a mismatch.
-func (m *Machine) SettlesComparison(batch *corepb.ChannelBatch) bool {
-	return batch.LoggedReceiverEpoch == m.GetEpoch() && m.NeedsComparison(group.ID(batch.Sender))
+// GetComparisonStage returns StageConfirmed unless the current epoch began with a cold start.
+func (m *Machine) GetComparisonStage(peer group.ID) ComparisonStage {
+	switch channel := m.channels[peer]; {
+	case len(m.epochs) == 0 || m.epochs[len(m.epochs)-1].Genesis || peer == m.config.Partition:
+		return StageConfirmed
+	case channel.GetConfirmedEpoch() == m.GetEpoch():
+		return StageConfirmed
+	case channel.GetComparedEpoch() == m.GetEpoch():
+		return StageCompared
+	}
+	return StageUncompared
 }
 
-// ListUncomparedPeers returns the peers for which NeedsComparison holds, in ascending order.
-// While there is one, the leader must propose no command, query or channel message, and no replica may answer a query.
-func (m *Machine) ListUncomparedPeers() []group.ID { return m.uncomparedPeers }
+// GetBatchStage returns the stage to which batch takes its sender's comparison, unless it is a mismatch.
+func (m *Machine) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage {
+	switch {
+	case batch.LoggedReceiverEpoch != m.GetEpoch():
+		return StageUncompared
+	case !batch.AllChannelsAgree:
+		return StageCompared
+	}
+	return StageConfirmed
+}
 
-func (m *Machine) updateUncomparedPeers() {
-	m.uncomparedPeers = nil
+// ListUnconfirmedPeers returns the peers below StageConfirmed, in ascending order. While there is
+// one, the leader must propose no command, query or channel message, and no replica may answer a query.
+func (m *Machine) ListUnconfirmedPeers() []group.ID { return m.comparison.unconfirmedPeers }
+
+func (m *Machine) summarizeComparisons() {
+	summary := comparisonSummary{}
 	for peer := range group.ID(m.config.Placement.PartitionCount) {
-		if m.NeedsComparison(peer) {
-			m.uncomparedPeers = append(m.uncomparedPeers, peer)
+		if stage := m.GetComparisonStage(peer); stage != StageConfirmed {
+			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
+			summary.hasUncomparedPeer = summary.hasUncomparedPeer || stage == StageUncompared
 		}
 	}
+	m.comparison = summary
 }
 
 // recordComparison requires that batch is no mismatch.
 func (m *Machine) recordComparison(channel *corepb.Channel, batch *corepb.ChannelBatch) {
-	if m.SettlesComparison(batch) {
-		stepChannelCompared.Record()
-		channel.ComparedEpoch = m.GetEpoch()
-		m.updateUncomparedPeers()
+	stage := m.GetBatchStage(batch)
+	if stage <= m.GetComparisonStage(group.ID(channel.Peer)) {
+		return
 	}
+	if channel.ComparedEpoch = m.GetEpoch(); stage == StageConfirmed {
+		stepChannelConfirmed.Record()
+		channel.ConfirmedEpoch = m.GetEpoch()
+	}
+	m.summarizeComparisons()
 }

@@ -31,7 +31,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 		// The outcome of a lost attempt may still arrive, so its number must not be used again.
 		metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
 		m.beginReconciliation()
-		m.updateUncomparedPeers()
+		m.summarizeComparisons()
 	}
 	m.entry.seed, m.entry.seedCount = encoded, 0
 	requestHash := m.digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()

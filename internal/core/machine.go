@@ -78,7 +78,7 @@ type Machine struct {
 	channels  map[group.ID]*corepb.Channel
 	// mismatchedPeers is not empty once the partition has halted.
 	mismatchedPeers []group.ID
-	uncomparedPeers []group.ID
+	comparison      comparisonSummary
 	// outboxes is sorted by gateway.
 	outboxes []*wire.OutboxState
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
@@ -53,9 +54,9 @@ type peerChannel struct {
 	proposedAcknowledgement uint64
 	// nextMismatchTime is when a mismatch may be proposed again: apply may not have confirmed the last one.
 	nextMismatchTime time.Duration
-	// proposedEpoch and isComparisonProposed keep proposeComparison from repeating itself.
-	proposedEpoch        uint64
-	isComparisonProposed bool
+	// proposedEpoch and proposedStage keep proposeComparison from repeating itself.
+	proposedEpoch uint64
+	proposedStage core.ComparisonStage
 }
 
 func (c *peerChannel) getAcknowledgedSequence() uint64 {
@@ -154,7 +155,7 @@ func (l *leader) tickChannels() bool {
 		unacknowledged := l.getSendLimit(channel) > channel.getAcknowledgedSequence()
 		// A halted partition keeps telling its peer, until the peer has halted too.
 		unsettled := !channel.verified || unacknowledged || state.GetMismatch() && !channel.acknowledgement.GetMismatch() ||
-			!state.GetMismatch() && l.machine.NeedsComparison(channel.peer)
+			!state.GetMismatch() && l.machine.GetComparisonStage(channel.peer) != core.StageConfirmed
 		waiting = waiting || unsettled
 		switch {
 		case unsettled && (node != channel.node || l.loop.GetElapsed()-channel.progressTime > resendTimeout):
@@ -215,7 +216,7 @@ func (l *leader) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelB
 	switch {
 	case len(l.internalItems) >= maxQueuedChannelBatches:
 		return
-	case !mismatch && start <= received && end > received && len(l.machine.ListUncomparedPeers()) == 0:
+	case !mismatch && start <= received && end > received && len(l.machine.ListUnconfirmedPeers()) == 0:
 		channel.proposedSequence = end
 		l.addChannelBatch(batch)
 	case mismatch && !state.GetMismatch() && l.loop.GetElapsed() >= channel.nextMismatchTime:

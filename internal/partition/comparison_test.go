@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -82,4 +83,24 @@ func TestDeciderDoesNotAbortALostDecisionBeforeTheComparison(t *testing.T) {
 	decider.beginEpoch(2)
 	c.RunFor(5 * time.Second)
 	require.NotEqual(t, wire.Code_CODE_OK, c.call(newQuery("get:b/1:a", "b/1")).Code)
+}
+
+func TestHomeDoesNotServeIfTheNextPartitionLostTheAttemptToo(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 3)
+	entryCounts := []int{len(c.groups[0].log), len(c.groups[1].log)}
+	decider := c.groups[2]
+	c.start(c.newCommand("add:a/1:a add:b/1:a add:c/1:a", "a/1", "b/1", "c/1"))
+	require.True(t, c.RunUntil(time.Second, func() bool { return len(decider.uncommitted) > 0 }))
+	// No outcome is delivered, so both of the home's channels agree after the rollback.
+	c.getDelays = func(group.NodeID, group.ID) []time.Duration { return nil }
+	c.RunFor(10 * time.Millisecond)
+	c.requireResult("1", c.call(newQuery("get:c/1:a", "c/1")))
+	for index, entryCount := range entryCounts {
+		c.groups[index].rollBack(entryCount)
+		c.groups[index].beginEpoch(2)
+	}
+	c.getDelays = getDefaultDelays
+	c.RunFor(5 * time.Second)
+	require.False(t, c.groups[0].getLeader().machine.IsHalted())
+	c.requireNoService(0, "a/1")
 }

@@ -474,8 +474,10 @@ type ChannelBatch struct {
 	LoggedReceiverEpoch uint64 `protobuf:"varint,9,opt,name=logged_receiver_epoch,json=loggedReceiverEpoch,proto3" json:"logged_receiver_epoch,omitempty"`
 	// Set while the sender, after a cold start, waits for the receiver to log sender_epoch.
 	ComparisonRequested bool `protobuf:"varint,10,opt,name=comparison_requested,json=comparisonRequested,proto3" json:"comparison_requested,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set if the sender has not halted, and has compared all its channels since its last cold start.
+	AllChannelsAgree bool `protobuf:"varint,11,opt,name=all_channels_agree,json=allChannelsAgree,proto3" json:"all_channels_agree,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChannelBatch) Reset() {
@@ -574,6 +576,13 @@ func (x *ChannelBatch) GetLoggedReceiverEpoch() uint64 {
 func (x *ChannelBatch) GetComparisonRequested() bool {
 	if x != nil {
 		return x.ComparisonRequested
+	}
+	return false
+}
+
+func (x *ChannelBatch) GetAllChannelsAgree() bool {
+	if x != nil {
+		return x.AllChannelsAgree
 	}
 	return false
 }
@@ -1408,8 +1417,10 @@ type Channel struct {
 	Mismatch     bool           `protobuf:"varint,6,opt,name=mismatch,proto3" json:"mismatch,omitempty"`
 	// This partition's last epoch in which both ends were found to agree.
 	ComparedEpoch uint64 `protobuf:"varint,7,opt,name=compared_epoch,json=comparedEpoch,proto3" json:"compared_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Its last epoch in which the peer also reported that all its channels agree.
+	ConfirmedEpoch uint64 `protobuf:"varint,8,opt,name=confirmed_epoch,json=confirmedEpoch,proto3" json:"confirmed_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Channel) Reset() {
@@ -1487,6 +1498,13 @@ func (x *Channel) GetMismatch() bool {
 func (x *Channel) GetComparedEpoch() uint64 {
 	if x != nil {
 		return x.ComparedEpoch
+	}
+	return 0
+}
+
+func (x *Channel) GetConfirmedEpoch() uint64 {
+	if x != nil {
+		return x.ConfirmedEpoch
 	}
 	return 0
 }
@@ -1703,7 +1721,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
 	"\rChannelCursor\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xad\x03\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xdb\x03\n" +
 	"\fChannelBatch\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\rR\x06sender\x12!\n" +
 	"\fsender_epoch\x18\x02 \x01(\x04R\vsenderEpoch\x124\n" +
@@ -1715,7 +1733,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\bmismatch\x18\b \x01(\bR\bmismatch\x122\n" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
-	" \x01(\bR\x13comparisonRequested\"\x84\x01\n" +
+	" \x01(\bR\x13comparisonRequested\x12,\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\x84\x01\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcomeB\x06\n" +
@@ -1785,7 +1804,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"c\n" +
 	"\x04Hold\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptR\aattempt\x12'\n" +
-	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\"\xb3\x02\n" +
+	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\"\xdc\x02\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1d\n" +
 	"\n" +
@@ -1794,7 +1813,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\facknowledged\x18\x04 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\facknowledged\x12:\n" +
 	"\breceived\x18\x05 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\breceived\x12\x1a\n" +
 	"\bmismatch\x18\x06 \x01(\bR\bmismatch\x12%\n" +
-	"\x0ecompared_epoch\x18\a \x01(\x04R\rcomparedEpoch\"=\n" +
+	"\x0ecompared_epoch\x18\a \x01(\x04R\rcomparedEpoch\x12'\n" +
+	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\"\xdf\x01\n" +

@@ -233,6 +233,7 @@ func (m *ChannelBatch) CloneVT() *ChannelBatch {
 	r.Mismatch = m.Mismatch
 	r.LoggedReceiverEpoch = m.LoggedReceiverEpoch
 	r.ComparisonRequested = m.ComparisonRequested
+	r.AllChannelsAgree = m.AllChannelsAgree
 	if rhs := m.Messages; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -606,6 +607,7 @@ func (m *Channel) CloneVT() *Channel {
 	r.Received = m.Received.CloneVT()
 	r.Mismatch = m.Mismatch
 	r.ComparedEpoch = m.ComparedEpoch
+	r.ConfirmedEpoch = m.ConfirmedEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1143,6 +1145,16 @@ func (m *ChannelBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllChannelsAgree {
+		i--
+		if m.AllChannelsAgree {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ComparisonRequested {
 		i--
@@ -2054,6 +2066,11 @@ func (m *Channel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedEpoch))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ComparedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComparedEpoch))
 		i--
@@ -2530,6 +2547,9 @@ func (m *ChannelBatch) SizeVT() (n int) {
 	if m.ComparisonRequested {
 		n += 2
 	}
+	if m.AllChannelsAgree {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2907,6 +2927,9 @@ func (m *Channel) SizeVT() (n int) {
 	}
 	if m.ComparedEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComparedEpoch))
+	}
+	if m.ConfirmedEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4133,6 +4156,26 @@ func (m *ChannelBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ComparisonRequested = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllChannelsAgree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllChannelsAgree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6364,6 +6407,25 @@ func (m *Channel) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedEpoch", wireType)
+			}
+			m.ConfirmedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7943,6 +8005,26 @@ func (m *ChannelBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ComparisonRequested = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllChannelsAgree", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllChannelsAgree = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10144,6 +10226,25 @@ func (m *Channel) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ComparedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedEpoch", wireType)
+			}
+			m.ConfirmedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
