@@ -40,6 +40,9 @@ func (s *simulation) addToDigest(payload []byte) {
 func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
 	s := m.simulation
 	s.addToDigest(message.Payload)
+	if message.Kind == network.KindPartition {
+		s.verifyAttemptNumbers(message.Payload)
+	}
 	links, receiver := &s.links, s.machines[to-1]
 	deliver := func() { receiver.deliverInput(func() { receiver.node.Receive(m.id, message) }) }
 	scheduleLate := func() {

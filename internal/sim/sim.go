@@ -76,6 +76,8 @@ type simulation struct {
 	gateway  *simgateway.Gateway
 	nemesis  nemesis
 	workload workload
+	// attemptCommands holds the encoded command of each attempt that was sent.
+	attemptCommands map[attemptKey][]byte
 }
 
 // Run executes seed. If logOutput is not nil, it receives the faults, the
@@ -85,6 +87,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s := &simulation{
 		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
+		attemptCommands: map[attemptKey][]byte{},
 	}
 	s.logger = s.createLogger(logOutput)
 	defer func() {

@@ -33,12 +33,10 @@ func (s *simulation) verifyPromises() {
 		s.verifyClaim(c, isHalted)
 	}
 	for _, r := range s.workload.reads {
-		// Partitions that are about to halt disagree about which claims have been executed.
-		if !isHalted || r.endTime <= s.nemesis.rollback.restoreTime {
-			s.verifyRead(r)
-		}
+		s.verifyRead(r)
 	}
 	if isHalted {
+		s.verifyNoServiceBeforeHalt()
 		s.counts[counterHalt]++
 		return
 	}

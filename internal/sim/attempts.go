@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// attemptKey is all that an outcome says about the attempt that it ends.
+type attemptKey struct {
+	home   uint32
+	number uint64
+}
+
+// verifyAttemptNumbers requires that no home ever gives one number to two commands, also across a rollback.
+func (s *simulation) verifyAttemptNumbers(payload []byte) {
+	peerMessage := &corepb.PeerMessage{}
+	s.require(peerMessage.UnmarshalVTUnsafe(payload) == nil, "a partition sent a malformed message")
+	for _, encoded := range peerMessage.ChannelBatch.GetMessages() {
+		message := &corepb.ChannelMessage{}
+		s.require(message.UnmarshalVTUnsafe(encoded) == nil, "a partition sent a malformed channel message")
+		if attempt := message.GetPrepare(); attempt != nil {
+			key, command := attemptKey{attempt.Route[0], attempt.Number}, wire.Marshal(attempt.Command)
+			earlier, isUsed := s.attemptCommands[key]
+			s.require(!isUsed || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
+			s.attemptCommands[key] = command
+		}
+	}
+}
+
+// verifyNoServiceBeforeHalt requires that partitions which disagree after the rollback showed nothing of their state.
+func (s *simulation) verifyNoServiceBeforeHalt() {
+	restoreTime := s.nemesis.rollback.restoreTime
+	s.require(!slices.ContainsFunc(s.workload.reads, func(r *read) bool { return r.startTime > restoreTime }),
+		"P4: a read succeeded between the rollback and the halt")
+	s.require(!slices.ContainsFunc(s.workload.claims, func(c *claim) bool { return c.startTime > restoreTime && c.isExecuted }),
+		"P4: a claim was executed between the rollback and the halt")
+}
