@@ -3,6 +3,7 @@ package node
 import (
 	"strconv"
 
+	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/control"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
@@ -16,6 +17,7 @@ type hostedGroup struct {
 	entry       *groupEntry
 	replica     *replica.Replica
 	application group.Application
+	recorder    *export.Recorder
 	// partition is nil for the control group.
 	partition *partition.Partition
 	// isIneligible belongs to the gossiper's loop.
@@ -41,6 +43,7 @@ func (n *Node) createGroup(entry *groupEntry) *hostedGroup {
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
 	})}
+	defer hosted.attachRecorder(applyLoop, state)
 	if entry.id == group.ControlID {
 		application := control.New(control.Config{
 			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.replica,

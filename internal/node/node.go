@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/clockguard"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/execution"
@@ -67,6 +68,7 @@ type Node struct {
 	catalogs   *catalogKeeper
 	guard      *clockguard.Guard
 	dispatcher *executor.Dispatcher
+	exports    *export.Service
 	// hosted is indexed like directory; nil where the node has no replica.
 	hosted []*hostedGroup
 
@@ -86,6 +88,7 @@ func New(configuration Config) (*Node, error) {
 	}
 	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster)}
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
+	n.exports = n.createExportService()
 	n.createGossiper()
 	n.catalogs.adopt(cachedCatalog)
 	return n, nil

@@ -16,6 +16,7 @@ import (
 type applier struct {
 	replica     *Replica
 	application group.Application
+	observer    Observer // May be nil.
 	status      atomic.Pointer[group.Status]
 	// isStateWrong is true from Rebuild until the state is replaced. Entries are skipped meanwhile.
 	isStateWrong bool
@@ -78,6 +79,9 @@ func (a *applier) restore(appliedIndex uint64) {
 		return
 	}
 	a.isStateWrong = false
+	if a.observer != nil {
+		a.observer.ObserveRestore()
+	}
 	if err := errors.Join(a.application.Restore(appliedIndex), a.replica.config.State.Err()); err != nil {
 		a.fail(fmt.Errorf("restore state at index %d: %w", appliedIndex, err))
 	}
@@ -112,6 +116,9 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 		return err
 	}
 	state.FinishEntry(storage.Position{Index: committed.Index, Term: committed.Term})
+	if a.observer != nil {
+		a.observer.ObserveEntry(committed)
+	}
 	return nil
 }
 

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/control/controlpb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// RestoredPartition is a partition's state after a restore.
+type RestoredPartition interface {
+	ListStagedVersions() []*wire.ModuleVersion
+	GetActivation(module string) *wire.ActivateModule
+	ReadCompressedArtifact(codeHash []byte) []byte
+}
+
+// RestoreOptions is the argument of RestoreState.
+type RestoreOptions struct {
+	// Store and the Entries after it give a state of the control group that is older than that of every partition.
+	Store      kv.Store
+	Entries    []group.Entry
+	Partitions []RestoredPartition
+	// UnixNanos dates the versions that only the partitions know.
+	UnixNanos int64
+}
+
+// RestoreState prepares a backed-up state for a new cluster, offline. The
+// control group's log is not archived, so the partitions may know later
+// deployments: their versions enter the catalog, and the newest activation of
+// each module becomes a pending deployment, which the first leader completes.
+func RestoreState(options RestoreOptions) error {
+	m := &machine{store: options.Store}
+	if err := m.load(); err != nil {
+		return err
+	}
+	for _, entry := range options.Entries {
+		if entry.Epoch == nil && entry.Data == nil {
+			continue
+		}
+		if err := m.apply(entry); err != nil {
+			return err
+		}
+	}
+	for _, partition := range options.Partitions {
+		for _, version := range partition.ListStagedVersions() {
+			version.DeployedUnixNanos = options.UnixNanos
+			m.addVersion(version)
+		}
+	}
+	for _, module := range m.catalog.Modules {
+		m.resumeNewestActivation(module, options.Partitions)
+	}
+	m.state.Catalog = wire.Marshal(m.catalog)
+	m.store.Set(stateKey, wire.Marshal(m.state))
+	return m.store.Err()
+}
+
+// addVersion adds version to the catalog unless it is there.
+func (m *machine) addVersion(version *wire.ModuleVersion) {
+	module := m.findModule(version.Manifest.Module)
+	if module == nil {
+		module = &wire.CatalogModule{Name: version.Manifest.Module}
+		m.catalog.Modules = append(m.catalog.Modules, module)
+	}
+	if !hasVersion(module, version.CodeHash) {
+		module.Versions = append(module.Versions, version)
+	}
+}
+
+func (m *machine) resumeNewestActivation(module *wire.CatalogModule, partitions []RestoredPartition) {
+	isBefore := func(epoch, index uint64, activation *wire.ActivateModule) bool {
+		return cmp.Or(cmp.Compare(epoch, activation.GetControlEpoch()), cmp.Compare(index, activation.GetControlIndex())) < 0
+	}
+	var (
+		newest *wire.ActivateModule
+		source RestoredPartition
+	)
+	for _, partition := range partitions {
+		if activation := partition.GetActivation(module.Name); isBefore(newest.GetControlEpoch(), newest.GetControlIndex(), activation) {
+			newest, source = activation, partition
+		}
+	}
+	// The control group already knows every deployment up to its own position.
+	if !isBefore(m.catalog.Epoch, m.catalog.LogIndex, newest) {
+		return
+	}
+	m.state.Pending = slices.DeleteFunc(m.state.Pending, func(pending *controlpb.PendingDeployment) bool {
+		if pending.Module == module.Name {
+			m.store.Delete(getArtifactKey(pending.OperationId))
+		}
+		return pending.Module == module.Name
+	})
+	operationID := sha256.Sum256(fmt.Appendf(nil, "restore %s %d %d", module.Name, newest.ControlEpoch, newest.ControlIndex))
+	pending := &controlpb.PendingDeployment{OperationId: operationID[:operationIDBytes], Module: module.Name, CodeHash: bytes.Clone(newest.CodeHash)}
+	m.state.Pending = append(m.state.Pending, pending)
+	m.store.Set(getArtifactKey(pending.OperationId), source.ReadCompressedArtifact(newest.CodeHash))
+}

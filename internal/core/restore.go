@@ -1,0 +1,27 @@
+package core
+
+import (
+	"bytes"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// ListStagedVersions returns every staged version, in order of code hash. Check Err afterwards.
+func (m *Machine) ListStagedVersions() []*wire.ModuleVersion {
+	var versions []*wire.ModuleVersion
+	m.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, value []byte) bool {
+		version := &wire.ModuleVersion{CodeHash: bytes.Clone(key[1:]), Manifest: &wire.Manifest{}}
+		m.decodeRecord(key, value, version.Manifest)
+		versions = append(versions, version)
+		return true
+	})
+	return versions
+}
+
+// GetActivation returns the activation of module's current version, for reading, or nil.
+func (m *Machine) GetActivation(module string) *wire.ActivateModule { return m.modules.active[module] }
+
+// ReadCompressedArtifact returns nil if codeHash is not staged. Check Err afterwards.
+func (m *Machine) ReadCompressedArtifact(codeHash []byte) []byte {
+	return m.store.Get(makeArtifactKey(codeHash))
+}

@@ -1,0 +1,44 @@
+package node
+
+import (
+	"encoding/json"
+
+	"github.com/nivara-health/quorate/internal/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/backup/export"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Export performs one step of a backup on this node's own replica. It calls
+// respond once, from any goroutine, unless the process stops.
+func (n *Node) Export(request *backuppb.ExportRequest, respond func(*backuppb.ExportResponse)) {
+	n.exports.Handle(request, respond)
+}
+
+func (n *Node) createExportService() *export.Service {
+	return export.NewService(export.Config{
+		Loop: n.config.Runtime.NewLoop("export"), BlockBytes: n.config.SnapshotChunkBytes,
+		FindRecorder: func(id group.ID) *export.Recorder {
+			if hosted := n.findHosted(id); hosted != nil {
+				return hosted.recorder
+			}
+			return nil
+		},
+		Describe: func() (*backuppb.ExportResponse, error) {
+			clusterConfig, err := json.Marshal(n.config.Cluster)
+			return &backuppb.ExportResponse{ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe())}, err
+		},
+	})
+}
+
+// attachRecorder requires that the replica has not started.
+func (h *hostedGroup) attachRecorder(applyLoop loop.Loop, state *storage.State) {
+	recorderConfig := export.RecorderConfig{Loop: applyLoop, State: state, Replica: h.replica}
+	if h.partition != nil {
+		recorderConfig.GetPartitionStatus = h.partition.GetMachineStatus
+	}
+	h.recorder = export.NewRecorder(recorderConfig)
+	h.replica.SetObserver(h.recorder)
+}

@@ -1,0 +1,5 @@
+package replica
+
+// GetFirstTerm returns the first Raft term of an epoch. A group whose log ends
+// in that term begins its next epoch with a greater ID.
+func GetFirstTerm(epochID uint64) uint64 { return epochID << epochShift }
