@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
@@ -131,8 +133,10 @@ func (i *instance) startNode() error {
 
 func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	metrics := newMetrics(i.node, i.transport, i.store)
+	tokenHash, _ := hex.DecodeString(i.config.TokenHash)
 	clientServer := server.New(server.Config{
-		Backend: metrics, NodeID: i.config.ID, TokenHash: i.config.TokenHash, Metrics: metrics.newHandler(i.listHostCollectors()...), Logger: i.logger,
+		Backend: metrics, NodeID: i.config.ID, Credentials: access.NewRegistry(tokenHash), Profiler: i.createProfiler(),
+		Metrics: metrics.newHandler(i.listHostCollectors()...), Logger: i.logger,
 	})
 	httpServer := &http.Server{Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)
@@ -164,10 +168,17 @@ func (i *instance) createHandler(clientServer *server.Server) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", clientServer)
 	mux.Handle(transport.Path, i.transport)
-	if i.config.EnableProfiling {
-		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-			mux.Handle("/debug/pprof/"+path, clientServer.Authenticate(handler))
-		}
+	return mux
+}
+
+// createProfiler returns nil unless profiling is enabled.
+func (i *instance) createProfiler() http.Handler {
+	if !i.config.EnableProfiling {
+		return nil
+	}
+	mux := http.NewServeMux()
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("/debug/pprof/"+path, handler)
 	}
 	return mux
 }

@@ -26,6 +26,9 @@ func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem
 		return nil, failure
 	}
 	proof := response.GetProof()
+	if failure := s.authorizeCodeHash(r.Context(), proof.GetCodeHash()); failure != nil {
+		return nil, failure
+	}
 	return client.Proof{
 		Partition: int(proof.GetPartition()), LeafIndex: proof.GetLeafIndex(), TreeSize: proof.GetTreeSize(), Leaf: proof.GetLeaf(),
 		CodeHash: convertHash(proof.GetCodeHash()), AuditRoot: convertHash(proof.GetAuditRoot()),

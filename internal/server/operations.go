@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"math"
 	"net/http"
@@ -57,11 +58,16 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 	if input.failure != nil {
 		return nil, input.failure
 	}
+	if failure := s.authorizeArtifact(r.Context(), artifact); failure != nil {
+		return nil, failure
+	}
+	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
 	response, failure := s.execute(r.Context(), request, deployTimeout)
 	if failure != nil {
 		return nil, failure
 	}
+	describeAction(r, "code hash %x", response.CodeHash)
 	s.refreshCatalog(r.Context())
 	return map[string]any{"code_hash": convertHash(response.CodeHash)}, nil
 }
@@ -131,6 +137,7 @@ func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (an
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED {
 		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined or retry_callback")
 	}
+	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, operation.Gateway, operation.Sequence)
 	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
 	if failure != nil {
 		return nil, failure
@@ -149,7 +156,6 @@ func (s *Server) postForceRecovery(_ http.ResponseWriter, r *http.Request) (any,
 	if err := s.backend.ForceRecovery(id); err != nil {
 		return nil, newInvalidRequest("%v", err)
 	}
-	s.logger.Warn("operator forced recovery", "group", id)
 	return struct{}{}, nil
 }
 
@@ -157,6 +163,5 @@ func (s *Server) postConfirmClock(http.ResponseWriter, *http.Request) (any, *pro
 	if err := s.backend.ConfirmClock(); err != nil {
 		return nil, newInvalidRequest("%v", err)
 	}
-	s.logger.Warn("operator confirmed the clock")
 	return struct{}{}, nil
 }

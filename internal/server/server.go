@@ -6,9 +6,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
-	"encoding/hex"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -17,13 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
+	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
-	"github.com/nivara-health/quorate/internal/wire/wireconnect"
 )
 
 const modulesPath = "/v1/modules"
@@ -47,28 +41,34 @@ type Backend interface {
 
 // Config configures a Server.
 type Config struct {
-	Backend Backend
-	NodeID  group.NodeID
-	// TokenHash is the SHA-256 hash of the bearer token, in hexadecimal.
-	TokenHash string
-	// Metrics serves /metrics, if it is set.
-	Metrics http.Handler
-	Logger  *slog.Logger
+	Backend     Backend
+	NodeID      group.NodeID
+	Credentials *access.Registry
+	// Without Actions, operator actions are only logged.
+	Actions ActionLog
+	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
+	Metrics, Profiler http.Handler
+	Logger            *slog.Logger
 }
 
 // Server is the http.Handler of a node's clients.
 type Server struct {
-	backend   Backend
-	nodeID    group.NodeID
-	tokenHash []byte
-	logger    *slog.Logger
-	mux       *http.ServeMux
+	backend     Backend
+	nodeID      group.NodeID
+	credentials *access.Registry
+	actions     ActionLog
+	logger      *slog.Logger
+	router      http.Handler
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// reservedBytes is the memory charged to unfinished HTTP requests.
 	reservedBytes atomic.Int64
 	streamCount   atomic.Int32
+	// mergedCatalog is the last catalog whose credentials were merged.
+	mergedCatalog atomic.Pointer[catalog.Catalog]
+
+	unauthenticatedCount, forbiddenCount atomic.Uint64
 }
 
 // endpoint returns the JSON document of a successful request: encoded, or as a Go value.
@@ -77,37 +77,13 @@ type endpoint func(w http.ResponseWriter, r *http.Request) (any, *problem)
 // methods holds one path's endpoints by HTTP method.
 type methods map[string]endpoint
 
-// New returns a Server. With a malformed TokenHash it refuses every token.
+// New returns a Server.
 func New(config Config) *Server {
-	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default()), mux: http.NewServeMux()}
-	s.tokenHash, _ = hex.DecodeString(config.TokenHash)
+	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
+	s.credentials, s.actions = config.Credentials, config.Actions
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
-	s.mux.Handle("/healthz", methods{http.MethodGet: getHealth})
-	s.mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
-	for pattern, handler := range map[string]methods{
-		"/v1/commands/{module}/{handler}":                {http.MethodPost: s.postCommand},
-		"/v1/queries/{module}/{handler}":                 {http.MethodPost: s.postQuery},
-		"/v1/partitions/{partition}/proofs/{leaf_index}": {http.MethodGet: s.getProof},
-		"/v1/partitions/{partition}/root":                {http.MethodGet: s.getRoot},
-		"/v1/partitions/{partition}/effects":             {http.MethodGet: s.getEffects, http.MethodPost: s.postEffectOperation},
-		"/v1/status":                                     {http.MethodGet: s.getStatus},
-		modulesPath:                                      {http.MethodGet: s.getModules, http.MethodPost: s.postModule},
-		"/v1/groups/{partition}/force-recovery":          {http.MethodPost: s.postForceRecovery},
-		"/v1/clock/confirm":                              {http.MethodPost: s.postConfirmClock},
-	} {
-		s.mux.Handle(pattern, s.Authenticate(s.limitMemory(handler)))
-	}
-	_, service := wireconnect.NewQuorateServiceHandler(streamService{s}, connect.WithCodec(protocol.Codec{}),
-		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(protocol.MaxRequestBatchBytes))
-	s.mux.Handle(wireconnect.QuorateServiceDescribeProcedure, s.Authenticate(service))
-	s.mux.Handle(wireconnect.QuorateServiceStreamProcedure, s.Authenticate(service))
-	if config.Metrics != nil {
-		s.mux.Handle("/metrics", s.Authenticate(config.Metrics))
-	}
-	s.mux.Handle("/", s.Authenticate(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		newProblem(wire.Code_CODE_NOT_FOUND, "no route matches the request's path").write(w)
-	})))
+	s.router = s.newRouter(config)
 	return s
 }
 
@@ -128,25 +104,11 @@ func ConfigureHTTPServer(httpServer *http.Server) {
 }
 
 // ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.mux.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.router.ServeHTTP(w, r) }
 
 // Close makes each stream refuse new requests, and end once it has answered the
 // others. It returns at once; http.Server.Shutdown then waits for the streams.
 func (s *Server) Close() { s.cancel() }
-
-// Authenticate passes to next only the requests with the cluster's bearer token.
-func (s *Server) Authenticate(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		hash := sha256.Sum256([]byte(token))
-		if !strings.EqualFold(scheme, "Bearer") || subtle.ConstantTimeCompare(hash[:], s.tokenHash) != 1 {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			newProblem(wire.Code_CODE_UNAUTHENTICATED, "header Authorization must hold the cluster's bearer token").write(w)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}
 
 func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	serve := m[r.Method]

@@ -46,7 +46,7 @@ func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 	if s.streamCount.Add(1) > maxStreams || s.lifetime.Err() != nil {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, maxStreams))
 	}
-	current := &stream{server: s.Server, batches: batches, wakeup: make(chan struct{}, 1)}
+	current := &stream{server: s.Server, batches: batches, tokenHash: getCredential(ctx).TokenHash, wakeup: make(chan struct{}, 1)}
 	current.drained.L = &current.mutex
 	defer context.AfterFunc(s.lifetime, func() { current.stop(errStopping) })()
 	defer current.discardResponses()
@@ -59,8 +59,9 @@ var errStopping = connect.NewError(connect.CodeUnavailable, errors.New("node is 
 
 // stream is one client's stream, with a receiving and a sending goroutine.
 type stream struct {
-	server  *Server
-	batches *batchStream
+	server    *Server
+	batches   *batchStream
+	tokenHash []byte
 	// wakeup tells the sender that queue or stopReason has changed.
 	wakeup chan struct{}
 
@@ -84,16 +85,17 @@ func (s *stream) receiveBatches() error {
 		if err != nil {
 			return err
 		}
+		credential := s.server.findValidCredential(s.tokenHash)
 		for _, request := range batch.Requests {
-			s.handleRequest(request)
+			s.handleRequest(credential, request)
 		}
 	}
 }
 
-func (s *stream) handleRequest(request *wire.Request) {
+func (s *stream) handleRequest(credential *wire.Credential, request *wire.Request) {
 	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
 	respond := func(response *wire.Response) { s.queueResponse(tag, size, isCommand, response) }
-	if refusal := cmp.Or(s.admitRequest(size), validateRequest(request)); refusal != nil {
+	if refusal := cmp.Or(s.admitRequest(size), validateRequest(request), s.server.authorizeStreamRequest(credential, request)); refusal != nil {
 		respond(refusal)
 		return
 	}

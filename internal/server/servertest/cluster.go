@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/group"
@@ -56,8 +57,11 @@ func StartCluster(t testing.TB, nodeCount int) *Cluster {
 		require.NoError(t, err)
 		node := &Node{URL: "http://" + listener.Addr().String(), cluster: cluster}
 		node.Catalog.Store(cluster.Catalog.Load())
+		tokenHash := sha256.Sum256([]byte(Token))
+		node.Credentials = access.NewRegistry(tokenHash[:])
+		node.Credentials.Merge(nil)
 		node.Server = server.New(server.Config{
-			Backend: node, NodeID: group.NodeID(index + 1), TokenHash: fmt.Sprintf("%x", sha256.Sum256([]byte(Token))),
+			Backend: node, NodeID: group.NodeID(index + 1), Credentials: node.Credentials,
 			Metrics: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
 			Logger:  slog.New(slog.DiscardHandler),
 		})
@@ -87,7 +91,8 @@ func (c *Cluster) GetURLs() (urls []string) {
 
 // process is a node's server.
 type process struct {
-	Server *server.Server
+	Server      *server.Server
+	Credentials *access.Registry
 
 	httpServer http.Server
 	pause      sync.RWMutex

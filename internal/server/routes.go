@@ -1,0 +1,114 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/nivara-health/quorate/internal/access"
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/internal/wire/wireconnect"
+)
+
+// route is one endpoint, with the role that a token needs for it.
+type route struct {
+	// pattern is "METHOD /path".
+	pattern string
+	role    access.Role
+	serve   endpoint
+}
+
+// listClusterRoutes returns the routes that concern the whole cluster. Except
+// for access.RoleAny, they refuse a token that is limited to some modules.
+func (s *Server) listClusterRoutes() []route {
+	return []route{
+		{"GET /v1/status", access.RoleAny, s.getStatus},
+		{"GET " + modulesPath, access.RoleAny, s.getModules},
+		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
+		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
+		{"POST /v1/groups/{partition}/force-recovery", access.RoleAdmin, s.postForceRecovery},
+		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
+	}
+}
+
+// listModuleRoutes returns the routes that accept a token that is limited to some modules.
+// A {module} in the path is checked for them; any other must call authorizeModule itself.
+func (s *Server) listModuleRoutes() []route {
+	return []route{
+		{"POST /v1/commands/{module}/{handler}", access.RoleSubmit, s.postCommand},
+		{"POST /v1/queries/{module}/{handler}", access.RoleRead, s.postQuery},
+		{"POST " + modulesPath, access.RoleDeploy, s.postModule},
+		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
+		// A root covers all modules, and reveals nothing about any.
+		{"GET /v1/partitions/{partition}/root", access.RoleAudit, s.getRoot},
+	}
+}
+
+// newRouter is the only place that has the multiplexer, so every route passes through authorize.
+func (s *Server) newRouter(config Config) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/healthz", methods{http.MethodGet: getHealth})
+	mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
+
+	paths := map[string]methods{}
+	addRoutes := func(routes []route, allowsScopedToken bool) {
+		for _, added := range routes {
+			method, path, _ := strings.Cut(added.pattern, " ")
+			if paths[path] == nil {
+				paths[path] = methods{}
+				mux.Handle(path, s.authenticate(s.limitMemory(paths[path])))
+			}
+			paths[path][method] = s.guardRoute(added, allowsScopedToken)
+		}
+	}
+	addRoutes(s.listClusterRoutes(), false)
+	addRoutes(s.listModuleRoutes(), true)
+
+	// A stream checks the role and the module of each request.
+	_, service := wireconnect.NewQuorateServiceHandler(streamService{s}, connect.WithCodec(protocol.Codec{}),
+		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(protocol.MaxRequestBatchBytes))
+	mux.Handle(wireconnect.QuorateServiceDescribeProcedure, s.guardHandler(access.RoleAny, service))
+	mux.Handle(wireconnect.QuorateServiceStreamProcedure, s.guardHandler(access.RoleAny, service))
+	if config.Metrics != nil {
+		mux.Handle("/metrics", s.guardHandler(access.RoleMonitor, config.Metrics))
+	}
+	if config.Profiler != nil {
+		mux.Handle("/debug/pprof/", s.guardHandler(access.RoleAdmin, config.Profiler))
+	}
+	mux.Handle("/", s.guardHandler(access.RoleAny, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		newProblem(wire.Code_CODE_NOT_FOUND, "no route matches the request's path").write(w)
+	})))
+	return mux
+}
+
+// guardRoute adds authorization to a route, and auditing if it is an operator's action.
+func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
+	isRead := strings.HasPrefix(guarded.pattern, http.MethodGet)
+	if !slices.Contains(access.Roles, guarded.role) && (guarded.role != access.RoleAny || !isRead) {
+		panic(fmt.Sprintf("route %s has role %q, expected one of %v", guarded.pattern, guarded.role, access.Roles))
+	}
+	serve := guarded.serve
+	if !isRead && guarded.role != access.RoleSubmit && guarded.role != access.RoleRead {
+		serve = s.auditEndpoint(serve)
+	}
+	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
+		if failure := s.authorize(r, guarded.role, allowsScopedToken); failure != nil {
+			return nil, failure
+		}
+		return serve(w, r)
+	}
+}
+
+func (s *Server) guardHandler(role access.Role, next http.Handler) http.Handler {
+	return s.authenticate(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if failure := s.authorize(r, role, false); failure != nil {
+			failure.write(w)
+			return
+		}
+		next.ServeHTTP(w, r)
+	}))
+}
