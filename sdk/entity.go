@@ -14,6 +14,7 @@ type EntityType struct {
 	name    string
 	tables  []guest.Table
 	effects []guest.Effect
+	timers  []string
 	// err is the first error among the declarations of its tables and effects.
 	err error
 }

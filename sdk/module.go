@@ -31,6 +31,8 @@ type Module struct {
 	EntityTypes []*EntityType
 	// Handlers lists the results of [Command], [Query] and [Effect.Callback].
 	Handlers []Handler
+	// Targets lists every command that the handlers send, also through a [Timer].
+	Targets []AnyTarget
 }
 
 // Register makes module the one that this binary exports. Call it once, from
@@ -68,6 +70,11 @@ func (b *programBuilder) addModule(module *Module) error {
 			return wrapError("handler", handler.compiled.Name, err)
 		}
 	}
+	for _, target := range module.Targets {
+		if err := b.addTarget(target); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -90,6 +97,11 @@ func (b *programBuilder) addEntityType(entityType *EntityType) error {
 	for _, table := range entityType.tables {
 		if err := b.reserveName("table "+entityType.name, table.Name); err != nil {
 			return wrapError("table", table.Name, err)
+		}
+	}
+	for _, timer := range entityType.timers {
+		if err := b.reserveName("timer "+entityType.name, timer); err != nil {
+			return wrapError("timer", timer, err)
 		}
 	}
 	for _, effect := range entityType.effects {

@@ -6,15 +6,16 @@ import (
 
 	"github.com/nivara-health/quorate/sdk/internal/codec"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 // MaxKeyBytes bounds a row key and a business key.
-const MaxKeyBytes = 512
+const MaxKeyBytes = limits.MaxKeyBytes
 
 // Row counts of one [Table.Scan].
 const (
 	DefaultScanLimit = 100
-	MaxScanLimit     = 1000
+	MaxScanLimit     = limits.MaxScanRowCount
 )
 
 // UnknownFields must be embedded in every struct that is stored in a row. It

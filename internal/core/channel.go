@@ -201,6 +201,8 @@ func (m *Machine) applyMessage(encoded []byte) {
 		m.applyPrepare(message.GetPrepare())
 	case err == nil && message.GetOutcome() != nil:
 		m.applyOutcome(message.GetOutcome())
+	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
+		m.queueSend(message.GetSend())
 	default:
 		m.recordFault(fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.appliedIndex))
 	}

@@ -100,16 +100,20 @@ func (m *Machine) beginCall(command *wire.Command, identity requestIdentity) Res
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
+	return m.runCall(&resolved, identity)
+}
+
+func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 	attempt := &corepb.Attempt{}
 	if m.areAllLocal(resolved.declared[1:]) {
 		seed := m.deriveSeed()
-		outcome := m.execute(&resolved, nil, m.metadata.LogUnixNanos, seed)
+		outcome := m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-			return m.finishCall(&resolved, identity, outcome, seed, m.workspace.lockedEntity)
+			return m.finishCall(resolved, identity, outcome, seed, m.workspace.lockedEntity)
 		}
 		attempt.Discovered, attempt.FirstRun = []*corepb.Read{outcome.MissingRead}, outcome.MissingReadRun
 	}
-	return m.beginAttempt(&resolved, identity, attempt)
+	return m.beginAttempt(resolved, identity, attempt)
 }
 
 // finishCall turns the final outcome of a call into its answer, on the home partition.

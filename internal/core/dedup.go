@@ -91,8 +91,9 @@ func (m *Machine) findEarlierResult(identity requestIdentity) (Result, bool) {
 }
 
 // isBeforeFence reports whether a command with id may have run in history that this partition has lost.
+// A sent command must run in the history that remains.
 func (m *Machine) isBeforeFence(id []byte) bool {
-	return isStampedBefore(id, m.metadata.FenceUnixNanos)
+	return isStampedBefore(id, m.metadata.FenceUnixNanos) && !isSent(id)
 }
 
 func refuseIDConflict() Result {

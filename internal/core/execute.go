@@ -56,6 +56,7 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 		outcome.Rejection = returned.Rejection
 	default:
 		outcome.Result, outcome.Writes, outcome.Intents = returned.Result, space.writes, space.intents
+		outcome.Sends = space.sends
 	}
 	return outcome
 }

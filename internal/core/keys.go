@@ -26,6 +26,7 @@ const (
 	positionsKey   = 'p' // -> session vector
 	messagePrefix  = 'q' // peer, sequence -> StoredMessage
 	rowPrefix      = 'r' // entity, 0, table, 0, row key -> rowFormat, row
+	sendPrefix     = 's' // due time, command ID -> Send
 	callbackPrefix = 'w' // entity, 0, key of a parked intent -> that key
 )
 

@@ -48,6 +48,10 @@ func (m *Machine) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	for _, intent := range outcome.GetIntents() {
 		m.digester.AddString(intent.Key).AddString(intent.Gateway).AddBytes(intent.Payload)
 	}
+	for _, send := range outcome.GetSends() {
+		command := send.Command
+		m.digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).AddBytes(command.Payload)
+	}
 	leaf.ChangeDigest = m.digester.Sum()
 
 	if leafHash := outcome.GetDeciderLeafHash(); len(leafHash) > 0 {
@@ -74,6 +78,9 @@ func (m *Machine) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafInd
 	}
 	for _, intent := range outcome.GetIntents() {
 		m.addIntent(intent, codeHash, leafIndex)
+	}
+	for _, send := range outcome.GetSends() {
+		m.queueSend(send)
 	}
 }
 

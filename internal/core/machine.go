@@ -177,6 +177,7 @@ func (m *Machine) applyItems(data []byte) {
 	for _, item := range entry.Items {
 		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item))
 	}
+	m.deliverDueSends()
 }
 
 func (m *Machine) applyItem(item *corepb.Item) Result {
@@ -246,6 +247,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		LockCount:           uint64(len(m.holds.lockedEntities)),
 		LockedEntityTypes:   m.listLockedEntityTypes(),
 		PendingAttemptCount: uint64(m.holds.homeCount),
+		Sends:               m.metadata.Sends.CloneVT(),
 		ActiveCodeHashes:    map[string][]byte{},
 	}
 	for _, outbox := range m.outboxes {

@@ -11,6 +11,9 @@ import (
 // checkActiveHandler applies the rules that only the home's active version can:
 // the sender may have encoded command with a catalog of any age.
 func (m *Machine) checkActiveHandler(command *wire.Command, handler *schema.Handler) Result {
+	if handler.HiddenFromClients {
+		return refuse(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name)
+	}
 	err := handler.CheckPresence(command.FieldPresence)
 	if err == nil {
 		return Result{}

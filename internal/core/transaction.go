@@ -210,6 +210,11 @@ func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *core
 			share.Intents = append(share.Intents, intent)
 		}
 	}
+	for _, send := range outcome.Sends {
+		if m.getPartition(send.Entity) == partition {
+			share.Sends = append(share.Sends, send)
+		}
+	}
 	return share
 }
 
@@ -248,6 +253,9 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 	if group.ID(outcome.Home) == m.config.Partition {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
 		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
+		if isSent(attempt.Command.Id) {
+			m.settleSend(&corepb.Send{Command: attempt.Command, AcceptingCodeHash: attempt.CodeHash}, completion.Result)
+		}
 	} else if len(outcome.DeciderLeafHash) > 0 {
 		m.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash, requestHash: held.identity.requestHash,

@@ -11,20 +11,18 @@ import (
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
-// Limits of one handler run. None depends on placement, so neither does a result.
 const (
-	maxEntityCount = 16
-	// maxUndeclaredReadCount bounds the reads that could each cost another
-	// attempt: those that are not declared and not on the last declared entity.
-	maxUndeclaredReadCount = 64
-	maxRowKeyBytes         = 512
-	maxValueBytes          = 256 << 10
-	maxScanRowCount        = 1000
-	maxReadBytes           = 4 << 20
-	maxWrittenBytes        = 4 << 20
-	maxIntentCount         = 64
+	maxEntityCount         = limits.MaxEntityCount
+	maxUndeclaredReadCount = limits.MaxUndeclaredReadCount
+	maxRowKeyBytes         = limits.MaxKeyBytes
+	maxValueBytes          = limits.MaxValueBytes
+	maxScanRowCount        = limits.MaxScanRowCount
+	maxReadBytes           = limits.MaxReadBytes
+	maxWrittenBytes        = limits.MaxWrittenBytes
+	maxIntentCount         = limits.MaxIntentCount
 	effectKeyHashBytes     = 20
 )
 
@@ -50,6 +48,7 @@ type workspace struct {
 	writes       []*corepb.Row
 	writeIndexes map[string]int
 	intents      []*wire.Intent
+	sends        []*corepb.Send
 
 	undeclaredReadCount, readBytes, writtenBytes int
 

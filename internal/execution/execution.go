@@ -2,7 +2,10 @@
 // that runs handlers.
 package execution
 
-import "github.com/nivara-health/quorate/internal/wire"
+import (
+	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/sdk/limits"
+)
 
 // Rejection codes of the runtime. They are committed results, like a handler's own.
 const (
@@ -15,7 +18,7 @@ const (
 )
 
 // MaxResultBytes bounds a handler's result.
-const MaxResultBytes = 1 << 20
+const MaxResultBytes = limits.MaxResultBytes
 
 // Invocation is the whole input of a handler, apart from what it reads from its Host.
 type Invocation struct {

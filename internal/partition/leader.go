@@ -92,6 +92,7 @@ func (l *leader) addInternalItem(item *corepb.Item) {
 }
 
 func (l *leader) proposeEntries() {
+	defer l.proposeDueSends()
 	for !l.isStopped() && len(l.proposals) < maxProposalsInFlight && !l.status.HandingOver {
 		l.shedQueuedRequests()
 		if len(l.internalItems) == 0 && l.admission.isEmpty() || !l.proposeEntry() {
@@ -165,6 +166,7 @@ func (l *leader) proposeHousekeeping() {
 		return
 	}
 	l.proposeAcknowledgements()
+	l.proposeDueSends()
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
 	if len(l.proposals) == 0 && l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval {
 		l.proposeEntry()

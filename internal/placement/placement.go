@@ -9,10 +9,11 @@ import (
 	"unicode/utf8"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 // MaxEntityIDBytes bounds an entity's ID.
-const MaxEntityIDBytes = 256
+const MaxEntityIDBytes = limits.MaxEntityIDBytes
 
 // FormatEntity returns the name of an entity, "type:id".
 func FormatEntity(entityType, id string) string { return entityType + ":" + id }

@@ -51,6 +51,9 @@ var abiFunctions = map[string]hostFunction{
 	"put":          {"iiiiiiii:", (*instance).handlePut},
 	"delete":       {"iiiiii:", (*instance).handleDelete},
 	"emit":         {"iiiiiiii:", (*instance).handleEmit},
+	"send":         {"iiii:", (*instance).handleSend},
+	"set_timer":    {"iiiiiiiiI:", (*instance).handleSetTimer},
+	"cancel_timer": {"iiii:i", (*instance).handleCancelTimer},
 	"log":          {"ii:", (*instance).handleLog},
 	"finish":       {"iiiii:", (*instance).handleFinish},
 }

@@ -1,28 +1,44 @@
 package schema
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// CheckCompatibility returns an error if candidate is invalid, or if deploying
-// it could break a retry, a stored row or a pending intent of any version in catalog.
+// CheckCompatibility returns an error if candidate is invalid, or if deploying it could break a retry,
+// a stored row or a pending intent of any version in catalog, or a client or send of an active one.
 func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 	module, err := Compile(candidate)
 	if err != nil {
 		return err
 	}
 	for _, deployed := range catalog.GetModules() {
-		check := module.checkOwnership
-		if deployed.Name == candidate.Module {
-			check = module.checkEarlierVersion
-		}
 		for _, version := range deployed.Versions {
-			if err := check(version.Manifest); err != nil {
+			if deployed.Name == candidate.Module {
+				err = module.checkEarlierVersion(version.Manifest, bytes.Equal(version.CodeHash, deployed.ActiveCodeHash))
+			} else {
+				err = module.checkOwnership(version.Manifest)
+			}
+			if err != nil {
 				return fmt.Errorf("incompatible with version %.6x of module %s: %w", version.CodeHash, deployed.Name, err)
 			}
+		}
+	}
+	return CheckRollback(catalog, candidate)
+}
+
+// CheckRollback is CheckCompatibility for a version in catalog. Every later version has been checked
+// against it, and their pending intents and sends fall back on their own code, so only other modules can object.
+func CheckRollback(catalog *wire.Catalog, candidate *wire.Manifest) error {
+	for _, deployed := range catalog.GetModules() {
+		if deployed.Name == candidate.Module {
+			continue
+		}
+		if err := checkSends(candidate, deployed); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -42,10 +58,10 @@ func (m *Module) checkOwnership(other *wire.Manifest) error {
 	return nil
 }
 
-func (m *Module) checkEarlierVersion(earlier *wire.Manifest) error {
+func (m *Module) checkEarlierVersion(earlier *wire.Manifest, isActive bool) error {
 	for _, handler := range earlier.GetHandlers() {
 		if current := m.GetHandler(handler.Name); current != nil {
-			if err := checkHandler(handler, current.Handler); err != nil {
+			if err := checkHandler(handler, current.Handler, isActive); err != nil {
 				return fmt.Errorf("handler %s: %w", handler.Name, err)
 			}
 		}
@@ -58,14 +74,14 @@ func (m *Module) checkEarlierVersion(earlier *wire.Manifest) error {
 		}
 	}
 	for _, effect := range earlier.GetEffects() {
-		if err := checkEffect(effect, m.GetEffect(effect.Name)); err != nil {
+		if err := checkEffect(effect, m.GetEffect(effect.Name), isActive); err != nil {
 			return fmt.Errorf("effect %s: %w", effect.Name, err)
 		}
 	}
 	return nil
 }
 
-func checkHandler(earlier, current *wire.Handler) error {
+func checkHandler(earlier, current *wire.Handler, isActive bool) error {
 	if earlier.Kind != current.Kind {
 		return fmt.Errorf("kind changes from %v to %v", earlier.Kind, current.Kind)
 	}
@@ -76,7 +92,7 @@ func checkHandler(earlier, current *wire.Handler) error {
 	if earlierHome, home := formatHome(earlier), formatHome(current); earlierHome != home {
 		return fmt.Errorf("home changes from %s to %s", earlierHome, home)
 	}
-	if err := checkFields(earlier.Request, current.Request, true); err != nil {
+	if err := checkFields(earlier.Request, current.Request, isActive); err != nil {
 		return fmt.Errorf("request: %w", err)
 	}
 	return nil
@@ -86,40 +102,40 @@ func formatHome(handler *wire.Handler) string {
 	return handler.Entities[0].EntityType + ":" + handler.Entities[0].IdTemplate
 }
 
-func checkEffect(earlier, current *wire.Effect) error {
-	if current == nil {
+func checkEffect(earlier, current *wire.Effect, isActive bool) error {
+	if isActive && current == nil {
 		return errors.New("is dropped, but pending intents may need it")
 	}
-	if earlier.Callback != "" && earlier.Callback != current.Callback {
+	if isActive && earlier.Callback != "" && earlier.Callback != current.Callback {
 		return fmt.Errorf("callback %s is dropped, but pending intents may need it", earlier.Callback)
 	}
-	if err := checkFields(earlier.Payload, current.Payload, false); err != nil {
+	if err := checkFields(earlier.Payload, current.GetPayload(), false); err != nil {
 		return fmt.Errorf("payload: %w", err)
 	}
 	return nil
 }
 
 // checkFields allows fields to be added and dropped. A number keeps its name and type for good.
-func checkFields(earlierFields, currentFields []*wire.Field, isRequest bool) error {
+func checkFields(earlierFields, currentFields []*wire.Field, isActiveRequest bool) error {
 	for _, current := range currentFields {
 		wasRequired := false
 		for _, earlier := range earlierFields {
 			if earlier.Number != current.Number && earlier.Name != current.Name {
 				continue
 			}
-			if err := checkField(earlier, current, isRequest); err != nil {
+			if err := checkField(earlier, current, isActiveRequest); err != nil {
 				return prefixPath(current.Name, err)
 			}
 			wasRequired = !earlier.Optional
 		}
-		if isRequest && !current.Optional && !wasRequired {
+		if isActiveRequest && !current.Optional && !wasRequired {
 			return prefixPath(current.Name, errors.New("is newly required; declare it optional"))
 		}
 	}
 	return nil
 }
 
-func checkField(earlier, current *wire.Field, isRequest bool) error {
+func checkField(earlier, current *wire.Field, isActiveRequest bool) error {
 	switch {
 	case earlier.Name != current.Name:
 		return fmt.Errorf("reuses number %d of field %s", current.Number, earlier.Name)
@@ -128,6 +144,6 @@ func checkField(earlier, current *wire.Field, isRequest bool) error {
 	case FormatType(earlier) != FormatType(current):
 		return fmt.Errorf("type changes from %s to %s", FormatType(earlier), FormatType(current))
 	default:
-		return checkFields(earlier.Fields, current.Fields, isRequest)
+		return checkFields(earlier.Fields, current.Fields, isActiveRequest)
 	}
 }

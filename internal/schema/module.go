@@ -37,6 +37,7 @@ type Module struct {
 
 	handlers map[string]*Handler
 	effects  map[string]*wire.Effect
+	targets  map[string]*Target
 	// tables is indexed by entity type, then by table name.
 	tables map[string]map[string]*wire.Table
 }
@@ -69,6 +70,9 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 		if err := module.addEffect(effect); err != nil {
 			return nil, fmt.Errorf("effect %.64q: %w", effect.GetName(), err)
 		}
+	}
+	if err := module.addTargets(); err != nil {
+		return nil, err
 	}
 	return module, nil
 }

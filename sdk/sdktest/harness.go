@@ -1,5 +1,5 @@
 // Package sdktest runs a module's handlers in ordinary Go tests, with in-memory
-// rows, a fake clock and captured intents.
+// rows, a fake clock and captured intents and sends.
 //
 // It uses the real codecs and enforces the runtime's rules and limits. It does
 // not meter fuel or memory, and does not reset package-level variables between
@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/internal/codec"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 // Harness holds the state of one module. It is not safe for concurrent use.
@@ -30,6 +31,7 @@ type Harness struct {
 	rows            map[rowAddress]string
 	usedEffectKeys  map[string]bool
 	pendingIntents  []Intent
+	pendingSends    []Send
 	undeclaredReads []string
 }
 
@@ -80,6 +82,9 @@ func Call[Result, Request any](h *Harness, name string, request Request) (result
 	if handler == nil || handler.Kind == guest.KindCallback {
 		h.t.Fatalf("sdktest: module %q has no command or query %q", h.program.Name, name)
 		return result, nil
+	}
+	if handler.HiddenFromClients {
+		return result, sdk.Reject("not_found", "only a module can send command "+name)
 	}
 	requireType[Request](h, handler.Request)
 	requireType[Result](h, handler.Result)
@@ -155,7 +160,7 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 		return nil, sdk.Reject(guest.CodeHandlerError, host.violation)
 	case rejection != nil:
 		return nil, &sdk.Rejection{Code: rejection.Code, Message: rejection.Message}
-	case len(result) > maxResultBytes:
+	case len(result) > limits.MaxResultBytes:
 		return nil, sdk.Reject(guest.CodeHandlerError, "the result exceeds 1 MiB")
 	}
 	host.commit()

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 type document struct {
@@ -49,7 +50,7 @@ func callHandler(harness *Harness, name string) error {
 }
 
 func TestLimitsAreExact(t *testing.T) {
-	largeDocument := document{Text: strings.Repeat("x", maxValueBytes-100)}
+	largeDocument := document{Text: strings.Repeat("x", limits.MaxValueBytes-100)}
 	for expectedError, test := range map[string]struct {
 		allowedCount int
 		runStep      func(ctx *sdk.Context, key string)

@@ -12,17 +12,7 @@ import (
 
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/internal/guest"
-)
-
-// The runtime's limits for one invocation. Its byte totals also count a small overhead for each row.
-const (
-	maxEntityCount         = 16
-	maxUndeclaredReadCount = 64
-	maxIntentCount         = 64
-	maxEntityIDBytes       = 256
-	maxValueBytes          = 256 << 10
-	maxResultBytes         = 1 << 20
-	maxTransferBytes       = 4 << 20
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 type rowAddress struct{ entity, table, key string }
@@ -30,6 +20,7 @@ type rowAddress struct{ entity, table, key string }
 func (a rowAddress) String() string { return fmt.Sprintf("%s %s %q", a.entity, a.table, a.key) }
 
 // transaction is the guest.Host of one invocation. It buffers writes and intents until commit.
+// The runtime's byte totals also count a small overhead for each row.
 type transaction struct {
 	harness  *Harness
 	kind     guest.HandlerKind
@@ -39,6 +30,8 @@ type transaction struct {
 	// writes holds nil for a deleted row.
 	writes                  map[rowAddress]*string
 	intents                 []Intent
+	sends                   []Send
+	sendCount               int
 	undeclaredReads         []string
 	readBytes, writtenBytes int
 	pendingAnswer           string
@@ -102,7 +95,7 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 	key := sdk.EffectKey(effectName, entity, businessKey)
 	t.enforceRule(!t.harness.usedEffectKeys[key] && !slices.ContainsFunc(t.intents, func(intent Intent) bool { return intent.Key == key }),
 		"effect %q was already emitted with this business key", effectName)
-	t.enforceRule(len(t.intents) < maxIntentCount, "the handler emits more than %d intents", maxIntentCount)
+	t.enforceRule(len(t.intents) < limits.MaxIntentCount, "the handler emits more than %d intents", limits.MaxIntentCount)
 	// The runtime reads the entity's record of used keys.
 	t.recordUndeclaredRead(entity, fmt.Sprintf("%s key of effect %s", entity, effectName))
 	t.intents = append(t.intents, Intent{
@@ -125,6 +118,7 @@ func (t *transaction) commit() {
 		t.harness.usedEffectKeys[intent.Key] = true
 	}
 	t.harness.pendingIntents = append(t.harness.pendingIntents, t.intents...)
+	t.commitSends()
 }
 
 func (t *transaction) readRow(address rowAddress) (value string, found bool) {
@@ -138,7 +132,7 @@ func (t *transaction) readRow(address rowAddress) (value string, found bool) {
 
 func (t *transaction) sendAnswer(answer string, buffer []byte) int {
 	t.readBytes += len(answer)
-	t.enforceRule(t.readBytes <= maxTransferBytes, "the handler reads more than %d bytes", maxTransferBytes)
+	t.enforceRule(t.readBytes <= limits.MaxReadBytes, "the handler reads more than %d bytes", limits.MaxReadBytes)
 	if len(answer) <= len(buffer) {
 		return copy(buffer, answer)
 	}
@@ -152,16 +146,16 @@ func (t *transaction) recordUndeclaredRead(entity, description string) {
 		return
 	}
 	t.undeclaredReads = append(t.undeclaredReads, description)
-	t.enforceRule(len(t.undeclaredReads) <= maxUndeclaredReadCount,
-		"the handler makes more than %d reads that are neither declared nor on its last entity", maxUndeclaredReadCount)
+	t.enforceRule(len(t.undeclaredReads) <= limits.MaxUndeclaredReadCount,
+		"the handler makes more than %d reads that are neither declared nor on its last entity", limits.MaxUndeclaredReadCount)
 }
 
 func (t *transaction) checkWrite(key, value string) {
 	t.enforceRule(t.kind != guest.KindQuery, "a query cannot write or emit")
 	t.enforceRule(len(key) <= sdk.MaxKeyBytes, "a key has %d bytes, expected at most %d", len(key), sdk.MaxKeyBytes)
-	t.enforceRule(len(value) <= maxValueBytes, "a value has %d bytes, expected at most %d", len(value), maxValueBytes)
+	t.enforceRule(len(value) <= limits.MaxValueBytes, "a value has %d bytes, expected at most %d", len(value), limits.MaxValueBytes)
 	t.writtenBytes += len(key) + len(value)
-	t.enforceRule(t.writtenBytes <= maxTransferBytes, "the handler writes more than %d bytes", maxTransferBytes)
+	t.enforceRule(t.writtenBytes <= limits.MaxWrittenBytes, "the handler writes more than %d bytes", limits.MaxWrittenBytes)
 }
 
 // checkAddress returns an address that does not alias the guest's buffers.
@@ -183,7 +177,7 @@ func (t *transaction) checkEntity(entity string) string {
 	t.enforceRule(t.kind != guest.KindCallback || entity == t.declared.entities[0], "a callback may access only the entity of its intent")
 	entity = strings.Clone(entity)
 	t.entities[entity] = true
-	t.enforceRule(len(t.entities) <= maxEntityCount, "the handler uses more than %d entities", maxEntityCount)
+	t.enforceRule(len(t.entities) <= limits.MaxEntityCount, "the handler uses more than %d entities", limits.MaxEntityCount)
 	return entity
 }
 
@@ -212,9 +206,9 @@ func (d declarations) validate() (err error) {
 
 func validateEntity(entity string) error {
 	entityType, id, _ := strings.Cut(entity, ":")
-	if id == "" || len(id) > maxEntityIDBytes || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+	if id == "" || len(id) > limits.MaxEntityIDBytes || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
 		return fmt.Errorf("an ID of entity type %q is invalid, expected 1 to %d bytes of UTF-8 without control characters",
-			entityType, maxEntityIDBytes)
+			entityType, limits.MaxEntityIDBytes)
 	}
 	return nil
 }

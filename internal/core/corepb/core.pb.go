@@ -593,6 +593,7 @@ type ChannelMessage struct {
 	//
 	//	*ChannelMessage_Prepare
 	//	*ChannelMessage_Outcome
+	//	*ChannelMessage_Send
 	Body          isChannelMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -653,6 +654,15 @@ func (x *ChannelMessage) GetOutcome() *Outcome {
 	return nil
 }
 
+func (x *ChannelMessage) GetSend() *Send {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_Send); ok {
+			return x.Send
+		}
+	}
+	return nil
+}
+
 type isChannelMessage_Body interface {
 	isChannelMessage_Body()
 }
@@ -665,9 +675,105 @@ type ChannelMessage_Outcome struct {
 	Outcome *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3,oneof"`
 }
 
+type ChannelMessage_Send struct {
+	// For the queue of the command's home.
+	Send *Send `protobuf:"bytes,3,opt,name=send,proto3,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
+
+func (*ChannelMessage_Send) isChannelMessage_Body() {}
+
+// Send is a command that a handler has sent or, if timer_row_key is set, a reference to a timer that holds one.
+type Send struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DueUnixNanos int64                  `protobuf:"varint,1,opt,name=due_unix_nanos,json=dueUnixNanos,proto3" json:"due_unix_nanos,omitempty"`
+	// Its id is a UUIDv8. A reference has only the id.
+	Command *wire.Command `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	// A version of the receiver that can run the command, if one is known.
+	AcceptingCodeHash []byte `protobuf:"bytes,3,opt,name=accepting_code_hash,json=acceptingCodeHash,proto3" json:"accepting_code_hash,omitempty"`
+	// The entity whose partition queues the send first.
+	Entity      string `protobuf:"bytes,4,opt,name=entity,proto3" json:"entity,omitempty"`
+	TimerRowKey []byte `protobuf:"bytes,5,opt,name=timer_row_key,json=timerRowKey,proto3" json:"timer_row_key,omitempty"`
+	// Whether the last try found no version that can run the command.
+	Blocked       bool `protobuf:"varint,6,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Send) Reset() {
+	*x = Send{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Send) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Send) ProtoMessage() {}
+
+func (x *Send) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Send.ProtoReflect.Descriptor instead.
+func (*Send) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Send) GetDueUnixNanos() int64 {
+	if x != nil {
+		return x.DueUnixNanos
+	}
+	return 0
+}
+
+func (x *Send) GetCommand() *wire.Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Send) GetAcceptingCodeHash() []byte {
+	if x != nil {
+		return x.AcceptingCodeHash
+	}
+	return nil
+}
+
+func (x *Send) GetEntity() string {
+	if x != nil {
+		return x.Entity
+	}
+	return ""
+}
+
+func (x *Send) GetTimerRowKey() []byte {
+	if x != nil {
+		return x.TimerRowKey
+	}
+	return nil
+}
+
+func (x *Send) GetBlocked() bool {
+	if x != nil {
+		return x.Blocked
+	}
+	return false
+}
 
 // Attempt is one try at a command or query over several partitions.
 type Attempt struct {
@@ -694,7 +800,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +812,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +825,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -796,7 +902,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +914,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +927,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -851,7 +957,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +969,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +982,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Read) GetKey() []byte {
@@ -918,7 +1024,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1036,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1049,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Row) GetKey() []byte {
@@ -978,13 +1084,14 @@ type Outcome struct {
 	DeciderLeafHash  []byte         `protobuf:"bytes,12,opt,name=decider_leaf_hash,json=deciderLeafHash,proto3" json:"decider_leaf_hash,omitempty"`
 	// The inputs of the run that needs missing_read.
 	MissingReadRun *RunInputs `protobuf:"bytes,13,opt,name=missing_read_run,json=missingReadRun,proto3" json:"missing_read_run,omitempty"`
+	Sends          []*Send    `protobuf:"bytes,14,rep,name=sends,proto3" json:"sends,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1103,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1116,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -1103,6 +1210,13 @@ func (x *Outcome) GetMissingReadRun() *RunInputs {
 	return nil
 }
 
+func (x *Outcome) GetSends() []*Send {
+	if x != nil {
+		return x.Sends
+	}
+	return nil
+}
+
 type Metadata struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1115,14 +1229,15 @@ type Metadata struct {
 	TreeSize           uint64 `protobuf:"varint,7,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
 	LastAttemptNumber  uint64 `protobuf:"varint,8,opt,name=last_attempt_number,json=lastAttemptNumber,proto3" json:"last_attempt_number,omitempty"`
 	// The initial value of a new outbox's reconcile_since_unix_nanos.
-	ReconcileSinceUnixNanos int64 `protobuf:"varint,9,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
+	ReconcileSinceUnixNanos int64                `protobuf:"varint,9,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
+	Sends                   *wire.SendQueueState `protobuf:"bytes,30,opt,name=sends,proto3" json:"sends,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1249,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1262,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -1213,6 +1328,13 @@ func (x *Metadata) GetReconcileSinceUnixNanos() int64 {
 	return 0
 }
 
+func (x *Metadata) GetSends() *wire.SendQueueState {
+	if x != nil {
+		return x.Sends
+	}
+	return nil
+}
+
 type Epoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1225,7 +1347,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1359,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1372,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -1295,7 +1417,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1429,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1442,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -1363,7 +1485,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1497,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1510,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1425,7 +1547,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1559,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1572,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -1520,7 +1642,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1654,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1667,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -1576,7 +1698,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1710,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1723,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -1644,7 +1766,7 @@ type RootReport struct {
 
 func (x *RootReport) Reset() {
 	*x = RootReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1778,7 @@ func (x *RootReport) String() string {
 func (*RootReport) ProtoMessage() {}
 
 func (x *RootReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1791,7 @@ func (x *RootReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootReport.ProtoReflect.Descriptor instead.
 func (*RootReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RootReport) GetEpoch() uint64 {
@@ -1734,11 +1856,19 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
 	" \x01(\bR\x13comparisonRequested\x12,\n" +
-	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\x84\x01\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xb1\x01\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcomeB\x06\n" +
-	"\x04body\"\xe8\x02\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
+	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04sendB\x06\n" +
+	"\x04body\"\xe1\x01\n" +
+	"\x04Send\x12$\n" +
+	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
+	"\acommand\x18\x02 \x01(\v2\x13.quorate.v1.CommandR\acommand\x12.\n" +
+	"\x13accepting_code_hash\x18\x03 \x01(\fR\x11acceptingCodeHash\x12\x16\n" +
+	"\x06entity\x18\x04 \x01(\tR\x06entity\x12\"\n" +
+	"\rtimer_row_key\x18\x05 \x01(\fR\vtimerRowKey\x12\x18\n" +
+	"\ablocked\x18\x06 \x01(\bR\ablocked\"\xe8\x02\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -1763,7 +1893,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa9\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd6\x04\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -1779,7 +1909,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	" \x01(\rR\adecider\x12,\n" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
-	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\"\x88\x03\n" +
+	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
+	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\xba\x03\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -1789,7 +1920,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10fence_unix_nanos\x18\x06 \x01(\x03R\x0efenceUnixNanos\x12\x1b\n" +
 	"\ttree_size\x18\a \x01(\x04R\btreeSize\x12.\n" +
 	"\x13last_attempt_number\x18\b \x01(\x04R\x11lastAttemptNumber\x12;\n" +
-	"\x1areconcile_since_unix_nanos\x18\t \x01(\x03R\x17reconcileSinceUnixNanos\"q\n" +
+	"\x1areconcile_since_unix_nanos\x18\t \x01(\x03R\x17reconcileSinceUnixNanos\x120\n" +
+	"\x05sends\x18\x1e \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\"q\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -1850,7 +1982,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(*Entry)(nil),                // 1: quorate.core.v1.Entry
@@ -1859,67 +1991,73 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ChannelCursor)(nil),        // 4: quorate.core.v1.ChannelCursor
 	(*ChannelBatch)(nil),         // 5: quorate.core.v1.ChannelBatch
 	(*ChannelMessage)(nil),       // 6: quorate.core.v1.ChannelMessage
-	(*Attempt)(nil),              // 7: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 8: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 9: quorate.core.v1.Read
-	(*Row)(nil),                  // 10: quorate.core.v1.Row
-	(*Outcome)(nil),              // 11: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 12: quorate.core.v1.Metadata
-	(*Epoch)(nil),                // 13: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 14: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 15: quorate.core.v1.Hold
-	(*Channel)(nil),              // 16: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 17: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 18: quorate.core.v1.PeerMessage
-	(*RootReport)(nil),           // 19: quorate.core.v1.RootReport
-	(*wire.Command)(nil),         // 20: quorate.v1.Command
-	(*wire.Query)(nil),           // 21: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 22: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 23: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 24: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 25: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 26: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 27: quorate.v1.Intent
-	(*wire.Receipt)(nil),         // 28: quorate.v1.Receipt
+	(*Send)(nil),                 // 7: quorate.core.v1.Send
+	(*Attempt)(nil),              // 8: quorate.core.v1.Attempt
+	(*RunInputs)(nil),            // 9: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 10: quorate.core.v1.Read
+	(*Row)(nil),                  // 11: quorate.core.v1.Row
+	(*Outcome)(nil),              // 12: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 13: quorate.core.v1.Metadata
+	(*Epoch)(nil),                // 14: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 15: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 16: quorate.core.v1.Hold
+	(*Channel)(nil),              // 17: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 18: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 19: quorate.core.v1.PeerMessage
+	(*RootReport)(nil),           // 20: quorate.core.v1.RootReport
+	(*wire.Command)(nil),         // 21: quorate.v1.Command
+	(*wire.Query)(nil),           // 22: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 23: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 24: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 25: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 26: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 27: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 28: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 29: quorate.v1.SendQueueState
+	(*wire.Receipt)(nil),         // 30: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	20, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	21, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	21, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	22, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	5,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	22, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	23, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	24, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	25, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	23, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	24, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	25, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	26, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	3,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
 	4,  // 9: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	4,  // 10: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 11: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	11, // 12: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	20, // 13: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	9,  // 14: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	9,  // 15: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	8,  // 16: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	10, // 17: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 18: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	9,  // 19: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	26, // 20: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	10, // 21: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	27, // 22: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	8,  // 23: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	28, // 24: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	26, // 25: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	7,  // 26: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	4,  // 27: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 28: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 29: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	5,  // 30: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	19, // 31: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	8,  // 11: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	12, // 12: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	7,  // 13: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	21, // 14: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	21, // 15: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	10, // 16: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	10, // 17: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	9,  // 18: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	11, // 19: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 20: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	10, // 21: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	27, // 22: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	11, // 23: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	28, // 24: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	9,  // 25: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	7,  // 26: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	29, // 27: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	30, // 28: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	27, // 29: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	8,  // 30: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	4,  // 31: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 32: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	4,  // 33: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	5,  // 34: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	20, // 35: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -1940,6 +2078,7 @@ func file_internal_core_corepb_core_proto_init() {
 	file_internal_core_corepb_core_proto_msgTypes[5].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
 		(*ChannelMessage_Outcome)(nil),
+		(*ChannelMessage_Send)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1947,7 +2086,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,9 @@ type Host interface {
 	Put(entity, table, key, value string)
 	Delete(entity, table, key string)
 	Emit(entity, effect, businessKey, payload string)
+	Send(target, request string)
+	SetTimer(entity, key, target, request string, delayNanos int64)
+	CancelTimer(entity, key string) bool
 	Log(message string)
 }
 

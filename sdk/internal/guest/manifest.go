@@ -63,6 +63,9 @@ func (p *Program) EncodeManifest() []byte {
 		manifest = manifest.addMessage(4, message{}.addString(1, effect.Name).addString(2, effect.Gateway).
 			addFields(3, effect.Payload).addString(4, effect.Callback))
 	}
+	for _, target := range p.Targets {
+		manifest = manifest.addMessage(5, message{}.addString(1, target.Module).addString(2, target.Handler).addFields(3, target.Request))
+	}
 	return manifest
 }
 
@@ -76,5 +79,5 @@ func encodeHandler(handler *Handler) message {
 		}
 		encoded = encoded.addMessage(5, declaration)
 	}
-	return encoded
+	return encoded.addBool(6, handler.HiddenFromClients)
 }

@@ -31,6 +31,7 @@ type Program struct {
 	Handlers    []Handler
 	EntityTypes []EntityType
 	Effects     []Effect
+	Targets     []Target
 }
 
 // Handler is a command, query or callback. A callback has no Request, Result or Entities.
@@ -39,6 +40,8 @@ type Handler struct {
 	Kind            HandlerKind
 	Request, Result *codec.Plan
 	Entities        []EntityDeclaration
+	// HiddenFromClients is true if only a send can run the command.
+	HiddenFromClients bool
 	// Run decodes request, calls the author's function and encodes its result.
 	Run func(call *Call, request []byte) ([]byte, error)
 }

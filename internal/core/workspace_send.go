@@ -1,0 +1,109 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/sdk/limits"
+)
+
+// timerTable holds the pending timers of an entity, each a Send. No module can name it.
+const timerTable = "!"
+
+var _ execution.SendHost = (*workspace)(nil)
+
+// Send implements execution.SendHost. The send is queued where the handler runs.
+func (w *workspace) Send(target, request []byte) error {
+	send, err := w.buildSend(target, request, 0)
+	if err != nil {
+		return err
+	}
+	send.Entity = w.call.getLastEntity()
+	w.sends = append(w.sends, send)
+	return w.countWrittenBytes(len(request))
+}
+
+// SetTimer implements execution.SendHost. The timer is a row of the entity, so
+// setting, cancelling and firing it are ordered by the entity's lock.
+func (w *workspace) SetTimer(entityName, key, target, request []byte, delayNanos int64) error {
+	if delayNanos > limits.MaxTimerDelayNanos {
+		return newRuleError("timer is due more than 100 years ahead")
+	}
+	send, err := w.buildSend(target, request, max(delayNanos, 0))
+	if err != nil {
+		return err
+	}
+	entity, err := w.openTimer(entityName, key)
+	if err != nil {
+		return err
+	}
+	w.sends = append(w.sends, &corepb.Send{
+		DueUnixNanos: send.DueUnixNanos, Command: &wire.Command{Id: send.Command.Id}, Entity: entity.name, TimerRowKey: bytes.Clone(w.key),
+	})
+	return w.writeKey(entity, append([]byte{rowFormat}, wire.Marshal(send)...))
+}
+
+// CancelTimer implements execution.SendHost. The queue keeps its reference to the row until that is due.
+func (w *workspace) CancelTimer(entityName, key []byte) (bool, error) {
+	entity, err := w.openTimer(entityName, key)
+	if err != nil {
+		return false, err
+	}
+	stored, err := w.readKey(entity, false)
+	if err != nil {
+		return false, err
+	}
+	return len(stored) > 0, w.writeKey(entity, nil)
+}
+
+// openTimer admits the handler to a timer's row, and sets w.key.
+func (w *workspace) openTimer(entityName, key []byte) (touchedEntity, error) {
+	entity, err := w.openEntity(entityName)
+	if err == nil && len(key) > limits.MaxKeyBytes {
+		err = newRuleError("timer name and key have %d bytes, limit is %d", len(key), limits.MaxKeyBytes)
+	}
+	w.key = appendRowKey(w.key[:0], entityName, []byte(timerTable), key)
+	return entity, err
+}
+
+func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*corepb.Send, error) {
+	receiver := w.call.version
+	target := receiver.GetTarget(string(targetName))
+	switch {
+	case w.call.isQuery():
+		return nil, newRuleError("a query may not send")
+	case target == nil:
+		return nil, newRuleError("target is not in the module's manifest")
+	case len(w.sends) == limits.MaxSendCount:
+		return nil, newRuleError("handler sent more than %d commands", limits.MaxSendCount)
+	case len(request) > limits.MaxValueBytes:
+		return nil, newRuleError("sent request has %d bytes, limit is %d", len(request), limits.MaxValueBytes)
+	}
+	dueUnixNanos := w.invocation.UnixNanos + delayNanos
+	send := &corepb.Send{DueUnixNanos: dueUnixNanos, Command: &wire.Command{
+		Id: w.makeSendID(dueUnixNanos), Module: target.Module, Handler: target.Handler, Payload: bytes.Clone(request), FieldPresence: target.Presence,
+	}}
+	if target.Module != receiver.Manifest.Module {
+		receiver = w.machine.getActiveVersion(target.Module)
+	}
+	// A request that can never run is refused now, while the sender's writes can still be discarded.
+	if handler, err := findReceivingHandler(send.Command, receiver); err == nil {
+		if _, err := handler.Resolve(request); err != nil {
+			return nil, newRuleError("request for %s: %v", targetName, err)
+		}
+		send.AcceptingCodeHash = receiver.codeHash[:]
+	}
+	return send, nil
+}
+
+// makeSendID returns a UUIDv8 with the layout of a UUIDv7, stamped with the due time. No client can submit it.
+func (w *workspace) makeSendID(dueUnixNanos int64) []byte {
+	hash := w.machine.digester.AddString("send").AddBytes(w.invocation.Seed[:]).AddUint64(uint64(len(w.sends))).Sum()
+	id := hash[:commandIDBytes]
+	binary.BigEndian.PutUint64(id, uint64(dueUnixNanos/nanosPerMillisecond)<<16|sentIDVersion<<12|binary.BigEndian.Uint64(id)&0xfff)
+	id[8] = 0x80 | id[8]&0x3f
+	return id
+}

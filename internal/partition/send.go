@@ -1,0 +1,21 @@
+package partition
+
+import "time"
+
+// proposeDueSends proposes an entry, at whose end the machine delivers the due
+// sends and timers. A busy partition needs none, because every entry does that.
+func (l *leader) proposeDueSends() {
+	if l.isStopped() || len(l.proposals) > 0 || l.status.HandingOver {
+		return
+	}
+	dueUnixNanos, isQueued := l.machine.GetNextSendTime()
+	if !isQueued || l.getUnavailableReason() != "" {
+		return
+	}
+	unixNanos, _ := l.config.ReadTrustedClock()
+	if remaining := time.Duration(dueUnixNanos - unixNanos); remaining <= 0 {
+		l.proposeEntry()
+	} else if remaining <= idleTickInterval {
+		l.armBusyTick()
+	}
+}

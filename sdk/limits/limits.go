@@ -1,0 +1,30 @@
+// Package limits holds the limits of one handler run. The runtime and package
+// sdktest both enforce them. None depends on placement, so neither does a result.
+package limits
+
+// Counts.
+const (
+	MaxEntityCount = 16
+	// MaxUndeclaredReadCount bounds the reads that could each cost another
+	// attempt: those that are not declared and not on the last declared entity.
+	MaxUndeclaredReadCount = 64
+	MaxIntentCount         = 64
+	// MaxSendCount bounds the commands sent and the timers set, together.
+	MaxSendCount    = 64
+	MaxScanRowCount = 1000
+)
+
+// Sizes.
+const (
+	MaxEntityIDBytes = 256
+	// MaxKeyBytes bounds a row key, a business key, and a timer's name and key together.
+	MaxKeyBytes = 512
+	// MaxValueBytes bounds a row, an effect's payload and a sent request.
+	MaxValueBytes   = 256 << 10
+	MaxResultBytes  = 1 << 20
+	MaxReadBytes    = 4 << 20
+	MaxWrittenBytes = 4 << 20
+)
+
+// MaxTimerDelayNanos, about 100 years, bounds how far ahead a timer may be set.
+const MaxTimerDelayNanos int64 = 100 * 365 * 24 * 3600 * 1e9

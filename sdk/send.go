@@ -1,0 +1,89 @@
+package sdk
+
+import (
+	"errors"
+	"reflect"
+	"time"
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+)
+
+// Target is a command that handlers can send, of this module or of another.
+type Target[Request any] struct {
+	compiled guest.Target
+	err      error
+}
+
+// AnyTarget is a [Target] with any request type.
+type AnyTarget interface {
+	compile() (guest.Target, error)
+}
+
+// NewTarget declares that the module sends command to module. Request is the
+// sender's own declaration of the request: a deployment checks its fields against
+// the receiver's. Assign the result to a package-level variable and list it in [Module.Targets].
+func NewTarget[Request any](module, command string) *Target[Request] {
+	plan, err := codec.NewPlan(reflect.TypeFor[Request]())
+	return &Target[Request]{guest.Target{Module: module, Handler: command, Name: module + "/" + command, Request: plan}, err}
+}
+
+func (t *Target[Request]) compile() (guest.Target, error) { return t.compiled, t.err }
+
+// Send makes the command run exactly once, in a transaction of its own, after
+// this handler has committed. Sends run in no particular order, and the sender
+// does not learn the result: a receiver that must answer sends a command back.
+func (t *Target[Request]) Send(ctx *Context, request Request) {
+	ctx.call.Send(&t.compiled, unsafe.Pointer(&request))
+}
+
+// Timer sends a command at a later time, unless it is cancelled first. Each
+// entity can have any number of pending timers, under different keys.
+type Timer[Request any] struct {
+	entityPrefix, keyPrefix string
+	target                  *Target[Request]
+}
+
+// NewTimer declares timers that belong to entities of entityType. The name is permanent.
+func NewTimer[Request any](entityType *EntityType, name string, target *Target[Request]) *Timer[Request] {
+	entityType.timers = append(entityType.timers, name)
+	return &Timer[Request]{entityType.name + ":", name + ":", target}
+}
+
+// Set makes the entity's timer with key send request once log time reaches
+// dueTime. It replaces a pending timer with that key.
+func (t *Timer[Request]) Set(ctx *Context, entityID, key string, dueTime time.Time, request Request) {
+	delay := dueTime.Sub(ctx.Now())
+	ctx.call.SetTimer(t.entityPrefix, entityID, t.keyPrefix+key, int64(delay), &t.target.compiled, unsafe.Pointer(&request))
+}
+
+// Cancel removes the entity's timer with key, and reports whether it was
+// pending. If so, its command never runs. A timer that has fired is not
+// pending, although its command may not have run yet.
+func (t *Timer[Request]) Cancel(ctx *Context, entityID, key string) bool {
+	return ctx.call.CancelTimer(t.entityPrefix, entityID, t.keyPrefix+key)
+}
+
+// HideFromClients returns the command h such that only a module's send or timer can run it.
+func (h Handler) HideFromClients() Handler {
+	if h.compiled.HiddenFromClients = true; h.compiled.Kind != guest.KindCommand && h.err == nil {
+		h.err = errors.New("HideFromClients applies only to a command")
+	}
+	return h
+}
+
+func (b *programBuilder) addTarget(target AnyTarget) error {
+	compiled, err := target.compile()
+	if err == nil {
+		err = codec.ValidateName(compiled.Module)
+	}
+	if err == nil {
+		err = b.reserveName("target "+compiled.Module, compiled.Handler)
+	}
+	if err != nil {
+		return wrapError("target", compiled.Name, err)
+	}
+	b.program.Targets = append(b.program.Targets, compiled)
+	return nil
+}
