@@ -27,6 +27,11 @@ type Store interface {
 // once and rarely read, so a store need not cache them.
 const LedgerPrefix = 'L'
 
+// IsRecordKey reports whether key ends in a NUL byte, as that of an entity's
+// single-row table does. Most commands on the entity read such a row, so a
+// store caches it as soon as it is written.
+func IsRecordKey(key []byte) bool { return len(key) > 0 && key[len(key)-1] == 0 }
+
 // GetPrefixEnd returns the least key above every key that begins with prefix,
 // which must contain a byte below 0xFF.
 func GetPrefixEnd(prefix []byte) []byte {

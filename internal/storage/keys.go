@@ -11,11 +11,10 @@ import (
 
 // The first byte of an engine key. Numbers in keys are big-endian.
 const (
-	// markerTag is followed by a group (2).
-	markerTag = 'm'
 	// nodeTag is followed by a name.
 	nodeTag = 'n'
-	// stateTag is followed by a group (2), a generation (4) and a key of the group.
+	// stateTag is followed by a group (2), which is the key of its marker, and
+	// for a row also by a generation (4) and the row's key.
 	stateTag = 's'
 
 	markerKeyBytes   = 3
@@ -56,7 +55,7 @@ type stateMarker struct {
 func (m stateMarker) addToBatch(batch disk.Batch, id group.ID) {
 	record := storagepb.StateMarker{Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term}
 	value, _ := record.MarshalVT() // Never fails.
-	batch.Set(binary.BigEndian.AppendUint16([]byte{markerTag}, uint16(id)), value)
+	batch.Set(binary.BigEndian.AppendUint16([]byte{stateTag}, uint16(id)), value)
 }
 
 func decodeStateMarker(value []byte) (stateMarker, error) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/storage/wal"
@@ -84,7 +85,7 @@ func (s *Store) load() error {
 	if s.engine, err = s.options.Disk.OpenEngine(!isInitialized, s.reportFault); err != nil {
 		return err
 	}
-	if err := s.loadMarkers(); err != nil {
+	if err := s.loadStates(); err != nil {
 		return err
 	}
 	if !isInitialized {
@@ -93,39 +94,26 @@ func (s *Store) load() error {
 		}
 		return writeFormat(s.options.Disk)
 	}
-	if err := s.loadStates(); err != nil {
-		return err
-	}
 	return s.reconcileLogs()
 }
 
-// loadMarkers also reads the node values, which verifies them.
-func (s *Store) loadMarkers() error {
-	var decodeErr error
-	err := s.engine.Scan([]byte{markerTag}, []byte{nodeTag + 1}, func(key, value []byte) bool {
-		if len(key) != markerKeyBytes || key[0] != markerTag {
-			return true
-		}
-		marker, err := decodeStateMarker(value)
-		if err != nil {
-			decodeErr = fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, decodeGroup(key), err)
-			return false
-		}
-		s.getOrCreateGroup(decodeGroup(key)).state.loadMarker(marker)
-		return true
-	})
-	return errors.Join(err, decodeErr)
-}
-
-// loadStates reads every row, which verifies it, to build the key filters. It
-// deletes the generations that interrupted installations left behind.
+// loadStates reads every marker and row, which verifies it, and builds the key
+// filters. It deletes the generations that interrupted installations left behind.
 func (s *Store) loadStates() error {
 	var (
 		prefix         statePrefix
 		filter         *keyFilter
 		unusedPrefixes []statePrefix
+		markerErr      error
 	)
-	err := s.engine.Scan([]byte{stateTag}, []byte{stateTag + 1}, func(key, _ []byte) bool {
+	err := s.engine.Scan([]byte{nodeTag}, []byte{stateTag + 1}, func(key, value []byte) bool {
+		if key[0] != stateTag {
+			return true
+		}
+		if len(key) == markerKeyBytes {
+			markerErr = s.loadMarker(decodeGroup(key), value)
+			return markerErr == nil
+		}
 		if keyPrefix := statePrefix(key); keyPrefix != prefix {
 			prefix = keyPrefix
 			state := s.getOrCreateGroup(prefix.getGroup()).state
@@ -138,7 +126,7 @@ func (s *Store) loadStates() error {
 		}
 		return true
 	})
-	if err != nil || len(unusedPrefixes) == 0 {
+	if err = errors.Join(err, markerErr); err != nil || len(unusedPrefixes) == 0 {
 		return err
 	}
 	stepDeleteUnusedGeneration.Record()
@@ -147,6 +135,15 @@ func (s *Store) loadStates() error {
 		unused.deleteAll(batch)
 	}
 	return s.commitBatch(batch)
+}
+
+func (s *Store) loadMarker(id group.ID, encoded []byte) error {
+	marker, err := decodeStateMarker(encoded)
+	if err != nil {
+		return fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, id, err)
+	}
+	s.getOrCreateGroup(id).state.loadMarker(marker)
+	return nil
 }
 
 // reconcileLogs makes each log continue its group's state. It checks all

@@ -11,7 +11,8 @@ import (
 )
 
 // State is one group's kv.Store, used from its apply loop. A read looks at the
-// dirty buffer, the key filter, the read cache, the frozen buffer and the engine, in that order.
+// key filter, the dirty buffer, the read cache, the frozen buffer and the engine,
+// in that order; for a record key, at the read cache first. A cached value is always current.
 type State struct {
 	store *Store
 	id    group.ID
@@ -83,18 +84,23 @@ func (s *State) loadMarker(marker stateMarker) {
 
 // Get implements kv.Store.
 func (s *State) Get(key []byte) []byte {
-	hash := hashKey(key)
+	hash, isRecord := hashKey(key), kv.IsRecordKey(key)
+	if isRecord {
+		if value, isCached := s.cache.getValue(key, hash); isCached {
+			return value
+		}
+	}
+	if !isLedgerKey(key) && !s.filter.mayContain(hash) {
+		return nil
+	}
 	if value, isDecided := s.dirty.getValue(key, hash); isDecided {
 		return value
 	}
 	if isLedgerKey(key) {
 		return s.readOlderValue(key, hash)
 	}
-	if !s.filter.mayContain(hash) {
-		return nil
-	}
-	if row := s.cache.findRow(key, hash); row != nil {
-		return row.value
+	if value, isCached := s.cache.getValue(key, hash); isCached {
+		return value
 	}
 	value := s.readOlderValue(key, hash)
 	s.cache.addRow(key, hash, value)
@@ -144,21 +150,23 @@ func (s *State) Delete(key []byte) { s.writeRow(key, nil) }
 func (s *State) writeRow(key, value []byte) {
 	s.isInEntry = true
 	hash := hashKey(key)
+	if kv.IsRecordKey(key) && !isLedgerKey(key) && !s.cache.updateRow(key, hash, value) {
+		s.cache.addRow(key, hash, value)
+	}
 	row := s.dirty.findRow(key, hash)
+	isNew := row != nil && row.isNew
 	switch {
 	case row != nil:
 		s.dirty.updateRow(row, value)
-		if !row.isNew {
-			s.cache.updateRow(key, hash, value)
-		}
-	case isLedgerKey(key):
+	case isLedgerKey(key) || s.filter.mayContain(hash):
 		s.dirty.addRow(key, hash, value, false)
-	case s.filter.mayContain(hash):
-		s.dirty.addRow(key, hash, value, false)
-		s.cache.updateRow(key, hash, value)
 	case value != nil:
+		isNew = true
 		s.filter.addHash(hash)
 		s.dirty.addRow(key, hash, value, true)
+	}
+	if !isNew && !kv.IsRecordKey(key) {
+		s.cache.updateRow(key, hash, value)
 	}
 }
 

@@ -128,9 +128,10 @@ func (s *State) commitFrozen() {
 		return
 	}
 	stepCommitState.Record()
-	batch := s.store.engine.NewBatch(buffer.size)
+	batch, prefix := s.store.engine.NewSortedBatch(buffer.size), newStatePrefix(s.id, buffer.marker.generation)
+	buffer.addRangesToBatch(batch, prefix)
 	buffer.marker.addToBatch(batch, s.id)
-	buffer.addToBatch(batch, newStatePrefix(s.id, buffer.marker.generation))
+	buffer.addRowsToBatch(batch, prefix)
 	if s.store.commitBatch(batch) == nil {
 		s.setCommittedMarker(buffer.marker)
 		buffer.isCommitted.Store(true)

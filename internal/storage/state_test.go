@@ -172,5 +172,6 @@ func TestCollidingHashesKeepKeysApart(t *testing.T) {
 		require.Equal(t, []byte{byte(index)}, buffer.findRow([]byte{byte(index)}, hash).value)
 	}
 	cache.addRow([]byte("a"), hash, []byte("value"))
-	require.Nil(t, cache.findRow([]byte("b"), hash))
+	_, isCached := cache.getValue([]byte("b"), hash)
+	require.False(t, isCached)
 }

@@ -2,12 +2,9 @@ package storage
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
 
 	"github.com/google/btree"
-
-	"github.com/nivara-health/quorate/internal/storage/disk"
 )
 
 const (
@@ -209,27 +206,4 @@ func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder fun
 		visitNext()
 	}
 	return err
-}
-
-// addToBatch writes the rows in key order, in which the engine inserts them fastest.
-func (b *writeBuffer) addToBatch(batch disk.Batch, prefix statePrefix) {
-	for _, r := range b.ranges {
-		batch.DeleteRange(prefix.encodeKey(nil, r.start), prefix.encodeKey(nil, r.end))
-	}
-	sorted := make([]orderedKey, 0, len(b.rows))
-	for index := range b.rows {
-		if row := &b.rows[index]; row.value != nil || !row.isNew {
-			sorted = append(sorted, orderedKey{b.getKey(row), index})
-		}
-	}
-	slices.SortFunc(sorted, func(x, y orderedKey) int { return bytes.Compare(x.key, y.key) })
-	var engineKey []byte
-	for _, item := range sorted {
-		engineKey = prefix.encodeKey(engineKey, item.key)
-		if value := b.rows[item.rowIndex].value; value != nil {
-			batch.Set(engineKey, value)
-		} else {
-			batch.Delete(engineKey)
-		}
-	}
 }

@@ -54,8 +54,8 @@ type Scanner interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 }
 
-// Engine is an ordered key-value store without a log of its own: a crash
-// keeps a prefix of the committed batches that includes all flushed ones.
+// Engine is an ordered key-value store without a log of its own. A crash keeps
+// every flushed batch, and keeps a batch only with all earlier ones that share a key with it.
 // It is safe for concurrent use, and copies the keys and values that it keeps.
 type Engine interface {
 	Scanner
@@ -63,6 +63,9 @@ type Engine interface {
 	Get(key []byte) ([]byte, error)
 	// NewBatch returns a Batch for about sizeHint bytes.
 	NewBatch(sizeHint int) Batch
+	// NewSortedBatch is NewBatch for a caller that first adds disjoint range
+	// deletions in ascending order, and then distinct keys in ascending order.
+	NewSortedBatch(sizeHint int) Batch
 	NewSnapshot() Snapshot
 	// Flush blocks until every committed batch is durable.
 	Flush() error

@@ -204,6 +204,10 @@ func (e engine) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 
 func (e engine) NewBatch(sizeHint int) disk.Batch { return batch{e.Engine.NewBatch(sizeHint), e.disk} }
 
+func (e engine) NewSortedBatch(sizeHint int) disk.Batch {
+	return batch{e.Engine.NewSortedBatch(sizeHint), e.disk}
+}
+
 func (e engine) Flush() error {
 	e.disk.delaySync()
 	return e.disk.runWrite(e.Engine.Flush, FaultStuck, FaultStuckState)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,8 +14,12 @@ import (
 
 // engine implements disk.Engine.
 type engine struct {
-	db     *pebble.DB
-	faults *faultReporter
+	db      *pebble.DB
+	options *pebble.Options
+	faults  *faultReporter
+
+	tableDirectory string
+	tableCount     atomic.Uint64
 
 	mutex     sync.Mutex
 	snapshots map[*snapshot]struct{}
@@ -25,10 +30,15 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 	faults := &faultReporter{logger: d.options.Logger, onFault: onFault, failed: make(chan struct{})}
 	options := newPebbleOptions(d.options, faults)
 	options.ErrorIfNotExists = !mayCreate
-	e := &engine{faults: faults, snapshots: map[*snapshot]struct{}{}}
+	e := &engine{options: options, faults: faults, snapshots: map[*snapshot]struct{}{}}
 	err := faults.runToCompletion(func() (err error) {
-		e.db, err = openVerified(d.getPath(engineName), options)
-		return err
+		if e.db, err = openVerified(d.getPath(engineName), options); err != nil {
+			return err
+		}
+		if err := e.resetTableDirectory(d.getPath(engineName)); err != nil {
+			return errors.Join(err, e.db.Close())
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, classifyError(err)

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	defaultBlockCacheBytes = 128 << 20
-	defaultMemTableBytes   = 64 << 20
+	defaultBlockCacheBytes = 256 << 20
+	defaultMemTableBytes   = 16 << 20
 	bloomBitsPerKey        = 10
 	maxMemTableCount       = 3
 	maxCompactionCount     = 3
@@ -34,7 +34,7 @@ func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
 		CacheSize:                   cmp.Or(settings.BlockCacheBytes, defaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       12,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
@@ -45,9 +45,14 @@ func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
 		},
 	}
 	options.TargetFileSizes[0] = 16 << 20
-	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 16<<10, 64<<10
+	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<10, 64<<10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// Tables of level 0 are short-lived, so compressing them saves little disk space.
+	compression := pebble.DBCompressionFastest
+	compression.Levels[0] = pebble.DBCompressionNone.Levels[0]
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	// Without Pebble's log, a table that is queued behind a memtable would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Value separation stays off. It would keep ledger bodies out of compactions,
 	// but Pebble 2.1 panics on a missing or damaged blob file, also on its own
 	// goroutines. Turn it on once that is an error (journal/storage-layout.md).

@@ -63,6 +63,8 @@ func (e *engine) NewSnapshot() disk.Snapshot { return snapshot{view{e.disk, e.ro
 
 func (e *engine) NewBatch(int) disk.Batch { return &batch{engine: e} }
 
+func (e *engine) NewSortedBatch(int) disk.Batch { return &batch{engine: e} }
+
 func (e *engine) Flush() error {
 	if e.disk.isFull {
 		return ErrFull
