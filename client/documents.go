@@ -143,6 +143,7 @@ type PartitionStatus struct {
 	// ActiveCodeHashes is indexed by module name.
 	ActiveCodeHashes map[string]Hash `json:"active_code_hashes"`
 	Outboxes         []Outbox        `json:"outboxes"`
+	Sends            SendQueue       `json:"sends"`
 }
 
 // Outbox counts one partition's intents for one gateway.

@@ -36,13 +36,17 @@ func (c *Client) GetRoot(ctx context.Context, nodeURL string, partition int, tre
 
 // Deploy activates a built module on every partition, and returns its code hash.
 func (c *Client) Deploy(ctx context.Context, compressedArtifact []byte) (Hash, error) {
+	return c.runDeployment(ctx, "/v1/modules", compressedArtifact)
+}
+
+func (c *Client) runDeployment(ctx context.Context, path string, body []byte) (Hash, error) {
 	if err := c.Connect(ctx); err != nil {
 		return Hash{}, err
 	}
 	var deployed struct {
 		CodeHash Hash `json:"code_hash"`
 	}
-	call := httpCall{method: http.MethodPost, path: "/v1/modules", id: c.NewCommandID(), body: compressedArtifact, timeout: deployTimeout}
+	call := httpCall{method: http.MethodPost, path: path, id: c.NewCommandID(), body: body, timeout: deployTimeout}
 	if err := c.callHTTP(ctx, call, &deployed); err != nil {
 		return Hash{}, err
 	}

@@ -13,9 +13,10 @@ import (
 )
 
 type moduleCommand struct {
-	Build  moduleBuildCommand  `cmd:"" help:"Compile a module and print its code hash."`
-	Deploy moduleDeployCommand `cmd:"" help:"Build a module and activate it on every partition."`
-	List   moduleListCommand   `cmd:"" help:"List the deployed modules and their versions."`
+	Build    moduleBuildCommand    `cmd:"" help:"Compile a module and print its code hash."`
+	Deploy   moduleDeployCommand   `cmd:"" help:"Build a module and activate it on every partition."`
+	Rollback moduleRollbackCommand `cmd:"" help:"Activate an earlier version of a module on every partition."`
+	List     moduleListCommand     `cmd:"" help:"List the deployed modules and their versions."`
 }
 
 type moduleBuildCommand struct {
@@ -57,7 +58,7 @@ func (c *moduleDeployCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		fmt.Printf("Code hash %s is active on every partition.\n", codeHash)
+		printActivation(codeHash)
 		return nil
 	})
 }

@@ -86,5 +86,8 @@ func describePartitionState(partition client.PartitionStatus) string {
 			state += fmt.Sprintf("; %d effects need an operator", count)
 		}
 	}
+	if sends := partition.Sends; sends.BlockedCount > 0 {
+		state += fmt.Sprintf("; %d sends are blocked (%s)", sends.BlockedCount, sends.BlockedReason)
+	}
 	return state
 }

@@ -113,8 +113,12 @@ func (f *fixture) Handle(request *wire.Request, respond func(*wire.Response)) {
 
 // deploy returns the response, which has CODE_OK and no code hash until one arrives.
 func (f *fixture) deploy(operationNumber byte, artifact []byte) *wire.Response {
+	return f.submitDeployment(operationNumber, &wire.DeployRequest{CompressedArtifact: artifact})
+}
+
+func (f *fixture) submitDeployment(operationNumber byte, request *wire.DeployRequest) *wire.Response {
 	result := &wire.Response{}
-	request := &wire.DeployRequest{OperationId: append(make([]byte, 15), operationNumber), CompressedArtifact: artifact}
+	request.OperationId = append(make([]byte, 15), operationNumber)
 	f.control.Handle(&wire.Request{Operation: &wire.Request_Deploy{Deploy: request}}, func(response *wire.Response) {
 		result.Code, result.Message, result.CodeHash = response.Code, response.Message, response.CodeHash
 	})
@@ -222,4 +226,22 @@ func TestStagesAgainOnPartitionThatLostTheVersion(t *testing.T) {
 	f := newFixture(t)
 	f.afterStage = func(partition *fakePartition) { partition.staged, f.afterStage = nil, nil }
 	f.requireActive(f.deploy(1, firstVersion).CodeHash)
+}
+
+func TestRollbackByCodeHashUndoesAnAddedEffectAndRunsOnce(t *testing.T) {
+	f := newFixture(t)
+	buildWithoutEffect := func(wasm string) []byte {
+		return execution.CompressArtifact(&wire.Artifact{Wasm: []byte(wasm), Manifest: wire.Marshal(&wire.Manifest{Module: "counter"})})
+	}
+	first, _ := f.deploy(1, buildWithoutEffect("0")), f.deploy(2, secondVersion)
+	require.Contains(t, f.deploy(3, buildWithoutEffect("3")).Message, "effect payout: is dropped")
+	f.startLeader()
+	require.Equal(t, first.CodeHash, f.submitDeployment(4, &wire.DeployRequest{CodeHash: first.CodeHash}).CodeHash)
+	f.requireActive(first.CodeHash)
+
+	third := f.deploy(5, buildWithoutEffect("3"))
+	require.Equal(t, first.CodeHash, f.submitDeployment(4, &wire.DeployRequest{CodeHash: first.CodeHash}).CodeHash)
+	require.Equal(t, wire.Code_CODE_ID_CONFLICT, f.submitDeployment(4, &wire.DeployRequest{CodeHash: third.CodeHash}).Code)
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, f.submitDeployment(6, &wire.DeployRequest{CodeHash: make([]byte, 32)}).Code)
+	f.requireActive(third.CodeHash)
 }

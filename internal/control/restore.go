@@ -50,7 +50,9 @@ func RestoreState(options RestoreOptions) error {
 	for _, partition := range options.Partitions {
 		for _, version := range partition.ListStagedVersions() {
 			version.DeployedUnixNanos = options.UnixNanos
-			m.addVersion(version)
+			if m.addVersion(version); m.store.Get(getArtifactKey(version.CodeHash)) == nil {
+				m.storeArtifact(version.CodeHash, partition.ReadCompressedArtifact(version.CodeHash))
+			}
 		}
 	}
 	for _, module := range m.catalog.Modules {
@@ -77,13 +79,10 @@ func (m *machine) resumeNewestActivation(module *wire.CatalogModule, partitions 
 	isBefore := func(epoch, index uint64, activation *wire.ActivateModule) bool {
 		return cmp.Or(cmp.Compare(epoch, activation.GetControlEpoch()), cmp.Compare(index, activation.GetControlIndex())) < 0
 	}
-	var (
-		newest *wire.ActivateModule
-		source RestoredPartition
-	)
+	var newest *wire.ActivateModule
 	for _, partition := range partitions {
 		if activation := partition.GetActivation(module.Name); isBefore(newest.GetControlEpoch(), newest.GetControlIndex(), activation) {
-			newest, source = activation, partition
+			newest = activation
 		}
 	}
 	// The control group already knows every deployment up to its own position.
@@ -91,13 +90,9 @@ func (m *machine) resumeNewestActivation(module *wire.CatalogModule, partitions 
 		return
 	}
 	m.state.Pending = slices.DeleteFunc(m.state.Pending, func(pending *controlpb.PendingDeployment) bool {
-		if pending.Module == module.Name {
-			m.store.Delete(getArtifactKey(pending.OperationId))
-		}
 		return pending.Module == module.Name
 	})
 	operationID := sha256.Sum256(fmt.Appendf(nil, "restore %s %d %d", module.Name, newest.ControlEpoch, newest.ControlIndex))
 	pending := &controlpb.PendingDeployment{OperationId: operationID[:operationIDBytes], Module: module.Name, CodeHash: bytes.Clone(newest.CodeHash)}
 	m.state.Pending = append(m.state.Pending, pending)
-	m.store.Set(getArtifactKey(pending.OperationId), source.ReadCompressedArtifact(newest.CodeHash))
 }

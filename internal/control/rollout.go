@@ -46,7 +46,7 @@ func (c *Control) advanceRollouts() {
 		if slices.ContainsFunc(c.rollouts, func(r *rollout) bool { return r.pending == pending }) {
 			continue
 		}
-		artifact := c.config.Store.Get(getArtifactKey(pending.OperationId))
+		artifact := c.config.Store.Get(getArtifactKey(pending.CodeHash))
 		if c.config.Store.Err() != nil {
 			return
 		}

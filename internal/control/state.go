@@ -20,8 +20,8 @@ var stateKey = []byte("s")
 
 func getOperationKey(operationID []byte) []byte { return append([]byte("o"), operationID...) }
 
-// getArtifactKey names an artifact, which is kept only while its deployment is pending.
-func getArtifactKey(operationID []byte) []byte { return append([]byte("a"), operationID...) }
+// getArtifactKey names an artifact. It is kept for good, so that any version can be rolled back to.
+func getArtifactKey(codeHash []byte) []byte { return append([]byte("a"), codeHash...) }
 
 // machine is the replicated state. Its methods are deterministic.
 type machine struct {
@@ -105,7 +105,14 @@ func (m *machine) beginDeployment(begin *controlpb.BeginDeployment, version *wir
 	})
 	requestHash := sha256.Sum256(begin.CompressedArtifact)
 	m.store.Set(getOperationKey(begin.OperationId), wire.Marshal(&controlpb.Operation{RequestHash: requestHash[:], CodeHash: codeHash}))
-	m.store.Set(getArtifactKey(begin.OperationId), begin.CompressedArtifact)
+	m.storeArtifact(codeHash, begin.CompressedArtifact)
+}
+
+// storeArtifact keeps the first compressed form of a version: the record of a rollback has its hash.
+func (m *machine) storeArtifact(codeHash, compressedArtifact []byte) {
+	if m.store.Get(getArtifactKey(codeHash)) == nil {
+		m.store.Set(getArtifactKey(codeHash), compressedArtifact)
+	}
 }
 
 func (m *machine) completeDeployment(operationID []byte) {
@@ -116,7 +123,6 @@ func (m *machine) completeDeployment(operationID []byte) {
 	pending := m.state.Pending[index]
 	m.findModule(pending.Module).ActiveCodeHash = pending.CodeHash
 	m.state.Pending = slices.Delete(m.state.Pending, index, index+1)
-	m.store.Delete(getArtifactKey(operationID))
 }
 
 // readOperation returns nil if no deployment has begun under operationID.

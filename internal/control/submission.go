@@ -20,10 +20,11 @@ const (
 
 	maxSubmissionCount = 8
 	// maxWaiterCount bounds the repeats of one operation that wait for its outcome.
-	maxWaiterCount     = 16
-	maxUnansweredCount = 2 * maxSubmissionCount * maxWaiterCount
-	operationIDBytes   = 16
-	notLeaderMessage   = "this node does not lead the control group"
+	maxWaiterCount         = 16
+	maxUnansweredCount     = 2 * maxSubmissionCount * maxWaiterCount
+	operationIDBytes       = 16
+	unreadableStateMessage = "the control group's leader cannot read its state"
+	notLeaderMessage       = "this node does not lead the control group"
 )
 
 var (
@@ -88,7 +89,7 @@ func validateDeployRequest(request *wire.DeployRequest) *wire.Response {
 		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "the control group accepts only deployments")
 	case len(request.OperationId) != operationIDBytes:
 		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "operation_id has %d bytes, expected %d", len(request.OperationId), operationIDBytes)
-	case len(request.CompressedArtifact) == 0:
+	case len(request.CompressedArtifact) == 0 && len(request.CodeHash) == 0:
 		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "compressed_artifact is empty")
 	case len(request.CompressedArtifact) > execution.MaxCompressedArtifactBytes:
 		return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE, "compressed_artifact has %d bytes, limit %d",
@@ -101,6 +102,16 @@ func (c *Control) submit(request *wire.DeployRequest, respond func(*wire.Respons
 	if !c.status.Leading {
 		respond(wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage))
 		return
+	}
+	if len(request.CodeHash) > 0 {
+		request = &wire.DeployRequest{OperationId: request.OperationId, CompressedArtifact: c.config.Store.Get(getArtifactKey(request.CodeHash))}
+		if c.config.Store.Err() != nil {
+			respond(wire.NewErrorResponse(wire.Code_CODE_OUTCOME_UNKNOWN, unreadableStateMessage))
+			return
+		} else if request.CompressedArtifact == nil {
+			respond(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "no version with that code hash has been deployed"))
+			return
+		}
 	}
 	requestHash := sha256.Sum256(request.CompressedArtifact)
 	for _, existing := range c.submissions {
@@ -201,7 +212,7 @@ func (c *Control) matchWithLog(s *submission) {
 	operation, err := c.machine.readOperation(s.request.OperationId)
 	switch {
 	case err != nil:
-		s.respond(wire.Code_CODE_OUTCOME_UNKNOWN, "the control group's leader cannot read its state")
+		s.respond(wire.Code_CODE_OUTCOME_UNKNOWN, unreadableStateMessage)
 	case operation == nil:
 	case !bytes.Equal(operation.RequestHash, s.requestHash[:]):
 		s.respond(wire.Code_CODE_ID_CONFLICT, conflictMessage)
@@ -215,12 +226,16 @@ func (c *Control) matchWithLog(s *submission) {
 
 func (c *Control) proposeDeployment(s *submission) {
 	catalog, manifest := c.machine.catalog, s.version.Manifest
-	if err := schema.CheckCompatibility(catalog, manifest); err != nil {
+	checkManifest, isRollback := schema.CheckCompatibility, hasVersion(c.machine.findModule(manifest.Module), s.version.CodeHash)
+	if isRollback {
+		checkManifest = schema.CheckRollback
+	}
+	if err := checkManifest(catalog, manifest); err != nil {
 		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return
 	}
 	size := catalog.SizeVT() + s.version.SizeVT()
-	if size > MaxCatalogBytes && !hasVersion(c.machine.findModule(manifest.Module), s.version.CodeHash) {
+	if size > MaxCatalogBytes && !isRollback {
 		s.respond(wire.Code_CODE_TOO_LARGE, fmt.Sprintf("the catalog would have %d bytes, limit %d", size, MaxCatalogBytes))
 		return
 	}

@@ -62,6 +62,10 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 		return nil, failure
 	}
 	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
+	return s.runDeployment(r, deploy)
+}
+
+func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
 	response, failure := s.execute(r.Context(), request, deployTimeout)
 	if failure != nil {

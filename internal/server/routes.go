@@ -42,6 +42,7 @@ func (s *Server) listModuleRoutes() []route {
 		{"POST /v1/commands/{module}/{handler}", access.RoleSubmit, s.postCommand},
 		{"POST /v1/queries/{module}/{handler}", access.RoleRead, s.postQuery},
 		{"POST " + modulesPath, access.RoleDeploy, s.postModule},
+		{"POST /v1/modules/{module}/versions/{code_hash}/activate", access.RoleDeploy, s.postActivation},
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
 		// A root covers all modules, and reveals nothing about any.
 		{"GET /v1/partitions/{partition}/root", access.RoleAudit, s.getRoot},

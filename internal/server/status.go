@@ -78,6 +78,12 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		ActiveCodeHashes:    map[string]client.Hash{},
 		Outboxes:            convertSlice(report.Outboxes, convertOutbox),
 	}
+	if sends := report.Sends; sends != nil {
+		status.Sends = client.SendQueue{
+			QueuedCount: sends.QueuedCount, BlockedCount: sends.BlockedCount, BlockedReason: sends.BlockedReason,
+			ExecutedCount: sends.ExecutedCount, RejectedCount: sends.RejectedCount,
+		}
+	}
 	for module, codeHash := range report.ActiveCodeHashes {
 		status.ActiveCodeHashes[module] = convertHash(codeHash)
 	}
