@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/nivara-health/quorate/internal/access"
+	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 	"github.com/nivara-health/quorate/internal/wire/wireconnect"
@@ -32,6 +33,8 @@ func (s *Server) listClusterRoutes() []route {
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
 		{"POST /v1/groups/{partition}/force-recovery", access.RoleAdmin, s.postForceRecovery},
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
+		{"POST " + export.BeginPath, access.RoleAdmin, s.postExportStep},
+		{"POST " + export.StepPath, access.RoleAdmin, s.postExportStep},
 	}
 }
 
@@ -88,7 +91,8 @@ func (s *Server) newRouter(config Config) http.Handler {
 
 // guardRoute adds authorization to a route, and auditing if it is an operator's action.
 func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
-	isRead := strings.HasPrefix(guarded.pattern, http.MethodGet)
+	// The steps of an export only read, and require its audited beginning.
+	isRead := strings.HasPrefix(guarded.pattern, http.MethodGet) || guarded.pattern == "POST "+export.StepPath
 	if !slices.Contains(access.Roles, guarded.role) && (guarded.role != access.RoleAny || !isRead) {
 		panic(fmt.Sprintf("route %s has role %q, expected one of %v", guarded.pattern, guarded.role, access.Roles))
 	}

@@ -125,6 +125,8 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if document, failure := serve(w, r); failure != nil {
 		failure.write(w)
+	} else if encoded, isProtobuf := document.(protobufDocument); isProtobuf {
+		encoded.write(w)
 	} else {
 		writeJSON(w, http.StatusOK, "application/json", document)
 	}
