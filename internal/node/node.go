@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -61,6 +62,7 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
+	pacer      partition.Pacer
 	config     Config
 	directory  directory
 	router     *router

@@ -19,7 +19,7 @@ const (
 	maxProposalsInFlight = 3
 	// An entry takes up to maxItemsPerEntry internal items and as many requests,
 	// and no more of either once it has maxEntryBytes.
-	maxItemsPerEntry = 128
+	maxItemsPerEntry = 512
 	maxEntryBytes    = 1 << 20
 )
 
@@ -33,8 +33,11 @@ type leader struct {
 	// requests and are never refused. Their senders' windows bound them.
 	internalItems []*corepb.Item
 	// lastStampTime is the monotonic time of this term's last proposal.
-	lastStampTime  time.Duration
-	triggerPropose func()
+	lastStampTime time.Duration
+	// lastStampUnixNanos is that proposal's wall-clock time.
+	lastStampUnixNanos int64
+	isWaitingForSlot   bool
+	triggerPropose     func()
 
 	channels channelTable
 	roots    rootTable
@@ -95,7 +98,7 @@ func (l *leader) proposeEntries() {
 	defer l.proposeDueSends()
 	for !l.isStopped() && len(l.proposals) < maxProposalsInFlight && !l.status.HandingOver {
 		l.shedQueuedRequests()
-		if len(l.internalItems) == 0 && l.admission.isEmpty() || !l.proposeEntry() {
+		if len(l.internalItems) == 0 && l.admission.isEmpty() || l.waitForSlot() || !l.proposeEntry() {
 			return
 		}
 	}
@@ -119,6 +122,7 @@ func (l *leader) proposeEntry() bool {
 		l.lastStampTime = l.lastEntryTime
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
+	l.lastStampUnixNanos = unixNanos
 
 	byteCount := 0
 	for len(entry.Items) < min(len(l.internalItems), maxItemsPerEntry) && byteCount < maxEntryBytes {

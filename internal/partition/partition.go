@@ -48,6 +48,8 @@ type Config struct {
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
 	GetLeader   func(group.ID) group.NodeID
 	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
+	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
+	Pacer *Pacer
 	// OnFault reports a fault of the host that occurred outside Apply.
 	OnFault func(error)
 	Logger  *slog.Logger
@@ -91,6 +93,7 @@ type Partition struct {
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
+	configuration.Pacer = cmp.Or(configuration.Pacer, &Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	loop.PostEvery(p.loop, idleTickInterval, p.runIdleTick)
 	return p
@@ -160,6 +163,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	p.sessionToken = nil
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
+		p.config.Pacer.recordItems(len(applied.Results), p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.IsHalted() {
 		p.ready.Store(false)

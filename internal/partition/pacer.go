@@ -1,0 +1,69 @@
+package partition
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The slot is minSlot from minPacedItemRate items a second, and doubles with the rate up to maxSlot.
+	minPacedItemRate = 2000
+	minSlot          = 500 * time.Microsecond
+	maxSlot          = 4 * time.Millisecond
+	rateWindow       = 100 * time.Millisecond
+)
+
+// Pacer limits how often the leaders of a busy node propose. An entry costs a
+// replica as much as several commands, so each leader proposes at most once in
+// a slot of the wall clock. Slots are aligned, so all groups share their writes
+// and syncs. An idle partition never waits, nor does any on a lightly loaded node.
+//
+// One Pacer serves all the partitions of a node, and is safe for concurrent use.
+type Pacer struct {
+	slotNanos atomic.Int64
+
+	mutex       sync.Mutex
+	windowStart time.Duration
+	itemCount   int
+}
+
+// recordItems counts the items of an entry that any replica has applied at the monotonic time now.
+func (p *Pacer) recordItems(itemCount int, now time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.itemCount += itemCount
+	elapsed := now - p.windowStart
+	if elapsed < rateWindow {
+		return
+	}
+	var slot time.Duration
+	if multiple := uint(float64(p.itemCount) / elapsed.Seconds() / minPacedItemRate); multiple > 0 {
+		slot = min(minSlot<<(bits.Len(multiple)-1), maxSlot)
+	}
+	p.slotNanos.Store(int64(slot))
+	p.windowStart, p.itemCount = now, 0
+}
+
+// getDelay returns how long a leader that last proposed at lastUnixNanos must wait at unixNanos.
+func (p *Pacer) getDelay(lastUnixNanos, unixNanos int64) time.Duration {
+	slot := p.slotNanos.Load()
+	if slot == 0 || lastUnixNanos/slot != unixNanos/slot {
+		return 0
+	}
+	return time.Duration(slot - unixNanos%slot)
+}
+
+// waitForSlot reports whether the leader must wait, and then schedules its next proposal.
+func (l *leader) waitForSlot() bool {
+	delay := l.config.Pacer.getDelay(l.lastStampUnixNanos, l.loop.GetUnixNanos())
+	if delay > 0 && !l.isWaitingForSlot {
+		l.isWaitingForSlot = true
+		l.loop.PostAfter(delay, func() {
+			l.isWaitingForSlot = false
+			l.triggerPropose()
+		})
+	}
+	return delay > 0
+}
