@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -13,17 +15,26 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// Keys under kv.LedgerPrefix. Both kinds ascend as the tree grows.
+// Keys under kv.LedgerPrefix. Runs and nodes ascend as the tree grows.
 const (
 	// leafRunPrefix + tree size after the run -> the leaves of one log entry, each after a length byte.
 	leafRunPrefix = 'l'
 	// nodePrefix + end of the node's leaf range + level -> hash.
 	nodePrefix = 'n'
+	// permanentNodePrefix is nodePrefix for the nodes that Prune keeps.
+	permanentNodePrefix = 'u'
+	// prunedKey -> the count of pruned leaves + their frontier.
+	prunedKey = 'p'
 )
 
-// minStoredLevel is the lowest level whose hashes are stored; lower ones are
-// recomputed from at most 8 leaves.
-const minStoredLevel = 4
+const (
+	// minStoredLevel is the lowest level whose hashes are stored; lower ones are
+	// recomputed from at most 32 leaves.
+	minStoredLevel = 6
+	// minPermanentLevel is the lowest level that Prune keeps: 2 nodes for each
+	// 4,096 leaves, with which a proof reads the archive only near its leaf and its tree size.
+	minPermanentLevel = 12
+)
 
 // rangeFactory hashes as rfc6962.DefaultHasher does, with one allocation per node.
 var rangeFactory = &compact.RangeFactory{Hash: func(left, right []byte) []byte {
@@ -45,13 +56,21 @@ type Tree struct {
 	frontier *compact.Range
 	root     []byte
 	// run holds the leaves appended since the last Commit.
-	run []byte
+	run, lastRun []byte
+	// pruned is the frontier of the leaves that Prune has deleted.
+	pruned *compact.Range
+	// archived is set during ReadWithArchived.
+	archived           *Archived
+	hasUsedPlaceholder bool
 }
 
 // OpenTree returns the tree of size leaves that store holds.
 func OpenTree(store kv.Store, size uint64) (*Tree, error) {
 	tree := &Tree{store: store}
 	var err error
+	if tree.pruned, err = readPrunedFrontier(store); err != nil {
+		return nil, err
+	}
 	if tree.frontier, err = tree.readFrontier(size); err != nil {
 		return nil, err
 	}
@@ -82,7 +101,8 @@ func (t *Tree) Commit() {
 	if len(t.run) == 0 {
 		return
 	}
-	t.store.Set(makeKey(leafRunPrefix, t.GetSize()), append([]byte(nil), t.run...))
+	t.lastRun = bytes.Clone(t.run)
+	t.store.Set(makeKey(leafRunPrefix, t.GetSize()), t.lastRun)
 	t.run = t.run[:0]
 	t.root = computeRoot(t.frontier)
 }
@@ -143,6 +163,9 @@ func makeKey(prefix byte, position uint64) []byte {
 
 func makeNodeKey(id compact.NodeID) []byte {
 	_, end := id.Coverage()
+	if id.Level >= minPermanentLevel {
+		return append(makeKey(permanentNodePrefix, end), byte(id.Level))
+	}
 	return append(makeKey(nodePrefix, end), byte(id.Level))
 }
 
@@ -153,7 +176,7 @@ func (t *Tree) storeNode(id compact.NodeID, hash []byte) {
 }
 
 func (t *Tree) readFrontier(size uint64) (*compact.Range, error) {
-	hashes, err := t.readNodes(compact.RangeNodes(0, size, nil))
+	hashes, err := t.ReadFrontier(size)
 	if err != nil {
 		return nil, err
 	}
@@ -172,46 +195,56 @@ func (t *Tree) readNodes(ids []compact.NodeID) ([][]byte, error) {
 }
 
 func (t *Tree) readNode(id compact.NodeID) ([]byte, error) {
-	if id.Level >= minStoredLevel {
+	begin, end := id.Coverage()
+	switch {
+	case end <= t.GetPrunedSize() && id.Level < minPermanentLevel:
+		return t.readPrunedNode(id)
+	case id.Level >= minStoredLevel:
 		hash := t.store.Get(makeNodeKey(id))
 		if hash == nil {
 			return nil, fmt.Errorf("audit node at level %d, index %d is missing", id.Level, id.Index)
 		}
 		return hash, nil
+	case begin < t.GetPrunedSize():
+		children, err := t.readNodes([]compact.NodeID{compact.NewNodeID(id.Level-1, 2*id.Index), compact.NewNodeID(id.Level-1, 2*id.Index+1)})
+		if err != nil {
+			return nil, err
+		}
+		return rangeFactory.Hash(children[0], children[1]), nil
 	}
-	leaves, err := t.readLeaves(id.Coverage())
+	leaves, err := t.readLeaves(begin, end)
 	if err != nil {
 		return nil, err
 	}
-	subtree := rangeFactory.NewEmptyRange(0)
-	for _, leaf := range leaves {
-		leafHash := hashLeaf(leaf)
-		if err := subtree.Append(leafHash[:], nil); err != nil {
-			return nil, err
-		}
-	}
-	return computeRoot(subtree), nil
+	return HashLeaves(0, nil, leaves, nil)
 }
 
 // readLeaves returns copies of the leaves in [begin, end).
 func (t *Tree) readLeaves(begin, end uint64) ([][]byte, error) {
 	var leaves [][]byte
-	t.store.Scan(makeKey(leafRunPrefix, begin+1), []byte{kv.LedgerPrefix, leafRunPrefix + 1}, func(key, run []byte) bool {
-		var runLeaves [][]byte
-		for len(run) > 0 && len(run) > int(run[0]) {
-			length := int(run[0])
-			runLeaves, run = append(runLeaves, run[1:1+length]), run[1+length:]
+	next := begin
+	for ; next < min(end, t.GetPrunedSize()); next++ {
+		leaf, err := t.readPrunedLeaf(next)
+		if err != nil {
+			return nil, err
 		}
-		runEnd := binary.BigEndian.Uint64(key[2:])
-		for offset, leaf := range runLeaves {
-			if index := runEnd - uint64(len(runLeaves)-offset); index >= begin && index < end {
-				leaves = append(leaves, append([]byte(nil), leaf...))
+		leaves = append(leaves, leaf)
+	}
+	var err error
+	if next < end {
+		t.ScanRuns(next, func(run []byte, runEnd uint64) bool {
+			var runLeaves [][]byte
+			runLeaves, err = SplitRun(run)
+			for offset, leaf := range runLeaves {
+				if index := runEnd - uint64(len(runLeaves)-offset); index >= next && index < end {
+					leaves = append(leaves, bytes.Clone(leaf))
+				}
 			}
-		}
-		return runEnd < end
-	})
+			return runEnd < end && err == nil
+		})
+	}
 	if uint64(len(leaves)) != end-begin {
-		return nil, fmt.Errorf("found %d of the audit leaves in [%d, %d)", len(leaves), begin, end)
+		return nil, cmp.Or(err, fmt.Errorf("found %d of the audit leaves in [%d, %d)", len(leaves), begin, end))
 	}
 	return leaves, nil
 }

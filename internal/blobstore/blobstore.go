@@ -139,17 +139,26 @@ func (s *Store) readRange(ctx context.Context, name string, offset, length int64
 
 // List returns the names that begin with prefix, in ascending order.
 func (s *Store) List(ctx context.Context, prefix string) ([]string, error) {
+	return s.list(ctx, &blob.ListOptions{Prefix: prefix})
+}
+
+// ListDirectories is List with each name cut after the first "/" that follows prefix, and without duplicates.
+func (s *Store) ListDirectories(ctx context.Context, prefix string) ([]string, error) {
+	return s.list(ctx, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
+}
+
+func (s *Store) list(ctx context.Context, options *blob.ListOptions) ([]string, error) {
 	for attempt := 1; ; attempt++ {
-		names, err := s.listOnce(ctx, prefix)
+		names, err := s.listOnce(ctx, options)
 		if !errors.Is(err, fs.ErrNotExist) || attempt == maxListAttempts {
-			return names, describeError("list", prefix, err)
+			return names, describeError("list", options.Prefix, err)
 		}
 	}
 }
 
-func (s *Store) listOnce(ctx context.Context, prefix string) ([]string, error) {
+func (s *Store) listOnce(ctx context.Context, options *blob.ListOptions) ([]string, error) {
 	var names []string
-	for objects := s.bucket.List(&blob.ListOptions{Prefix: prefix}); ; {
+	for objects := s.bucket.List(options); ; {
 		object, err := objects.Next(ctx)
 		if errors.Is(err, io.EOF) {
 			return names, nil

@@ -163,8 +163,8 @@ func TestFormatIsPinned(t *testing.T) {
 		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.digester.Sum()))
 	}
 	require.Equal(t, []string{
-		"root 1a104f40d38300b6ca0f9a07 state 1a4ec13a5e8148e7c81d65fb",
-		"root a737d505b45ec5cabf47c2e1 state 9b727f7d1a60169159dc40a9",
-		"root f31bfdc9580db04ba0a44a4d state bc8ee8d6f8e4bde18f11b765",
+		"root 1a104f40d38300b6ca0f9a07 state 56701c8947463b63cda3fe23",
+		"root a737d505b45ec5cabf47c2e1 state c8d3cd299aaee28ac5846144",
+		"root f31bfdc9580db04ba0a44a4d state 1d1539b3ab0fb7bfb33a7aa2",
 	}, digests)
 }

@@ -20,11 +20,12 @@ const (
 
 // beginEpoch assumes that any suffix of the log may have been lost, unless the epoch is the genesis.
 func (m *Machine) beginEpoch(epoch *group.Epoch) {
-	record := &corepb.Epoch{Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+	record := EncodeEpoch(epoch)
 	encoded := wire.Marshal(record)
+	m.recordEntry(ledgerEpochSuffix, encoded)
+	record.ArchivedIndex, record.ArchivedTreeSize = m.metadata.Archive.ArchivedIndex, m.metadata.Archive.ArchivedTreeSize
 	m.epochs = append(m.epochs, record)
-	m.store.Set(binary.BigEndian.AppendUint64([]byte{epochPrefix}, epoch.ID), encoded)
-	m.store.Set(makeLedgerKey(m.appliedIndex, ledgerEpochSuffix), encoded)
+	m.writeRecord(binary.BigEndian.AppendUint64([]byte{epochPrefix}, epoch.ID), record)
 	if !epoch.Genesis {
 		metadata := m.metadata
 		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, max(epoch.UnixNanos, metadata.LogUnixNanos)+fenceMarginNanos)

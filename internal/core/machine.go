@@ -108,7 +108,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 		config:       config,
 		store:        config.Store,
 		appliedIndex: appliedIndex,
-		metadata:     &corepb.Metadata{Version: Version},
+		metadata:     &corepb.Metadata{Version: Version, Archive: &wire.ArchiveState{}},
 		channels:     map[group.ID]*corepb.Channel{},
 		entry:        entryState{records: map[string]*corepb.DedupRecord{}},
 	}
@@ -170,7 +170,7 @@ func (m *Machine) applyItems(data []byte) {
 		m.recordFault(fmt.Errorf("entry %d has version %d, expected %d", m.appliedIndex, entry.Version, Version))
 		return
 	}
-	m.store.Set(makeLedgerKey(m.appliedIndex, ledgerItemsSuffix), data)
+	m.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedCount = entry.Seed, 0
 	m.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
@@ -181,6 +181,11 @@ func (m *Machine) applyItems(data []byte) {
 }
 
 func (m *Machine) applyItem(item *corepb.Item) Result {
+	if mark := item.GetArchiveMark(); mark != nil {
+		m.applyArchiveMark(mark)
+		return Result{}
+	}
+	m.requireArchiving()
 	if m.IsHalted() && item.GetChannelBatch() == nil {
 		return refuse(wire.Code_CODE_UNAVAILABLE, "%s", m.GetHaltReason())
 	}
@@ -210,7 +215,7 @@ func (m *Machine) applyItem(item *corepb.Item) Result {
 
 // finishEntry computes the entry's root and stores everything that changed in memory.
 func (m *Machine) finishEntry() {
-	m.tree.Commit()
+	m.commitLeaves()
 	m.storeDedupRecords()
 	for _, peer := range m.entry.applied.ChangedChannels {
 		m.writeRecord(makeChannelKey(peer), m.channels[peer])

@@ -180,6 +180,7 @@ type Item struct {
 	//	*Item_StageModule
 	//	*Item_ActivateModule
 	//	*Item_Reservation
+	//	*Item_ArchiveMark
 	Operation     isItem_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -294,6 +295,15 @@ func (x *Item) GetReservation() *Reservation {
 	return nil
 }
 
+func (x *Item) GetArchiveMark() *ArchiveMark {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_ArchiveMark); ok {
+			return x.ArchiveMark
+		}
+	}
+	return nil
+}
+
 type isItem_Operation interface {
 	isItem_Operation()
 }
@@ -331,6 +341,10 @@ type Item_Reservation struct {
 	Reservation *Reservation `protobuf:"bytes,8,opt,name=reservation,proto3,oneof"`
 }
 
+type Item_ArchiveMark struct {
+	ArchiveMark *ArchiveMark `protobuf:"bytes,40,opt,name=archive_mark,json=archiveMark,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -347,6 +361,104 @@ func (*Item_ActivateModule) isItem_Operation() {}
 
 func (*Item_Reservation) isItem_Operation() {}
 
+func (*Item_ArchiveMark) isItem_Operation() {}
+
+// ArchiveMark states that the archive durably has the entries in (after_index, last_index] and their leaves.
+type ArchiveMark struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	AfterIndex uint64                 `protobuf:"varint,1,opt,name=after_index,json=afterIndex,proto3" json:"after_index,omitempty"`
+	LastIndex  uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The tree and the entry's stamp at last_index.
+	TreeSize      uint64 `protobuf:"varint,3,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
+	AuditRoot     []byte `protobuf:"bytes,4,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
+	LastUnixNanos int64  `protobuf:"varint,5,opt,name=last_unix_nanos,json=lastUnixNanos,proto3" json:"last_unix_nanos,omitempty"`
+	// The size of those entries and leaves.
+	ByteCount uint64 `protobuf:"varint,6,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// How many of the newest leaves the replicas keep.
+	LocalLeafCount uint64 `protobuf:"varint,7,opt,name=local_leaf_count,json=localLeafCount,proto3" json:"local_leaf_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ArchiveMark) Reset() {
+	*x = ArchiveMark{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveMark) ProtoMessage() {}
+
+func (x *ArchiveMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveMark.ProtoReflect.Descriptor instead.
+func (*ArchiveMark) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveMark) GetAfterIndex() uint64 {
+	if x != nil {
+		return x.AfterIndex
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetTreeSize() uint64 {
+	if x != nil {
+		return x.TreeSize
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetAuditRoot() []byte {
+	if x != nil {
+		return x.AuditRoot
+	}
+	return nil
+}
+
+func (x *ArchiveMark) GetLastUnixNanos() int64 {
+	if x != nil {
+		return x.LastUnixNanos
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *ArchiveMark) GetLocalLeafCount() uint64 {
+	if x != nil {
+		return x.LocalLeafCount
+	}
+	return 0
+}
+
 // Reservation raises an outbox's reserved_sequence.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -358,7 +470,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +482,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[2]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +495,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reservation) GetGateway() string {
@@ -411,7 +523,7 @@ type ChannelCursor struct {
 
 func (x *ChannelCursor) Reset() {
 	*x = ChannelCursor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +535,7 @@ func (x *ChannelCursor) String() string {
 func (*ChannelCursor) ProtoMessage() {}
 
 func (x *ChannelCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +548,7 @@ func (x *ChannelCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelCursor.ProtoReflect.Descriptor instead.
 func (*ChannelCursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChannelCursor) GetSequence() uint64 {
@@ -482,7 +594,7 @@ type ChannelBatch struct {
 
 func (x *ChannelBatch) Reset() {
 	*x = ChannelBatch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +606,7 @@ func (x *ChannelBatch) String() string {
 func (*ChannelBatch) ProtoMessage() {}
 
 func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +619,7 @@ func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBatch.ProtoReflect.Descriptor instead.
 func (*ChannelBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChannelBatch) GetSender() uint32 {
@@ -601,7 +713,7 @@ type ChannelMessage struct {
 
 func (x *ChannelMessage) Reset() {
 	*x = ChannelMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +725,7 @@ func (x *ChannelMessage) String() string {
 func (*ChannelMessage) ProtoMessage() {}
 
 func (x *ChannelMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +738,7 @@ func (x *ChannelMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelMessage.ProtoReflect.Descriptor instead.
 func (*ChannelMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChannelMessage) GetBody() isChannelMessage_Body {
@@ -705,7 +817,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +829,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +842,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Send) GetDueUnixNanos() int64 {
@@ -800,7 +912,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +924,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +937,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -902,7 +1014,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1026,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1039,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -957,7 +1069,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1081,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1094,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1024,7 +1136,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1148,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1161,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1091,7 +1203,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1215,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1228,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -1231,13 +1343,14 @@ type Metadata struct {
 	// The initial value of a new outbox's reconcile_since_unix_nanos.
 	ReconcileSinceUnixNanos int64                `protobuf:"varint,9,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
 	Sends                   *wire.SendQueueState `protobuf:"bytes,30,opt,name=sends,proto3" json:"sends,omitempty"`
+	Archive                 *wire.ArchiveState   `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1362,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1375,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -1335,19 +1448,29 @@ func (x *Metadata) GetSends() *wire.SendQueueState {
 	return nil
 }
 
+func (x *Metadata) GetArchive() *wire.ArchiveState {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
 type Epoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	UnixNanos     int64                  `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
-	Genesis       bool                   `protobuf:"varint,4,opt,name=genesis,proto3" json:"genesis,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	UnixNanos  int64                  `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Genesis    bool                   `protobuf:"varint,4,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// How far the archive held the ledger when the epoch began. The rest is archived under this epoch or a later one.
+	ArchivedIndex    uint64 `protobuf:"varint,5,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
+	ArchivedTreeSize uint64 `protobuf:"varint,6,opt,name=archived_tree_size,json=archivedTreeSize,proto3" json:"archived_tree_size,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1482,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1495,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -1403,6 +1526,20 @@ func (x *Epoch) GetGenesis() bool {
 	return false
 }
 
+func (x *Epoch) GetArchivedIndex() uint64 {
+	if x != nil {
+		return x.ArchivedIndex
+	}
+	return 0
+}
+
+func (x *Epoch) GetArchivedTreeSize() uint64 {
+	if x != nil {
+		return x.ArchivedTreeSize
+	}
+	return 0
+}
+
 // DedupRecord holds the answer to a command.
 type DedupRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1417,7 +1554,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1566,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1579,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -1485,7 +1622,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1634,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1647,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1547,7 +1684,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1696,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1709,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -1642,7 +1779,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1791,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1804,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -1698,7 +1835,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1847,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1860,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -1766,7 +1903,7 @@ type RootReport struct {
 
 func (x *RootReport) Reset() {
 	*x = RootReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1915,7 @@ func (x *RootReport) String() string {
 func (*RootReport) ProtoMessage() {}
 
 func (x *RootReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1928,7 @@ func (x *RootReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootReport.ProtoReflect.Descriptor instead.
 func (*RootReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RootReport) GetEpoch() uint64 {
@@ -1819,7 +1956,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1ainternal/wire/effect.proto\"\xda\x01\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\"\xda\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1827,7 +1964,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\x87\x04\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xca\x04\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -1836,8 +1973,21 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10effect_operation\x18\x05 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x06 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\a \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x12@\n" +
-	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservationB\v\n" +
-	"\toperation\"C\n" +
+	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservation\x12A\n" +
+	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMarkB\v\n" +
+	"\toperation\"\xfa\x01\n" +
+	"\vArchiveMark\x12\x1f\n" +
+	"\vafter_index\x18\x01 \x01(\x04R\n" +
+	"afterIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\ttree_size\x18\x03 \x01(\x04R\btreeSize\x12\x1d\n" +
+	"\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\x12&\n" +
+	"\x0flast_unix_nanos\x18\x05 \x01(\x03R\rlastUnixNanos\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x06 \x01(\x04R\tbyteCount\x12(\n" +
+	"\x10local_leaf_count\x18\a \x01(\x04R\x0elocalLeafCount\"C\n" +
 	"\vReservation\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
@@ -1910,7 +2060,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
-	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\xba\x03\n" +
+	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\xee\x03\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -1921,14 +2071,17 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\ttree_size\x18\a \x01(\x04R\btreeSize\x12.\n" +
 	"\x13last_attempt_number\x18\b \x01(\x04R\x11lastAttemptNumber\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\t \x01(\x03R\x17reconcileSinceUnixNanos\x120\n" +
-	"\x05sends\x18\x1e \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\"q\n" +
+	"\x05sends\x18\x1e \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x122\n" +
+	"\aarchive\x18( \x01(\v2\x18.quorate.v1.ArchiveStateR\aarchive\"\xc6\x01\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\x12\x18\n" +
-	"\agenesis\x18\x04 \x01(\bR\agenesis\"\xac\x01\n" +
+	"\agenesis\x18\x04 \x01(\bR\agenesis\x12%\n" +
+	"\x0earchived_index\x18\x05 \x01(\x04R\rarchivedIndex\x12,\n" +
+	"\x12archived_tree_size\x18\x06 \x01(\x04R\x10archivedTreeSize\"\xac\x01\n" +
 	"\vDedupRecord\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -1982,82 +2135,86 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(*Entry)(nil),                // 1: quorate.core.v1.Entry
 	(*Item)(nil),                 // 2: quorate.core.v1.Item
-	(*Reservation)(nil),          // 3: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),        // 4: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 5: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 6: quorate.core.v1.ChannelMessage
-	(*Send)(nil),                 // 7: quorate.core.v1.Send
-	(*Attempt)(nil),              // 8: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 9: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 10: quorate.core.v1.Read
-	(*Row)(nil),                  // 11: quorate.core.v1.Row
-	(*Outcome)(nil),              // 12: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 13: quorate.core.v1.Metadata
-	(*Epoch)(nil),                // 14: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 15: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 16: quorate.core.v1.Hold
-	(*Channel)(nil),              // 17: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 18: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 19: quorate.core.v1.PeerMessage
-	(*RootReport)(nil),           // 20: quorate.core.v1.RootReport
-	(*wire.Command)(nil),         // 21: quorate.v1.Command
-	(*wire.Query)(nil),           // 22: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 23: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 24: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 25: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 26: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 27: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 28: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 29: quorate.v1.SendQueueState
-	(*wire.Receipt)(nil),         // 30: quorate.v1.Receipt
+	(*ArchiveMark)(nil),          // 3: quorate.core.v1.ArchiveMark
+	(*Reservation)(nil),          // 4: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),        // 5: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),         // 6: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),       // 7: quorate.core.v1.ChannelMessage
+	(*Send)(nil),                 // 8: quorate.core.v1.Send
+	(*Attempt)(nil),              // 9: quorate.core.v1.Attempt
+	(*RunInputs)(nil),            // 10: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 11: quorate.core.v1.Read
+	(*Row)(nil),                  // 12: quorate.core.v1.Row
+	(*Outcome)(nil),              // 13: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 14: quorate.core.v1.Metadata
+	(*Epoch)(nil),                // 15: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 16: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 17: quorate.core.v1.Hold
+	(*Channel)(nil),              // 18: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 19: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 20: quorate.core.v1.PeerMessage
+	(*RootReport)(nil),           // 21: quorate.core.v1.RootReport
+	(*wire.Command)(nil),         // 22: quorate.v1.Command
+	(*wire.Query)(nil),           // 23: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 24: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 25: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 26: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 27: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 28: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 29: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 30: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 31: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 32: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	2,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	21, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	22, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	5,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	23, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	24, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	25, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	26, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	3,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	4,  // 9: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 10: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 11: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	12, // 12: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	7,  // 13: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	21, // 14: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	21, // 15: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	10, // 16: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	10, // 17: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	9,  // 18: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	11, // 19: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 20: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	10, // 21: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	27, // 22: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	11, // 23: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	28, // 24: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	9,  // 25: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	7,  // 26: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	29, // 27: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	30, // 28: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	27, // 29: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	8,  // 30: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	4,  // 31: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 32: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	4,  // 33: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	5,  // 34: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	20, // 35: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	23, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	6,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	24, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	25, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	26, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	27, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	4,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	3,  // 9: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	5,  // 10: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	5,  // 11: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 12: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	13, // 13: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	8,  // 14: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	22, // 15: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	22, // 16: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	11, // 17: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	11, // 18: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	10, // 19: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 20: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 21: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	11, // 22: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	28, // 23: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	12, // 24: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	29, // 25: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	10, // 26: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	8,  // 27: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	30, // 28: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	31, // 29: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	32, // 30: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	28, // 31: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	9,  // 32: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	5,  // 33: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	5,  // 34: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	5,  // 35: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	6,  // 36: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	21, // 37: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2074,8 +2231,9 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_StageModule)(nil),
 		(*Item_ActivateModule)(nil),
 		(*Item_Reservation)(nil),
+		(*Item_ArchiveMark)(nil),
 	}
-	file_internal_core_corepb_core_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_core_corepb_core_proto_msgTypes[6].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
 		(*ChannelMessage_Outcome)(nil),
 		(*ChannelMessage_Send)(nil),
@@ -2086,7 +2244,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,168 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// A Segment takes no further entry once it has MaxSegmentLeafCount leaves or maxSegmentEntryBytes of entries.
+const (
+	MaxSegmentLeafCount  = 8192
+	maxSegmentEntryBytes = 4 << 20
+)
+
+// Segment is a part of the ledger: the entries after Mark.AfterIndex up to Mark.LastIndex.
+type Segment struct {
+	Partition group.ID
+	// Epochs is the lineage when the Segment was read. The archive files it under the last.
+	Epochs []*corepb.Epoch
+	// Mark is the item to propose once the archive has the Segment.
+	Mark *corepb.ArchiveMark
+	// Entries omits those without Data or Epoch, which change nothing.
+	Entries        []group.Entry
+	FirstLeafIndex uint64
+	// Frontier is the tree's at FirstLeafIndex.
+	Frontier [][]byte
+	// Leaves is in the form that audit.SplitRun reads.
+	Leaves []byte
+}
+
+// GetArchiveState returns how far the archive holds the ledger. The caller must not modify it.
+func (m *Machine) GetArchiveState() *wire.ArchiveState { return m.metadata.Archive }
+
+// ListEpochs returns the lineage, oldest first. The caller must not modify it.
+func (m *Machine) ListEpochs() []*corepb.Epoch { return slices.Clip(m.epochs) }
+
+// recordEntry adds the current entry to the ledger.
+func (m *Machine) recordEntry(suffix byte, encoded []byte) {
+	m.store.Set(makeLedgerKey(m.appliedIndex, suffix), encoded)
+	m.metadata.Archive.BacklogBytes += uint64(len(encoded))
+}
+
+// requireArchiving makes the current entry a reason to write a Segment. An entry with
+// nothing but marks is none, or an idle partition would archive its own marks forever.
+func (m *Machine) requireArchiving() {
+	archive := m.metadata.Archive
+	if !archive.HasBacklog() {
+		archive.BacklogSinceUnixNanos = m.metadata.LogUnixNanos
+	}
+	archive.RequiredIndex = m.appliedIndex
+}
+
+// commitLeaves stores the leaves of the current entry.
+func (m *Machine) commitLeaves() {
+	if m.tree.Commit(); m.tree.GetSize() > m.metadata.TreeSize {
+		m.metadata.Archive.BacklogBytes += uint64(len(m.tree.GetLastRun()))
+		m.requireArchiving()
+	}
+}
+
+// applyArchiveMark deletes what the archive now has. A replica whose own tree
+// differs from the archived one keeps its copy.
+func (m *Machine) applyArchiveMark(mark *corepb.ArchiveMark) {
+	archive := m.metadata.Archive
+	// An earlier item of this entry may have appended leaves, which are not stored yet.
+	committedSize := m.metadata.TreeSize
+	if mark.AfterIndex != archive.ArchivedIndex || mark.LastIndex >= m.appliedIndex || mark.TreeSize > committedSize {
+		return
+	}
+	root, err := m.tree.ReadRoot(mark.TreeSize)
+	if err == nil && bytes.Equal(root, mark.AuditRoot) {
+		m.store.DeleteRange(makeLedgerKey(mark.AfterIndex+1, 0), makeLedgerKey(mark.LastIndex+1, 0))
+		archive.ArchivedIndex, archive.ArchivedTreeSize = mark.LastIndex, mark.TreeSize
+		archive.BacklogBytes -= mark.ByteCount
+		archive.BacklogSinceUnixNanos = max(archive.BacklogSinceUnixNanos, mark.LastUnixNanos)
+		err = m.tree.Prune(min(mark.TreeSize, committedSize-min(committedSize, mark.LocalLeafCount)))
+	}
+	if err != nil {
+		m.recordFault(err)
+	}
+}
+
+// ReadSegment returns a copy of the oldest part of the ledger that is not
+// archived. It requires GetArchiveState().HasBacklog(). Check Err afterwards.
+func (m *Machine) ReadSegment() (*Segment, error) {
+	archive := m.metadata.Archive
+	segment := &Segment{
+		Partition: m.config.Partition, Epochs: m.ListEpochs(), FirstLeafIndex: archive.ArchivedTreeSize,
+		Mark: &corepb.ArchiveMark{AfterIndex: archive.ArchivedIndex, TreeSize: archive.ArchivedTreeSize},
+	}
+	if m.readSegmentEntries(segment); len(segment.Entries) == 0 {
+		return nil, fmt.Errorf("the ledger has no entry after index %d", archive.ArchivedIndex)
+	}
+	m.readSegmentLeaves(segment)
+	mark, last := segment.Mark, segment.Entries[len(segment.Entries)-1]
+	mark.LastIndex, mark.ByteCount = last.Index, uint64(len(segment.Leaves))
+	for _, entry := range segment.Entries {
+		mark.ByteCount += uint64(len(entry.Data) + EncodeEpoch(entry.Epoch).SizeVT())
+	}
+	lastItems := &corepb.Entry{}
+	if err := lastItems.UnmarshalVTUnsafe(last.Data); err != nil {
+		return nil, fmt.Errorf("decode ledger entry %d: %w", last.Index, err)
+	}
+	mark.LastUnixNanos = lastItems.UnixNanos
+	var err error
+	if segment.Frontier, err = m.tree.ReadFrontier(segment.FirstLeafIndex); err == nil {
+		mark.AuditRoot, err = m.tree.ReadRoot(mark.TreeSize)
+	}
+	return segment, err
+}
+
+func (m *Machine) readSegmentEntries(segment *Segment) {
+	byteCount := 0
+	m.store.Scan(makeLedgerKey(segment.Mark.AfterIndex+1, 0), []byte{kv.LedgerPrefix, ledgerEntryPrefix + 1}, func(key, value []byte) bool {
+		entry := group.Entry{Index: binary.BigEndian.Uint64(key[2:])}
+		if key[len(key)-1] == ledgerItemsSuffix {
+			entry.Data = bytes.Clone(value)
+		} else {
+			epoch := &corepb.Epoch{}
+			m.decodeRecord(key, value, epoch)
+			entry.Epoch = DecodeEpoch(epoch)
+		}
+		segment.Entries = append(segment.Entries, entry)
+		byteCount += len(value)
+		return byteCount < maxSegmentEntryBytes
+	})
+}
+
+// readSegmentLeaves drops the entries whose leaves do not fit.
+func (m *Machine) readSegmentLeaves(segment *Segment) {
+	lastIndex := segment.Entries[len(segment.Entries)-1].Index
+	segment.Leaves = make([]byte, 0, min(m.metadata.Archive.BacklogBytes, maxSegmentEntryBytes)/2)
+	m.tree.ScanRuns(segment.FirstLeafIndex, func(run []byte, treeSize uint64) bool {
+		logIndex := audit.GetLogIndex(run[1:])
+		if logIndex > lastIndex {
+			return false
+		}
+		segment.Leaves, segment.Mark.TreeSize = append(segment.Leaves, run...), treeSize
+		if treeSize-segment.FirstLeafIndex >= MaxSegmentLeafCount {
+			lastIndex = logIndex
+		}
+		return true
+	})
+	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool { return entry.Index > lastIndex })
+}
+
+// EncodeEpoch returns the ledger's form of epoch, or nil for nil.
+func EncodeEpoch(epoch *group.Epoch) *corepb.Epoch {
+	if epoch == nil {
+		return nil
+	}
+	return &corepb.Epoch{Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+}
+
+// DecodeEpoch reverses EncodeEpoch.
+func DecodeEpoch(epoch *corepb.Epoch) *group.Epoch {
+	if epoch == nil {
+		return nil
+	}
+	return &group.Epoch{ID: epoch.Id, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+}

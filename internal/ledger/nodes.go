@@ -1,0 +1,148 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/transparency-dev/merkle/compact"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+const (
+	// maxSearchedDirectories bounds the search for the segment of a leaf. One entry would need 256,000 leaves to exceed it.
+	maxSearchedDirectories = 64
+	maxParallelReadCount   = 8
+)
+
+type segmentLocation struct {
+	epochPrefix string
+	segmentRange
+}
+
+// treeFetcher performs one FetchTree.
+type treeFetcher struct {
+	archive   *Archive
+	partition group.ID
+	epochs    []*corepb.Epoch
+	listings  map[string][]segmentRange
+	// mutex guards archived while segments are read.
+	mutex    sync.Mutex
+	archived *audit.Archived
+}
+
+// FetchTree reads the leaves and nodes that archived marks as missing, from the history that epochs describes.
+func (a *Archive) FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
+	var missing []compact.NodeID
+	for id, hash := range archived.Nodes {
+		if hash == nil {
+			missing = append(missing, id)
+		}
+	}
+	for index, leaf := range archived.Leaves {
+		if leaf == nil {
+			missing = append(missing, compact.NewNodeID(0, index))
+		}
+	}
+	f := &treeFetcher{archive: a, partition: partition, epochs: epochs, listings: map[string][]segmentRange{}, archived: archived}
+	idsBySegment := map[segmentLocation][]compact.NodeID{}
+	for _, id := range missing {
+		location, err := f.findSegment(ctx, getLastLeafIndex(id))
+		if err != nil {
+			return err
+		}
+		idsBySegment[location] = append(idsBySegment[location], id)
+	}
+	var readers errgroup.Group
+	readers.SetLimit(maxParallelReadCount)
+	for location, ids := range idsBySegment {
+		readers.Go(func() error { return f.readNodes(ctx, location, ids) })
+	}
+	return readers.Wait()
+}
+
+func getLastLeafIndex(id compact.NodeID) uint64 {
+	_, end := id.Coverage()
+	return end - 1
+}
+
+func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmentLocation, error) {
+	epoch := f.epochs[0]
+	for _, candidate := range f.epochs {
+		if candidate.ArchivedTreeSize <= leafIndex {
+			epoch = candidate
+		}
+	}
+	epochPrefix := getEpochPrefix(f.partition, epoch.Id)
+	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
+		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
+		segments, isListed := f.listings[directory]
+		if !isListed {
+			var err error
+			if segments, err = f.archive.listSegments(ctx, epochPrefix, directory); err != nil {
+				return segmentLocation{}, err
+			}
+			f.listings[directory] = segments
+		}
+		if index := slices.IndexFunc(segments, func(r segmentRange) bool { return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf }); index >= 0 {
+			return segmentLocation{epochPrefix, segments[index]}, nil
+		}
+	}
+	return segmentLocation{}, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex)
+}
+
+// readNodes fetches the nodes with ids, whose last leaves are all in one segment.
+func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, ids []compact.NodeID) error {
+	segment, err := openSegment(ctx, f.archive.store.OpenObject, location.epochPrefix, location.segmentRange)
+	if err != nil {
+		return err
+	}
+	hashes, leaves := map[compact.NodeID][]byte{}, map[uint64][]byte{}
+	for _, node := range segment.header.Nodes {
+		hashes[compact.NewNodeID(uint(node.Level), node.Index)] = node.Hash
+	}
+	for _, id := range ids {
+		if hashes[id] == nil {
+			if err := segment.hashLeafBlock(ctx, getLastLeafIndex(id), ids, hashes, leaves); err != nil {
+				return err
+			}
+		}
+		if hashes[id] == nil {
+			return fmt.Errorf("%s lacks the node at level %d, index %d", segment.name, id.Level, id.Index)
+		}
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, id := range ids {
+		if f.archived.Nodes[id] = hashes[id]; id.Level == 0 {
+			f.archived.Leaves[id.Index] = leaves[id.Index]
+		}
+	}
+	return nil
+}
+
+// hashLeafBlock adds to hashes and leaves those of ids that end in the block of leafIndex.
+func (s *segmentReader) hashLeafBlock(ctx context.Context, leafIndex uint64, ids []compact.NodeID, hashes map[compact.NodeID][]byte, leaves map[uint64][]byte) error {
+	block, err := s.readLeafBlock(ctx, leafIndex)
+	if err != nil {
+		return err
+	}
+	begin, _ := s.getBlockRange(leafIndex)
+	var frontier [][]byte
+	if begin == s.beginLeaf {
+		frontier = s.header.Frontier
+	}
+	_, err = audit.HashLeaves(begin, frontier, block, func(id compact.NodeID, hash []byte) {
+		if slices.Contains(ids, id) {
+			if hashes[id] = hash; id.Level == 0 {
+				leaves[id.Index] = block[id.Index-begin]
+			}
+		}
+	})
+	return err
+}

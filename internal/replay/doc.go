@@ -1,0 +1,2 @@
+// Package replay executes an archived ledger again, and compares the outcome with the record.
+package replay
