@@ -3,9 +3,11 @@ package checker
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/client"
 )
@@ -174,8 +176,8 @@ func buildIndex(history *History) *index {
 	return x
 }
 
-// checkReceipts checks that every receipt outlived the faults. The run is far
-// shorter than the dedup retention, so too_old after a receipt means a lost command.
+// checkReceipts checks that every receipt outlived the faults. Within
+// the dedup retention, too_old after a receipt means a lost command.
 func (x *index) checkReceipts(result *CheckResult) {
 	type leafPosition struct {
 		partition int
@@ -196,7 +198,7 @@ func (x *index) checkReceipts(result *CheckResult) {
 			result.addViolation("commands %s and %s both have leaf %d of partition %d", owner, current.getID(), position.leafIndex, position.partition)
 		}
 		leafOwners[position] = current.getID()
-		if slices.ContainsFunc(current.attempts, func(attempt *Attempt) bool { return attempt.Code == client.CodeTooOld }) {
+		if slices.ContainsFunc(current.attempts, func(attempt *Attempt) bool { return attempt.Code == client.CodeTooOld && !x.mayHaveExpired(attempt) }) {
 			result.addViolation("command %s got both a receipt, at %s, and too_old", current.getID(), first.End)
 		}
 	}
@@ -207,6 +209,12 @@ func (x *index) checkReceipts(result *CheckResult) {
 			}
 		}
 	}
+}
+
+// mayHaveExpired reports whether the attempt's ID had outlived the dedup retention on some permitted clock.
+func (x *index) mayHaveExpired(attempt *Attempt) bool {
+	stamp := time.UnixMilli(int64(binary.BigEndian.Uint64(attempt.CommandID[:]) >> 16))
+	return x.Header.DedupRetention != 0 && x.Header.StartTime.Add(attempt.End).Sub(stamp) > x.Header.DedupRetention-maxClockLead
 }
 
 // checkSingleRun checks that retries repeat the first answer. Each claim ID has

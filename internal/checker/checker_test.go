@@ -34,6 +34,12 @@ func appendEmptyRead(h *History) *Attempt {
 	return appendAttempt(h, Attempt{Handler: handlerReadLedger, Register: findWrite(h).Register, Result: json.RawMessage(`{}`)})
 }
 
+// quickFaults need no long waits. TestFaultCatalogue in e2e runs the others.
+var quickFaults = []string{
+	"kill", "pause", "partition", "one-way", "wipe", "corrupt", "rollback", "kill-all", "kill-all-damaged",
+	"clock", "gateway-drop", "gateway-down", "gateway-errors",
+}
+
 var historyEdits = map[string]func(*History){
 	CheckReceipts:  func(h *History) { appendAttempt(h, *findWrite(h)).Code = client.CodeTooOld },
 	CheckSingleRun: func(h *History) { appendAttempt(h, *findWrite(h)).Receipt.LeafIndex++ },
@@ -64,7 +70,7 @@ func TestRunPassesAndEachCheckFailsOnADoctoredHistory(t *testing.T) {
 	output, err := exec.Command("go", "build", "-o", executable, "../../cmd/quorate").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	history, err := Run(t.Context(), Options{
-		Seed: 1, Duration: 10 * time.Second, Rate: 100, Faults: GetFaultNames(), FaultDuration: 800 * time.Millisecond,
+		Seed: 1, Duration: 10 * time.Second, Rate: 100, Faults: quickFaults, FaultDuration: 800 * time.Millisecond,
 		// This requires an explicit answer; quorate check applies the 2 s target.
 		RefusalTimeout: 30 * time.Second, Directory: t.TempDir(), Executable: executable, Output: t.Output(),
 	})

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -54,27 +54,32 @@ func (i *injection) corruptNode(node *localcluster.Node) error { return node.Cor
 
 func (i *injection) rollBackMinority(ctx context.Context) error {
 	minority, _ := i.drawMinority()
-	return i.rollBackNodes(ctx, minority, minority)
+	return i.rollBackNodes(ctx, minority, minority, (*localcluster.Node).RollBackData)
 }
 
-// rollBackNodes copies the disks of rolledBack, lets those nodes acknowledge
-// more entries, and then restarts the nodes in restarted with the copies in place.
-func (i *injection) rollBackNodes(ctx context.Context, restarted, rolledBack []*localcluster.Node) error {
-	copyDirectory := filepath.Join(i.cluster.Directory, "copies")
-	defer os.RemoveAll(copyDirectory)
-	localcluster.KillNodes(rolledBack...)
-	err := applyToNodes(rolledBack, func(node *localcluster.Node) error {
-		return errors.Join(node.CopyData(filepath.Join(copyDirectory, node.Name)), node.Start())
-	})
-	if err == nil {
-		err = i.waitForRecovery(ctx)
+func (i *injection) getCopyDirectory() string { return filepath.Join(i.cluster.Directory, "copies") }
+
+// copyData restarts nodes to copy their disks. The caller removes getCopyDirectory.
+func (i *injection) copyData(ctx context.Context, nodes []*localcluster.Node) error {
+	localcluster.KillNodes(nodes...)
+	if err := applyToNodes(nodes, func(node *localcluster.Node) error {
+		return errors.Join(node.CopyData(filepath.Join(i.getCopyDirectory(), node.Name)), node.Start())
+	}); err != nil {
+		return err
 	}
-	if err != nil {
+	return i.waitForRecovery(ctx)
+}
+
+// rollBackNodes copies the disks of rolledBack, lets those nodes acknowledge more
+// entries, and then restarts the nodes in restarted, after installCopy on each of rolledBack.
+func (i *injection) rollBackNodes(ctx context.Context, restarted, rolledBack []*localcluster.Node, installCopy func(*localcluster.Node, string) error) error {
+	defer os.RemoveAll(i.getCopyDirectory())
+	if err := i.copyData(ctx, rolledBack); err != nil {
 		return err
 	}
 	i.holdFault(ctx)
 	return i.restartNodes(ctx, restarted, rolledBack, func(node *localcluster.Node) error {
-		return node.RollBackData(filepath.Join(copyDirectory, node.Name))
+		return installCopy(node, filepath.Join(i.getCopyDirectory(), node.Name))
 	})
 }
 
@@ -97,7 +102,7 @@ func (i *injection) killAllAndDamage(ctx context.Context) error {
 	default:
 		i.addDetail("rollback")
 		rolledBack, _ := i.drawNodes(1)
-		return i.rollBackNodes(ctx, i.cluster.Nodes, rolledBack)
+		return i.rollBackNodes(ctx, i.cluster.Nodes, rolledBack, (*localcluster.Node).RollBackData)
 	}
 }
 
@@ -151,18 +156,23 @@ func (i *injection) cutOneWay(ctx context.Context) error {
 	return nil
 }
 
-func getWallOffsetFileName(nodeName string) string { return nodeName + ".wall-offset" }
-
 func (i *injection) stepClock(ctx context.Context) error {
 	stepped, _ := i.drawNodes(1)
-	step := clockSteps[i.random.IntN(len(clockSteps))]
+	return i.holdClockStep(ctx, stepped, clockSteps[i.random.IntN(len(clockSteps))])
+}
+
+// stepAllClocks steps them days ahead, and then days back.
+func (i *injection) stepAllClocks(ctx context.Context) error {
+	return errors.Join(i.holdClockStep(ctx, i.cluster.Nodes, slices.Max(clockSteps)), i.holdClockStep(ctx, i.cluster.Nodes, slices.Min(clockSteps)))
+}
+
+func (i *injection) holdClockStep(ctx context.Context, nodes []*localcluster.Node, step time.Duration) error {
 	i.addDetail("by %s", step)
-	path := filepath.Join(i.cluster.Directory, getWallOffsetFileName(stepped[0].Name))
-	if err := config.WriteFileAtomically(path, []byte(step.String())); err != nil {
+	if err := applyToNodes(nodes, func(node *localcluster.Node) error { return node.SetClockOffset(step) }); err != nil {
 		return err
 	}
 	i.holdFault(ctx)
-	return os.Remove(path)
+	return applyToNodes(nodes, func(node *localcluster.Node) error { return node.SetClockOffset(0) })
 }
 
 // holdGatewaySettings applies settings for a while, and then neutralSettings.

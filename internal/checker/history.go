@@ -51,6 +51,8 @@ type Header struct {
 	ReplicaCount  int       `json:"replica_count"`
 	// RefusalTimeout bounds the answer to a write that is sent to a minority.
 	RefusalTimeout time.Duration `json:"refusal_timeout_ns"`
+	// DedupRetention is 0 if it outlasts the run.
+	DedupRetention time.Duration `json:"dedup_retention_ns,omitempty"`
 	// IsComplete is set if the run recorded the cluster's final state.
 	IsComplete bool `json:"complete"`
 }
@@ -111,6 +113,8 @@ type RootRecord struct {
 	Node      string `json:"node"`
 	Partition int    `json:"partition"`
 	client.Root
+	// IsUnderLoad marks the replica's latest root while commits continued.
+	IsUnderLoad bool `json:"under_load,omitempty"`
 }
 
 // historyLine is one line of a history file. Exactly one field is set.

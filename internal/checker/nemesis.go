@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/storage/faultdisk"
 )
 
 // faultKind is one kind of fault. inject returns once it has undone the fault.
@@ -19,6 +20,12 @@ type faultKind struct {
 	isBackground bool
 	inject       func(*injection, context.Context) error
 }
+
+// These faults need settings for the whole run.
+const (
+	faultSnapshot      = "snapshot"
+	faultGatewayForget = "gateway-forget"
+)
 
 var faultKinds = []faultKind{
 	{"kill", false, (*injection).killMinority},
@@ -30,7 +37,20 @@ var faultKinds = []faultKind{
 	{"rollback", false, (*injection).rollBackMinority},
 	{"kill-all", false, (*injection).killAll},
 	{"kill-all-damaged", false, (*injection).killAllAndDamage},
+	{"power-loss", false, (*injection).cutAllPower},
+	{"slow-disk", false, impairDisk(faultdisk.FaultSlow)},
+	{"stuck-disk", false, impairDisk(faultdisk.FaultStuck)},
+	{"stuck-state", false, impairDisk(faultdisk.FaultStuckState)},
+	{"full-disk", false, impairDisk(faultdisk.FaultFull)},
+	{"rollback-state", false, (*injection).rollBackState},
+	{"rollback-lagging", false, (*injection).rollBackWithLaggingPeers},
+	{faultSnapshot, false, (*injection).interruptSnapshots},
+	{"restart-rejoin", false, (*injection).restartDuringRejoin},
+	{"restart-cold-start", false, (*injection).restartDuringColdStart},
+	{faultGatewayForget, false, (*injection).pauseUntilKeysExpire},
 	{"clock", true, (*injection).stepClock},
+	{"clock-all", true, (*injection).stepAllClocks},
+	{"gateway-limit", true, (*injection).limitGatewayRate},
 	{"gateway-drop", true, (*injection).dropGatewayReplies},
 	{"gateway-down", true, (*injection).takeGatewayDown},
 	{"gateway-errors", true, (*injection).returnGatewayErrors},

@@ -52,6 +52,8 @@ type Options struct {
 	FaultDuration time.Duration
 	// RefusalTimeout bounds the answer to a write that is sent to a minority.
 	RefusalTimeout time.Duration
+	// DedupRetention is the cluster's. The default outlasts every run.
+	DedupRetention time.Duration
 	// Directory receives the cluster's files. It must be empty.
 	Directory string
 	// Executable is the quorate binary. The default is the running program.
@@ -67,6 +69,9 @@ func (o *Options) Validate() error {
 		if durations[name] <= 0 || durations[name] > MaxDuration {
 			return fmt.Errorf("%s is %s, expected above 0 and at most %s", name, durations[name], MaxDuration)
 		}
+	}
+	if o.DedupRetention < 0 {
+		return fmt.Errorf("dedup retention is %s, expected a positive duration", o.DedupRetention)
 	}
 	if o.Rate < 1 || o.Rate > MaxRate {
 		return fmt.Errorf("rate is %d, expected 1 to %d", o.Rate, MaxRate)
@@ -133,20 +138,30 @@ func (r *runner) addFinding(check, message string) {
 
 func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err error) {
 	r.printLine("Starting %d nodes and the gateway stub (seed %d)", localcluster.DefaultNodeCount, r.Seed)
+	gateway := config.Gateway{RequestTimeout: config.Duration(gatewayTimeout)}
+	if slices.Contains(r.Faults, faultGatewayForget) {
+		gateway.KeyRetention = config.Duration(shortKeyRetention)
+	}
 	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit,
-		Gateway: config.Gateway{RequestTimeout: config.Duration(gatewayTimeout)},
+		Gateway: gateway, DedupRetention: r.DedupRetention,
 		ConfigureNode: func(node *config.Node) {
 			r.network.ConfigureNode(node)
-			node.WallOffsetFile = getWallOffsetFileName(node.ID.String())
+			localcluster.EnableFaultFiles(node)
+			if slices.Contains(r.Faults, faultSnapshot) {
+				node.LogBytes = config.MinLogBytes
+			}
 		},
 	})
 	if err := errors.Join(err, r.network.GetError()); err != nil {
 		return err
 	}
+	if err := r.cluster.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": time.Duration(gateway.KeyRetention).Milliseconds()}); err != nil {
+		return err
+	}
 	r.recorder.history.Header = Header{
 		FormatVersion: historyFormatVersion, Seed: r.Seed, StartTime: time.Now(),
-		ReplicaCount: localcluster.DefaultReplicaCount, RefusalTimeout: r.RefusalTimeout,
+		ReplicaCount: localcluster.DefaultReplicaCount, RefusalTimeout: r.RefusalTimeout, DedupRetention: r.DedupRetention,
 	}
 	r.backend = &recordingBackend{cluster: r.cluster, recorder: r.recorder}
 	if err := r.backend.connect(ctx); err != nil {
@@ -194,6 +209,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	var load, faults sync.WaitGroup
 	load.Go(func() { r.sendWorkload(ctx, loadContext) })
 	load.Go(func() { r.registers.sendLoad(loadContext) })
+	load.Go(func() { r.sampleRoots(loadContext) })
 	deadline := time.Now().Add(r.Duration)
 	for _, isBackground := range []bool{false, true} {
 		faults.Go(func() {
@@ -242,6 +258,8 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		{"Comparing the workload with the model", r.verifyWorkload},
 		{"Reading the registers", r.registers.readFinalState},
 		{"Reading proofs and roots", r.recordAudit},
+		{"Reading the roots that were sampled under load again", r.confirmSampledRoots},
+		{"Reading the partitions' times and locks", r.verifyPartitions},
 	} {
 		r.printLine("%6.1f s  %s", r.recorder.getElapsed().Seconds(), step.description)
 		if err := step.run(ctx); err != nil {

@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 )
 
-const proxyBufferBytes = 64 << 10
+const (
+	proxyBufferBytes        = 64 << 10
+	throttledBytesPerSecond = 512 << 10
+)
 
 // LinkState is what a link does with the messages that one node sends to another.
 type LinkState int
@@ -22,6 +26,8 @@ const (
 	LinkStalled
 	// LinkReset closes every connection.
 	LinkReset
+	// LinkThrottled forwards throttledBytesPerSecond on each connection.
+	LinkThrottled
 )
 
 // Network routes the traffic between nodes through one loopback proxy for each
@@ -117,14 +123,14 @@ func (l *link) setState(state LinkState) {
 	}
 }
 
-// waitWhileStalled reports whether the link is open.
-func (l *link) waitWhileStalled() bool {
+// waitWhileStalled returns the state that follows.
+func (l *link) waitWhileStalled() LinkState {
 	l.stateChanged.L.Lock()
 	defer l.stateChanged.L.Unlock()
 	for l.state == LinkStalled {
 		l.stateChanged.Wait()
 	}
-	return l.state == LinkOpen
+	return l.state
 }
 
 // trackConnection returns the function that closes connection.
@@ -145,7 +151,7 @@ func (l *link) trackConnection(connection net.Conn) (closeConnection func()) {
 
 func (l *link) serveConnection(source net.Conn) {
 	defer l.trackConnection(source)()
-	if !l.waitWhileStalled() {
+	if l.waitWhileStalled() == LinkReset {
 		return
 	}
 	destination, err := net.Dial("tcp", l.target)
@@ -163,8 +169,12 @@ func (l *link) copyBytes(destination, source net.Conn) {
 	buffer := make([]byte, proxyBufferBytes)
 	for {
 		byteCount, err := source.Read(buffer)
-		if !l.waitWhileStalled() || err != nil {
+		state := l.waitWhileStalled()
+		if state == LinkReset || err != nil {
 			return
+		}
+		if state == LinkThrottled {
+			time.Sleep(time.Duration(byteCount) * time.Second / throttledBytesPerSecond)
 		}
 		if _, err := destination.Write(buffer[:byteCount]); err != nil {
 			return

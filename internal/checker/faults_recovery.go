@@ -1,0 +1,143 @@
+package checker
+
+// These faults watch a node's protocol steps, so that they arrive in the middle of its recovery.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/storage/faultdisk"
+)
+
+const interruptionCount = 3
+
+// waitForStep waits until the count of step on node exceeds that of lesserStep, which may be empty.
+func (i *injection) waitForStep(ctx context.Context, node *localcluster.Node, step, lesserStep string) error {
+	return retryUntilRecovered(ctx, func() error {
+		counts, err := i.cluster.ReadStepCounts(ctx, node)
+		if err == nil && counts[step] <= counts[lesserStep] {
+			err = fmt.Errorf("%s has reached the step %s %d times, expected more than %d", node.Name, step, counts[step], counts[lesserStep])
+		}
+		return err
+	})
+}
+
+// interruptSnapshots wipes a node. In the middle of its downloads it kills that
+// node, then resets its connections, and then kills a sender.
+func (i *injection) interruptSnapshots(ctx context.Context) error {
+	wiped, others := i.drawNodes(1)
+	defer i.network.SetLinks(others, wiped, localcluster.LinkOpen)
+	for _, interrupt := range []func() error{
+		func() error { return i.restartNodes(ctx, wiped, nil, nil) },
+		func() error {
+			i.network.SetLinks(others, wiped, localcluster.LinkReset)
+			i.holdFault(ctx)
+			return nil
+		},
+		func() error { return i.restartNodes(ctx, others[:1], nil, nil) },
+	} {
+		localcluster.KillNodes(wiped...)
+		i.network.SetLinks(others, wiped, localcluster.LinkThrottled)
+		if err := errors.Join(wiped[0].WipeData(), wiped[0].Start()); err != nil {
+			return err
+		}
+		if err := i.waitForStep(ctx, wiped[0], "replica.begin_download", "replica.install_snapshot"); err != nil {
+			return err
+		}
+		if err := interrupt(); err != nil {
+			return err
+		}
+		i.network.SetLinks(others, wiped, localcluster.LinkOpen)
+		if err := i.waitForRecovery(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *injection) rollBackState(ctx context.Context) error {
+	minority, _ := i.drawMinority()
+	return i.rollBackNodes(ctx, minority, minority, (*localcluster.Node).RollBackState)
+}
+
+// restartDuringRecovery restarts the nodes in first. While they recover, on slow
+// disks that widen each step, it repeatedly restarts one or two of all nodes.
+func (i *injection) restartDuringRecovery(ctx context.Context, first []*localcluster.Node, step string) error {
+	if err := errors.Join(setDiskFault(first, faultdisk.FaultSlow), i.restartNodes(ctx, first, nil, nil)); err != nil {
+		return err
+	}
+	if err := i.waitForStep(ctx, first[0], step, ""); err != nil {
+		return err
+	}
+	for range interruptionCount {
+		restarted, _ := i.drawMinority()
+		localcluster.KillNodes(restarted...)
+		if err := localcluster.StartNodes(restarted...); err != nil {
+			return err
+		}
+		sleepFor(ctx, time.Duration(i.random.Int64N(int64(3*faultdisk.SlowSyncDelay))))
+	}
+	return setDiskFault(first, faultdisk.FaultNone)
+}
+
+func (i *injection) restartDuringRejoin(ctx context.Context) error {
+	minority, _ := i.drawMinority()
+	return i.restartDuringRecovery(ctx, minority, "replica.rejoin")
+}
+
+func (i *injection) restartDuringColdStart(ctx context.Context) error {
+	return i.restartDuringRecovery(ctx, i.cluster.Nodes, "replica.freeze")
+}
+
+// rollBackWithLaggingPeers commits on three nodes, and then lets one of them
+// return with an old or empty disk to a side that holds none of those commits.
+func (i *injection) rollBackWithLaggingPeers(ctx context.Context) error {
+	nodes, _ := i.drawNodes(len(i.cluster.Nodes))
+	lagging, damaged, current := nodes[:2], nodes[2:3], nodes[3:]
+	copyDirectory := i.getCopyDirectory()
+	defer os.RemoveAll(copyDirectory)
+	if err := i.copyData(ctx, damaged); err != nil {
+		return err
+	}
+	defer i.network.SetLinks(nodes, nodes, localcluster.LinkOpen)
+	i.splitNetwork(lagging, nodes[2:])
+	if err := i.waitForTakeover(ctx, nodes[2:], true); err != nil {
+		return err
+	}
+	localcluster.KillNodes(damaged...)
+	i.network.SetLinks(lagging, damaged, localcluster.LinkOpen)
+	i.network.SetLinks(damaged, lagging, localcluster.LinkOpen)
+	i.splitNetwork(damaged, current)
+	err := damaged[0].WipeData()
+	if i.random.IntN(3) > 0 {
+		i.addDetail("old disk")
+		err = errors.Join(err, damaged[0].RollBackData(filepath.Join(copyDirectory, damaged[0].Name)))
+	}
+	if err := errors.Join(err, damaged[0].Start(), i.waitForListener(ctx, damaged[0])); err != nil {
+		return err
+	}
+	// The side has three of five machines, and must still act as a minority once a cold start would be due.
+	sleepFor(ctx, coldStartDelay)
+	i.registers.sendMinorityWrites(ctx, nodes[:3])
+	return nil
+}
+
+// coldStartDelay exceeds the time after which replicas without a leader begin a cold start.
+const coldStartDelay = 6 * time.Second
+
+func (i *injection) waitForListener(ctx context.Context, node *localcluster.Node) error {
+	return retryUntilRecovered(ctx, func() error {
+		_, err := i.cluster.ReadStepCounts(ctx, node)
+		return err
+	})
+}
+
+func (i *injection) splitNetwork(side, otherSide []*localcluster.Node) {
+	i.network.SetLinks(side, otherSide, localcluster.LinkReset)
+	i.network.SetLinks(otherSide, side, localcluster.LinkReset)
+}
