@@ -21,6 +21,7 @@ type checkCommand struct {
 	Faults         []string      `default:"all" help:"all, none, or a list of: ${fault_names}."`
 	FaultDuration  time.Duration `default:"3s" help:"Longest time for which a fault is held."`
 	RefusalTimeout time.Duration `default:"2s" help:"Time within which a minority must answer a write."`
+	DedupRetention time.Duration `placeholder:"DURATION" help:"The cluster's dedup retention. By default it outlasts the run."`
 	DataDirectory  string        `name:"data-dir" placeholder:"DIR" help:"Empty directory that keeps the history, logs and data. By default a temporary one, which is kept only if a check fails."`
 	History        string        `placeholder:"FILE" help:"Check this saved history instead of running a cluster."`
 	seedFlag
@@ -67,7 +68,7 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 func (c *checkCommand) buildOptions() checker.Options {
 	options := checker.Options{
 		Seed: c.chooseSeed(), Duration: c.Duration, Rate: c.Rate, Faults: c.Faults, FaultDuration: c.FaultDuration,
-		RefusalTimeout: c.RefusalTimeout, Directory: c.DataDirectory, Output: os.Stdout,
+		RefusalTimeout: c.RefusalTimeout, DedupRetention: c.DedupRetention, Directory: c.DataDirectory, Output: os.Stdout,
 	}
 	if slices.Equal(c.Faults, []string{"all"}) {
 		options.Faults = checker.GetFaultNames()

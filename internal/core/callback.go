@@ -21,7 +21,9 @@ var (
 func (m *Machine) applyEffectResult(result *wire.EffectResult) {
 	intent := m.readIntent(makeIntentKey(pendingPrefix, result.Gateway, result.Sequence), result.Key)
 	if intent == nil {
-		stepDuplicateResult.Record()
+		if m.Err() == nil {
+			stepDuplicateResult.Record()
+		}
 		return
 	}
 	m.removeIntent(intent)

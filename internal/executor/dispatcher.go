@@ -25,6 +25,9 @@ const (
 
 // DispatcherConfig holds the dependencies of a Dispatcher.
 type DispatcherConfig struct {
+	// WrapOutbox is nil outside simulations.
+	WrapOutbox func(Outbox) Outbox
+
 	NodeID  group.NodeID
 	Cluster *config.Cluster
 	// Loop runs the budget protocol. It may be shared with components whose tasks are short.

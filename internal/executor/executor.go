@@ -73,6 +73,9 @@ type completion struct {
 // NewExecutor starts delivering the intents of outbox. Call it on applyLoop,
 // once this node leads and has applied every entry of earlier terms.
 func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
+	if d.config.WrapOutbox != nil {
+		outbox = d.config.WrapOutbox(outbox)
+	}
 	e := &Executor{
 		dispatcher: d, loop: applyLoop, outbox: outbox, windows: map[string]*window{},
 		now: instant{applyLoop.GetUnixNanos(), applyLoop.GetElapsed()}, stallTime: -stallRecoveryPeriod,

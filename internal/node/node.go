@@ -57,6 +57,8 @@ type Config struct {
 	SavedClockBaseline int64
 	SaveClockBaseline  func(baseline int64)
 	SnapshotChunkBytes int
+	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
+	WrapOutbox func(executor.Outbox) executor.Outbox
 }
 
 // Node implements network.Receiver and server.Backend. It is safe for
@@ -127,7 +129,8 @@ func (n *Node) createGossiper() {
 // Start starts the replicas. Call it once, before any request. Earlier messages are dropped.
 func (n *Node) Start() {
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
-		NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
+		WrapOutbox: n.config.WrapOutbox,
+		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
 	})
 	n.uncreatedCount.Store(1)

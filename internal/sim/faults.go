@@ -49,6 +49,7 @@ var faults = []fault{
 	{"gateway_rate_limit", changeGateway(func(g *gatewaystub.Settings) { g.RequestsPerSecond = 3 })},
 	{"gateway_cached_error", changeGateway(func(g *gatewaystub.Settings) { g.CachedErrorPercent, g.UnpaidCachedErrorPercent = 30, 10 })},
 	{"gateway_delayed_call", (*simulation).delayGatewayCalls},
+	{"repeated_effect_result", (*simulation).repeatEffectResults},
 	{"deployment", (*simulation).deployVersion},
 	{"overload", (*simulation).sendBurst},
 }

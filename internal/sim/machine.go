@@ -148,7 +148,7 @@ func (m *machine) startProcess() {
 			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil }, GatewayClient: s.gateway,
 			Create: !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
-			SnapshotChunkBytes: 4 << 10,
+			SnapshotChunkBytes: 4 << 10, WrapOutbox: s.wrapOutbox,
 		})
 	}
 	if err != nil {

@@ -23,7 +23,8 @@ type nemesis struct {
 	activeCount int
 	stallRate   float64
 	// loopToStall, if set, has its next task delayed by up to maxFaultDuration.
-	loopToStall loopKey
+	loopToStall          loopKey
+	repeatsEffectResults bool
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
 	onReceipt func()
 	rollback  rollback

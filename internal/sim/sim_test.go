@@ -29,8 +29,7 @@ const (
 
 // optionalSteps gives the reason why a step's count may be zero.
 var optionalSteps = map[string]string{
-	"replica.rebuild":                      "unreachable: no production code calls Replica.Rebuild yet",
-	"core.discard_duplicate_effect_result": "about 1 seed in 100 reaches it, so only the long mode does reliably",
+	"replica.rebuild": "unreachable: no production code calls Replica.Rebuild yet",
 }
 
 func TestSimulator(t *testing.T) {
