@@ -19,7 +19,7 @@ const (
 	maxProposalsInFlight = 3
 	// An entry takes up to maxItemsPerEntry internal items and as many requests,
 	// and no more of either once it has maxEntryBytes.
-	maxItemsPerEntry = 512
+	maxItemsPerEntry = 128
 	maxEntryBytes    = 1 << 20
 )
 
@@ -34,7 +34,7 @@ type leader struct {
 	internalItems []*corepb.Item
 	// lastStampTime is the monotonic time of this term's last proposal.
 	lastStampTime time.Duration
-	// lastStampUnixNanos is that proposal's wall-clock time.
+	// lastStampUnixNanos is the wall-clock time of the last proposal that emptied the queues.
 	lastStampUnixNanos int64
 	isWaitingForSlot   bool
 	triggerPropose     func()
@@ -122,7 +122,6 @@ func (l *leader) proposeEntry() bool {
 		l.lastStampTime = l.lastEntryTime
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
-	l.lastStampUnixNanos = unixNanos
 
 	byteCount := 0
 	for len(entry.Items) < min(len(l.internalItems), maxItemsPerEntry) && byteCount < maxEntryBytes {
@@ -141,6 +140,9 @@ func (l *leader) proposeEntry() bool {
 		r.inLog = true
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
 		byteCount += r.byteCount
+	}
+	if len(l.internalItems) == 0 && l.admission.isEmpty() {
+		l.lastStampUnixNanos = unixNanos
 	}
 	l.proposals = append(l.proposals, proposed)
 	l.config.Replica.Propose(l.term, wire.Marshal(entry))
