@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/control"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+var (
+	// ErrArchive means that the archive cannot be read, or does not continue the backup.
+	ErrArchive = errors.New("cannot roll forward from the archive")
+	// ErrNoConsistentCut means that the entries belong to different histories.
+	ErrNoConsistentCut = errors.New("found no consistent cut")
+)
+
+// Archive is the part of ledger.Archive that a restore uses.
+type Archive interface {
+	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
+	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
+}
+
+// CutOptions is the argument of BuildCut.
+type CutOptions struct {
+	Store    ObjectStore
+	Manifest *Manifest
+	// Archive is nil to restore the backup alone.
+	Archive Archive
+	// Until, if it is set, excludes the archived entries with a later log time.
+	Until time.Time
+	// Scratch is an empty store, which receives one copy of every group.
+	Scratch *storage.Store
+	Loader  execution.Loader
+	// Concurrency is the number of groups that are processed at a time.
+	Concurrency int
+	// KeepTokens keeps the client tokens of the backup valid, even those that were revoked after it.
+	KeepTokens bool
+}
+
+// Cut is a consistent state of all groups, in the scratch store.
+type Cut struct {
+	Report *Report
+
+	// mutex guards the states of groups.
+	mutex  sync.Mutex
+	groups map[group.ID]*loadedGroup
+	// term is at least every term and epoch that was read, so that each group's next epoch is greater.
+	term uint64
+}
+
+// BuildCut verifies a backup and rolls it forward. It writes only to options.Scratch.
+func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
+	manifest, untilUnixNanos := options.Manifest, int64(math.MaxInt64)
+	if !options.Until.IsZero() {
+		if options.Until.Before(manifest.GetCutTime()) {
+			return nil, fmt.Errorf("until is %s, expected a time after the cut of backup %s", options.Until.Format(time.RFC3339Nano), manifest.Name)
+		}
+		untilUnixNanos = options.Until.UnixNano()
+	}
+	cut := &Cut{groups: map[group.ID]*loadedGroup{}}
+	var groups []*loadedGroup
+	for _, described := range manifest.Groups {
+		id := group.ID(described.Group)
+		cut.groups[id] = &loadedGroup{id: id, manifest: described, state: options.Scratch.OpenOfflineState(id)}
+		groups, cut.term = append(groups, cut.groups[id]), max(cut.term, described.End.Term)
+	}
+	err := runForEach(ctx, options.Concurrency, groups, func(ctx context.Context, g *loadedGroup) error {
+		return describeGroupError(g.id, g.load(ctx, options.Store, manifest.Name))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load backup %s: %w", manifest.Name, err)
+	}
+
+	var partitions []*partitionReplay
+	for _, g := range groups[1:] {
+		p, err := openPartition(ctx, g, &options)
+		if err != nil {
+			return nil, describeGroupError(g.id, err)
+		}
+		var stopReading func()
+		p.readEntry, stopReading = iter.Pull2(p.listEntries(ctx, options.Archive))
+		defer stopReading()
+		partitions = append(partitions, p)
+	}
+	if err := rollForward(ctx, partitions, untilUnixNanos, options.Concurrency); err != nil {
+		return nil, err
+	}
+	cut.Report = buildReport(manifest, partitions)
+	for _, partition := range cut.Report.Partitions {
+		cut.term = max(cut.term, replica.GetFirstTerm(partition.newestEpoch))
+	}
+	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)), ctx.Err())
+}
+
+func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*partitionReplay, error) {
+	placement := &options.Manifest.Cluster.Placement
+	machine, err := core.Open(core.Config{Partition: g.id, Placement: placement, Store: g.state, Loader: options.Loader}, g.manifest.Snapshot.Index)
+	if err != nil {
+		return nil, err
+	}
+	p := &partitionReplay{loadedGroup: g, machine: machine, channels: make([]channelProgress, placement.PartitionCount)}
+	p.epoch.Store(machine.GetEpoch())
+	for peer := range p.channels {
+		p.publishChannel(group.ID(peer))
+	}
+	if options.Archive != nil {
+		if err := p.selectLineage(ctx, options.Archive); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrArchive, err)
+		}
+	}
+	return p, p.checkRoot(g.manifest.Snapshot)
+}
+
+func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutOptions) error {
+	restore := control.RestoreOptions{Store: g.state, UnixNanos: options.Manifest.CutUnixNanos}
+	for _, entry := range g.entries {
+		restore.Entries = append(restore.Entries, convertEntry(entry))
+	}
+	for _, p := range partitions {
+		restore.Partitions = append(restore.Partitions, p.machine)
+	}
+	if err := control.RestoreState(restore); err != nil {
+		return err
+	}
+	g.state.FinishEntry(storage.Position{Index: g.manifest.End.Index, Term: g.manifest.End.Term})
+	for _, p := range partitions {
+		if err := p.machine.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Install copies groups into the empty store of a new node, whose Close makes
+// them durable. The replicas then begin a new epoch with a cold start. Install
+// is safe for concurrent use.
+func (c *Cut) Install(ctx context.Context, store *storage.Store, groups []group.ID) error {
+	return runForEach(ctx, 1, groups, func(ctx context.Context, id group.ID) error {
+		c.mutex.Lock()
+		snapshot, err := c.groups[id].state.NewSnapshot()
+		c.mutex.Unlock()
+		if err == nil {
+			defer snapshot.Close()
+			err = store.OpenOfflineState(id).CopySnapshot(snapshot, storage.Position{Index: snapshot.Position.Index, Term: c.term})
+		}
+		return describeGroupError(id, errors.Join(err, ctx.Err()))
+	})
+}

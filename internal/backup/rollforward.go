@@ -1,0 +1,211 @@
+package backup
+
+// This file applies entries in causal order. An entry with a channel batch waits
+// until the sender's replay has sent the batch's messages and received those
+// that it acknowledges. Progress on one partition never blocks another, so the
+// result does not depend on scheduling: it is the latest consistent cut.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replay"
+	"github.com/nivara-health/quorate/internal/storage"
+)
+
+var (
+	stepWaitForSender = probe.NewStep("backup.wait_for_sender")
+	stepApplyArchived = probe.NewStep("backup.apply_archived_entry")
+)
+
+// pendingEntry is an entry of the backup or of the archive.
+type pendingEntry struct {
+	group.Entry
+	// Exactly one of recorded and archived is set.
+	recorded *backuppb.Position
+	archived *ledger.Entry
+	decoded  corepb.Entry
+}
+
+func (e *pendingEntry) getUnixNanos() int64 {
+	if e.Epoch != nil {
+		return e.Epoch.UnixNanos
+	}
+	return e.decoded.UnixNanos
+}
+
+func (e *pendingEntry) getTreeSize() uint64 {
+	if e.archived != nil {
+		return e.archived.TreeSize
+	}
+	return e.recorded.TreeSize
+}
+
+// channelProgress holds the sequences of one partition's end of a channel.
+type channelProgress struct{ sent, received atomic.Uint64 }
+
+// partitionReplay is used by one goroutine at a time, except for epoch and channels.
+type partitionReplay struct {
+	*loadedGroup
+	machine   *core.Machine
+	readEntry func() (*pendingEntry, error, bool)
+	// archiveEpoch selects the lineage that continues the backup; 0 if none does.
+	archiveEpoch uint64
+	// next has been read and not applied; nil if there is none.
+	next *pendingEntry
+
+	epoch atomic.Uint64
+	// channels is indexed by peer.
+	channels []channelProgress
+}
+
+// listEntries yields the backup's entries, and then those of the selected lineage.
+func (p *partitionReplay) listEntries(ctx context.Context, archive Archive) iter.Seq2[*pendingEntry, error] {
+	return func(yield func(*pendingEntry, error) bool) {
+		yieldDecoded := func(entry *pendingEntry) bool {
+			err := entry.decoded.UnmarshalVTUnsafe(entry.Data)
+			if err != nil {
+				err = fmt.Errorf("decode entry %d: %w", entry.Index, err)
+			}
+			return yield(entry, err) && err == nil
+		}
+		end := p.manifest.Snapshot
+		for _, entry := range p.entries {
+			if end = entry.Position; !yieldDecoded(&pendingEntry{Entry: convertEntry(entry), recorded: entry.Position}) {
+				return
+			}
+		}
+		if p.archiveEpoch == 0 {
+			return
+		}
+		for entry, err := range archive.ReadEntries(ctx, p.id, p.archiveEpoch, ledger.Position{Index: end.Index, TreeSize: end.TreeSize}) {
+			if err != nil {
+				yield(nil, fmt.Errorf("%w: %w", ErrArchive, err))
+				return
+			}
+			if !yieldDecoded(&pendingEntry{Entry: entry.Entry, archived: entry}) {
+				return
+			}
+		}
+	}
+}
+
+func (p *partitionReplay) checkRoot(expected *backuppb.Position) error {
+	if tree := p.machine.GetTree(); tree.GetSize() != expected.TreeSize || !bytes.Equal(tree.GetRoot(), expected.AuditRoot) {
+		return fmt.Errorf("the audit root at index %d is %x with %d leaves, expected %x with %d",
+			expected.Index, tree.GetRoot(), tree.GetSize(), expected.AuditRoot, expected.TreeSize)
+	}
+	return nil
+}
+
+func (p *partitionReplay) publishChannel(peer group.ID) {
+	if channel := p.machine.GetChannel(peer); int(peer) < len(p.channels) {
+		p.channels[peer].sent.Store(channel.GetSent().GetSequence())
+		p.channels[peer].received.Store(channel.GetReceived().GetSequence())
+	}
+}
+
+// hasCauses reports whether every batch of the next entry could have been sent by the replayed partitions.
+func (p *partitionReplay) hasCauses(partitions []*partitionReplay) bool {
+	for _, item := range p.next.decoded.Items {
+		batch := item.GetChannelBatch()
+		if batch == nil {
+			continue
+		}
+		if batch.Mismatch || int(batch.Sender) >= len(partitions) {
+			return false
+		}
+		sender := partitions[batch.Sender]
+		progress := &sender.channels[p.id]
+		if sender.epoch.Load() < batch.SenderEpoch || progress.received.Load() < batch.Received.GetSequence() ||
+			progress.sent.Load() < batch.Start.GetSequence()+uint64(len(batch.Messages)) {
+			stepWaitForSender.Record()
+			return false
+		}
+	}
+	return true
+}
+
+// advance applies entries until one lacks its causes, is archived after untilUnixNanos, or none is left.
+func (p *partitionReplay) advance(ctx context.Context, partitions []*partitionReplay, untilUnixNanos int64) (hasAdvanced bool, err error) {
+	for ctx.Err() == nil {
+		if p.next == nil {
+			if p.next, err, _ = p.readEntry(); p.next == nil || err != nil {
+				return hasAdvanced, err
+			}
+		}
+		if p.next.archived != nil && p.next.getUnixNanos() > untilUnixNanos || !p.hasCauses(partitions) {
+			return hasAdvanced, nil
+		}
+		if err := p.applyEntry(p.next); err != nil {
+			return hasAdvanced, err
+		}
+		p.next, hasAdvanced = nil, true
+	}
+	return hasAdvanced, ctx.Err()
+}
+
+func (p *partitionReplay) applyEntry(entry *pendingEntry) (err error) {
+	var applied *core.Applied
+	if entry.archived != nil {
+		stepApplyArchived.Record()
+		if applied, err = replay.Apply(p.machine, entry.archived); err != nil {
+			err = fmt.Errorf("%w: %w", ErrArchive, err)
+		}
+	} else if applied, err = p.machine.Apply(entry.Entry); err == nil {
+		err = p.checkRoot(entry.recorded)
+	}
+	if err != nil {
+		return err
+	}
+	p.state.FinishEntry(storage.Position{Index: entry.Index, Term: entry.Term})
+	for _, peer := range applied.ChangedChannels {
+		p.publishChannel(peer)
+	}
+	p.epoch.Store(p.machine.GetEpoch())
+	return nil
+}
+
+// rollForward advances all partitions until none can, and then compares both ends of every channel.
+func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNanos int64, concurrency int) error {
+	var hasAdvanced atomic.Bool
+	for hasAdvanced.Store(true); hasAdvanced.Swap(false); {
+		err := runForEach(ctx, concurrency, partitions, func(ctx context.Context, p *partitionReplay) error {
+			hasPartitionAdvanced, err := p.advance(ctx, partitions, untilUnixNanos)
+			if hasPartitionAdvanced {
+				hasAdvanced.Store(true)
+			}
+			return describeGroupError(p.id, err)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, p := range partitions {
+		for _, peer := range partitions {
+			if peer != p && peer.machine.IsMismatch(p.machine.BuildChannelBatch(peer.id, 0, 0, 0)) {
+				return fmt.Errorf("%w: partitions %d and %d disagree about their channel", ErrNoConsistentCut, p.id, peer.id)
+			}
+		}
+		if err := p.machine.Err(); err != nil {
+			return describeGroupError(p.id, err)
+		}
+	}
+	return nil
+}
+
+func describeGroupError(id group.ID, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", formatGroup(id), err)
+}
