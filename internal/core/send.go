@@ -14,6 +14,7 @@ import (
 	"math"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -28,6 +29,14 @@ const (
 	maxConflictDelayNanos = 1000 * nanosPerMillisecond
 	minBlockedDelayNanos  = 200 * nanosPerMillisecond
 	maxBlockedDelayNanos  = 60_000 * nanosPerMillisecond
+)
+
+var (
+	stepFireTimer    = probe.NewStep("core.fire_timer")
+	stepDiscardTimer = probe.NewStep("core.discard_cancelled_timer")
+	stepForwardSend  = probe.NewStep("core.forward_send")
+	stepPostponeSend = probe.NewStep("core.postpone_send")
+	stepExecuteSend  = probe.NewStep("core.execute_send")
 )
 
 // isSent reports whether a handler, and not a client, made the command with id.
@@ -118,8 +127,10 @@ func (m *Machine) fireTimer(reference *corepb.Send) *corepb.Send {
 		m.decodeRecord(reference.TimerRowKey, stored[1:], send)
 	}
 	if !bytes.Equal(send.Command.GetId(), reference.Command.GetId()) {
+		stepDiscardTimer.Record()
 		return nil
 	}
+	stepFireTimer.Record()
 	m.store.Delete(reference.TimerRowKey)
 	return send
 }
@@ -167,6 +178,7 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 	case m.isLocal(command.Home):
 		m.settleSend(send, m.runCall(&resolved, m.identifyCommand(command)))
 	default:
+		stepForwardSend.Record()
 		send.Entity = ""
 		m.sendMessage(m.getPartition(command.Home), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}})
 	}
@@ -176,6 +188,7 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 func (m *Machine) settleSend(send *corepb.Send, result Result) {
 	switch {
 	case result.Record != nil:
+		stepExecuteSend.Record()
 		m.changeSendQueue().ExecutedCount++
 		if result.Record.Rejection != nil {
 			m.metadata.Sends.RejectedCount++
@@ -186,6 +199,7 @@ func (m *Machine) settleSend(send *corepb.Send, result Result) {
 }
 
 func (m *Machine) postponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
+	stepPostponeSend.Record()
 	now, seed := m.metadata.LogUnixNanos, m.deriveSeed()
 	delay := min(max((now-getIDMillis(send.Command.Id)*nanosPerMillisecond)/4, minDelayNanos), maxDelayNanos)
 	send.DueUnixNanos = now + delay - int64(binary.BigEndian.Uint64(seed[:])%uint64(delay/2))

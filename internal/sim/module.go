@@ -4,45 +4,73 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/modulebuild"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/transferload"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// Module is the compiled family module, which all executions share.
+// Module holds the compiled family module and the examples, which all executions share.
 //
-// Executions deploy small stand-in artifacts with its manifest. As an
+// Executions deploy small stand-in artifacts with their manifests. As an
 // execution.Loader it maps each of them to the real program, without delay.
 type Module struct {
+	*compiledModule
+	// examples is indexed by module name.
+	examples map[string]*compiledModule
+	loader   *sandbox.Loader
+	// programs maps each stand-in's execution.CodeHash to its execution.Program.
+	programs sync.Map
+}
+
+type compiledModule struct {
 	artifact *wire.Artifact
 	schema   *schema.Module
-	loader   *sandbox.Loader
 	program  execution.Program
 }
 
-// BuildModule compiles internal/testmodules/family, whose path is directory. The caller must Close it.
+// BuildModule compiles internal/testmodules/family, whose path is directory, and examples/transfers. The caller must Close it.
 func BuildModule(ctx context.Context, directory string) (*Module, error) {
+	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
+	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory)}
+	compiled := make([]*compiledModule, len(directories))
+	var builds errgroup.Group
+	for index, directory := range directories {
+		builds.Go(func() (err error) {
+			compiled[index], err = m.compileModule(ctx, directory)
+			return err
+		})
+	}
+	if err := builds.Wait(); err != nil {
+		m.Close()
+		return nil, err
+	}
+	m.compiledModule = compiled[0]
+	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2]}
+	return m, nil
+}
+
+func (m *Module) compileModule(ctx context.Context, directory string) (*compiledModule, error) {
 	artifact, err := modulebuild.Build(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
-	m, manifest := &Module{artifact: artifact}, &wire.Manifest{}
+	compiled, manifest := &compiledModule{artifact: artifact}, &wire.Manifest{}
 	if err := manifest.UnmarshalVT(artifact.Manifest); err != nil {
 		return nil, fmt.Errorf("decode the manifest of %s: %w", directory, err)
 	}
-	if m.schema, err = schema.Compile(manifest); err != nil {
+	if compiled.schema, err = schema.Compile(manifest); err != nil {
 		return nil, err
 	}
-	m.loader = sandbox.NewLoader(sandbox.Options{})
-	m.program, err = m.loader.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
-	if err != nil {
-		m.Close()
-		return nil, err
-	}
-	return m, nil
+	compiled.program, err = m.loader.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
+	return compiled, err
 }
 
 // Close releases the compiled program.
@@ -55,18 +83,29 @@ func (*Module) Preload(execution.CodeHash, *wire.Artifact) {}
 func (*Module) IsLoaded(execution.CodeHash) bool { return true }
 
 // Load implements execution.Loader.
-func (m *Module) Load(execution.CodeHash, func() (*wire.Artifact, error)) (execution.Program, error) {
+func (m *Module) Load(codeHash execution.CodeHash, _ func() (*wire.Artifact, error)) (execution.Program, error) {
+	if program, found := m.programs.Load(codeHash); found {
+		return program.(execution.Program), nil
+	}
 	return m.program, nil
 }
 
 // createDeployment returns the request that deploys a new stand-in artifact.
 func (s *simulation) createDeployment() *wire.Request {
-	source := s.module.artifact
+	return s.createDeploymentOf(s.module.compiledModule)
+}
+
+func (s *simulation) createDeploymentOf(module *compiledModule) *wire.Request {
+	source := module.artifact
 	artifact := &wire.Artifact{
 		Wasm: s.generateID(0), Manifest: source.Manifest,
 		FuelLimit: source.FuelLimit, MemoryLimitPages: source.MemoryLimitPages, SandboxVersion: source.SandboxVersion,
 	}
-	s.workload.codeHashes = append(s.workload.codeHashes, execution.ComputeCodeHash(artifact))
+	if codeHash := execution.ComputeCodeHash(artifact); module == s.module.compiledModule {
+		s.workload.codeHashes = append(s.workload.codeHashes, codeHash)
+	} else {
+		s.module.programs.Store(codeHash, module.program)
+	}
 	return &wire.Request{Operation: &wire.Request_Deploy{Deploy: &wire.DeployRequest{
 		OperationId: s.generateID(0), CompressedArtifact: execution.CompressArtifact(artifact),
 	}}}
@@ -74,18 +113,25 @@ func (s *simulation) createDeployment() *wire.Request {
 
 // createCommand returns a call of handlerName, without an ID. fields is a JSON object without its braces.
 func (s *simulation) createCommand(handlerName, fields string) *wire.Command {
-	handler := s.module.schema.GetHandler(handlerName)
-	payload, err := schema.EncodeJSON(handler.Request, []byte("{"+fields+"}"))
+	return s.encodeCommand(s.module.compiledModule, handlerName, "{"+fields+"}")
+}
+
+func (s *simulation) encodeCommand(module *compiledModule, handlerName, requestJSON string) *wire.Command {
+	handler := module.schema.GetHandler(handlerName)
+	payload, presence, err := schema.EncodeRequest(handler.Request, []byte(requestJSON))
 	s.require(err == nil, "encode the request of %s: %v", handlerName, err)
 	accesses, err := handler.Resolve(payload)
 	s.require(err == nil, "resolve the request of %s: %v", handlerName, err)
-	return &wire.Command{Module: s.module.schema.Manifest.Module, Handler: handlerName, Payload: payload, Home: accesses[0].Entity}
+	return &wire.Command{Module: module.schema.Manifest.Module, Handler: handlerName, Payload: payload, Home: accesses[0].Entity, FieldPresence: presence}
 }
 
 func (s *simulation) createQuery(handlerName, fields string, isSessionRead bool) *wire.Request {
-	command := s.createCommand(handlerName, fields)
+	return wrapQuery(s.createCommand(handlerName, fields), isSessionRead)
+}
+
+func wrapQuery(command *wire.Command, isSessionRead bool) *wire.Request {
 	return &wire.Request{Operation: &wire.Request_Query{Query: &wire.Query{
-		Module: command.Module, Handler: handlerName, Payload: command.Payload, Home: command.Home, SessionConsistency: isSessionRead,
+		Module: command.Module, Handler: command.Handler, Payload: command.Payload, Home: command.Home, SessionConsistency: isSessionRead,
 	}}}
 }
 

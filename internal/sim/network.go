@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
@@ -36,10 +39,20 @@ func (s *simulation) addToDigest(payload []byte) {
 	_, _ = s.digest.Write(payload)
 }
 
+// getCanonicalPayload sorts the one map in any message, a status's code hashes, which is encoded in random order.
+func getCanonicalPayload(message network.Message) []byte {
+	response := &wire.Response{}
+	if message.Kind != network.KindResponse || response.UnmarshalVTUnsafe(message.Payload) != nil || response.GetPartitionStatus() == nil {
+		return message.Payload
+	}
+	canonical, _ := proto.MarshalOptions{Deterministic: true}.Marshal(response)
+	return canonical
+}
+
 // Send implements network.Network.
 func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
 	s := m.simulation
-	s.addToDigest(message.Payload)
+	s.addToDigest(getCanonicalPayload(message))
 	if message.Kind == network.KindPartition {
 		s.verifyAttemptNumbers(message.Payload)
 	}

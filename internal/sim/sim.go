@@ -70,12 +70,13 @@ type simulation struct {
 	// eventCount is compared with maxEventCount.
 	eventCount int
 
-	cluster  *config.Cluster
-	machines []*machine
-	links    linkState
-	gateway  *simgateway.Gateway
-	nemesis  nemesis
-	workload workload
+	cluster   *config.Cluster
+	machines  []*machine
+	links     linkState
+	gateway   *simgateway.Gateway
+	nemesis   nemesis
+	workload  workload
+	transfers transferWorkload
 	// attemptCommands holds the encoded command of each attempt that was sent.
 	attemptCommands map[attemptKey][]byte
 }
@@ -102,6 +103,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}()
 	s.createCluster()
 	s.createEntities()
+	s.startTransfers()
 	s.startClients()
 	s.injectFaults()
 	s.workload.isStopped = true

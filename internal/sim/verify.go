@@ -46,6 +46,7 @@ func (s *simulation) verifyPromises() {
 		expected := computeSummary(m, s.workload.claims, func(c *claim) bool { return c.isExecuted })
 		s.require(actual == expected, "P4: member %d has the final state %+v, expected %+v", m, actual, expected)
 	}
+	s.verifyTransfers()
 }
 
 // verifyRoots compares the newest root, which covers every earlier position.
