@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
-	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -17,12 +16,18 @@ import (
 // maxRecordedBytes bounds the entries that one export records between its snapshot and its seal.
 const maxRecordedBytes = 64 << 20
 
+// Replica is the part of replica.Replica that a Recorder uses.
+type Replica interface {
+	GetStatus() group.Status
+	ConfirmRead(done func(confirmed bool))
+}
+
 // RecorderConfig describes one replica.
 type RecorderConfig struct {
 	// Loop is the group's apply loop.
 	Loop    loop.Loop
 	State   *storage.State
-	Replica *replica.Replica
+	Replica Replica
 	// GetPartitionStatus is nil for the control group. It returns nil if the partition has no usable state.
 	GetPartitionStatus func() *wire.PartitionStatus
 }
