@@ -101,9 +101,8 @@ func (t *Tree) Commit() {
 	if len(t.run) == 0 {
 		return
 	}
-	t.lastRun = bytes.Clone(t.run)
+	t.lastRun, t.run = t.run, t.lastRun[:0]
 	t.store.Set(makeKey(leafRunPrefix, t.GetSize()), t.lastRun)
-	t.run = t.run[:0]
 	t.root = computeRoot(t.frontier)
 }
 

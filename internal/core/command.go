@@ -104,16 +104,15 @@ func (m *Machine) beginCall(command *wire.Command, identity requestIdentity) Res
 }
 
 func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
-	attempt := &corepb.Attempt{}
-	if m.areAllLocal(resolved.declared[1:]) {
-		seed := m.deriveSeed()
-		outcome := m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
-		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-			return m.finishCall(resolved, identity, outcome, seed, m.workspace.lockedEntity)
-		}
-		attempt.Discovered, attempt.FirstRun = []*corepb.Read{outcome.MissingRead}, outcome.MissingReadRun
+	if !m.areAllLocal(resolved.declared[1:]) {
+		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
-	return m.beginAttempt(resolved, identity, attempt)
+	seed := m.deriveSeed()
+	outcome := m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
+	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
+		return m.finishCall(resolved, identity, outcome, seed, m.workspace.lockedEntity)
+	}
+	return m.beginAttempt(resolved, identity, &corepb.Attempt{Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun})
 }
 
 // finishCall turns the final outcome of a call into its answer, on the home partition.

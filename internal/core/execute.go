@@ -34,6 +34,7 @@ func newRuleError(format string, arguments ...any) error {
 
 // execute runs a handler over the local rows and those in fetched. It changes
 // nothing: the outcome holds the writes and intents of every partition.
+// Apart from its result and rejection, it is valid only until the next run.
 func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
 	space := &m.workspace
 	space.reset(m, c, fetched)
@@ -41,11 +42,12 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 	copy(space.invocation.CommandID[:], c.command.Id)
 
 	var returned execution.Outcome
-	program, err := m.config.Loader.Load(c.version.codeHash, func() (*wire.Artifact, error) { return m.readArtifact(c.version) })
+	program, err := m.loadProgram(c.version)
 	if err == nil {
 		returned, err = program.Invoke(&space.invocation, space)
 	}
-	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: unixNanos}
+	outcome := &space.outcome
+	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
 	switch {
 	case err != nil:
 		m.describeInterruption(outcome, err)
@@ -59,6 +61,18 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 		outcome.Sends = space.sends
 	}
 	return outcome
+}
+
+// loadProgram remembers the last program, since most runs use the same one.
+func (m *Machine) loadProgram(version *moduleVersion) (execution.Program, error) {
+	if m.lastVersion != version {
+		program, err := m.config.Loader.Load(version.codeHash, func() (*wire.Artifact, error) { return m.readArtifact(version) })
+		if err != nil {
+			return nil, err
+		}
+		m.lastVersion, m.lastProgram = version, program
+	}
+	return m.lastProgram, nil
 }
 
 // describeInterruption fills outcome for a handler that err has ended.

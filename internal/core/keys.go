@@ -101,7 +101,8 @@ func (m *Machine) readRecord(key []byte, record decodable) bool {
 }
 
 func (m *Machine) writeRecord(key []byte, record wire.Message) {
-	m.store.Set(key, wire.Marshal(record))
+	m.valueBuffer = wire.MarshalInto(resetBuffer(m.valueBuffer), record)
+	m.store.Set(key, m.valueBuffer)
 }
 
 // readAll decodes every value under prefix, in key order.

@@ -83,11 +83,14 @@ type Machine struct {
 	outboxes []*wire.OutboxState
 
 	// fault is the first fault of the host; the Machine is then unusable.
-	fault     error
-	entry     entryState
-	workspace workspace
-	digester  audit.Digester
-	keyBuffer []byte
+	fault                  error
+	entry                  entryState
+	workspace              workspace
+	digester               audit.Digester
+	keyBuffer, valueBuffer []byte
+	// lastProgram is the program of lastVersion.
+	lastVersion *moduleVersion
+	lastProgram execution.Program
 }
 
 // entryState lives from the beginning to the end of one Apply.

@@ -10,7 +10,6 @@ package core
 // channels deliver its outcome exactly once.
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -246,9 +245,6 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 	}
 	stepApplyOutcome.Record()
 	m.removeHold(held)
-	for _, write := range outcome.Writes {
-		write.Value = bytes.Clone(write.Value) // A cached row must not retain the whole entry.
-	}
 	attempt := held.Attempt
 	if group.ID(outcome.Home) == m.config.Partition {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}

@@ -38,7 +38,7 @@ type touchedEntity struct {
 // workspace is the execution.Host of one handler run. It buffers writes and intents.
 type workspace struct {
 	machine    *Machine
-	call       *call
+	call       call
 	invocation execution.Invocation
 	// fetched are the reads that other partitions made under their locks.
 	fetched []*corepb.Read
@@ -58,10 +58,68 @@ type workspace struct {
 
 	// key is the store key of the current access.
 	key []byte
+	// buffer holds the keys, values and payloads of writes and intents.
+	buffer  []byte
+	outcome corepb.Outcome
 }
 
+// maxReusedBufferBytes bounds the buffers that one run or record leaves to the next.
+const maxReusedBufferBytes = 64 << 10
+
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > maxReusedBufferBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// reset reuses the memory of the previous run, whose outcome it therefore invalidates.
 func (w *workspace) reset(m *Machine, c *call, fetched []*corepb.Read) {
-	*w = workspace{machine: m, call: c, fetched: fetched, entities: w.entities[:0], key: w.key}
+	if cap(w.buffer) > maxReusedBufferBytes {
+		w.buffer, w.writes, w.intents = nil, nil, nil
+	}
+	*w = workspace{
+		machine: m, call: *c, fetched: fetched,
+		entities: w.entities[:0], writes: w.writes[:0], intents: w.intents[:0], key: w.key, buffer: w.buffer[:0],
+	}
+}
+
+// copyBytes concatenates prefix and data in the run's buffer.
+func (w *workspace) copyBytes(data []byte, prefix ...byte) []byte {
+	start := len(w.buffer)
+	w.buffer = append(append(w.buffer, prefix...), data...)
+	return w.buffer[start:len(w.buffer):len(w.buffer)]
+}
+
+// extendList adds an element to list, reusing one from an earlier run. The caller overwrites it.
+func extendList[T any](list *[]*T) *T {
+	*list = slices.Grow(*list, 1)[:len(*list)+1]
+	last := &(*list)[len(*list)-1]
+	if *last == nil {
+		*last = new(T)
+	}
+	return *last
+}
+
+// resolveEntity validates an entity's name, unless the request declares it.
+func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error) {
+	for _, access := range w.call.declared {
+		if access.Entity == string(name) {
+			entity.name = access.Entity
+			entity.entityType, _ = placement.ParseEntity(entity.name)
+			return entity, nil
+		}
+	}
+	entity.name = string(name)
+	entityType, id := placement.ParseEntity(entity.name)
+	entity.entityType = entityType
+	if err := placement.ValidateEntityID(id); err != nil {
+		return entity, ruleError(err.Error())
+	}
+	if !w.call.version.HasEntityType(entityType) {
+		return entity, newRuleError("entity type is not in the module's manifest")
+	}
+	return entity, nil
 }
 
 // openEntity admits the handler to an entity.
@@ -71,15 +129,10 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 			return entity, nil
 		}
 	}
-	entity := touchedEntity{name: string(name)}
-	entityType, id := placement.ParseEntity(entity.name)
-	entity.entityType = entityType
-	if err := placement.ValidateEntityID(id); err != nil {
-		return entity, ruleError(err.Error())
-	}
+	entity, err := w.resolveEntity(name)
 	switch {
-	case !w.call.version.HasEntityType(entityType):
-		return entity, newRuleError("entity type is not in the module's manifest")
+	case err != nil:
+		return entity, err
 	case len(w.entities) == maxEntityCount:
 		return entity, newRuleError("handler accessed more than %d entities", maxEntityCount)
 	case w.call.handler.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.command.Home:
@@ -248,7 +301,7 @@ func (w *workspace) Put(entityName, table, key, value []byte) error {
 	if len(value) > maxValueBytes {
 		return newRuleError("row has %d bytes, limit is %d", len(value), maxValueBytes)
 	}
-	return w.writeKey(entity, append(append(make([]byte, 0, 1+len(value)), rowFormat), value...))
+	return w.writeKey(entity, w.copyBytes(value, rowFormat))
 }
 
 // Delete implements execution.Host.
@@ -294,7 +347,7 @@ func (w *workspace) writeKey(entity touchedEntity, stored []byte) error {
 		}
 		w.writeIndexes[string(w.key)] = len(w.writes)
 	}
-	w.writes = append(w.writes, &corepb.Row{Key: bytes.Clone(w.key), Value: stored})
+	*extendList(&w.writes) = corepb.Row{Key: w.copyBytes(w.key), Value: stored}
 	return nil
 }
 
@@ -329,15 +382,15 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	if len(stored) > 0 {
 		return newRuleError("effect %s has already been emitted with this business key", effect.Name)
 	}
-	if err := w.writeKey(entity, []byte{rowFormat}); err != nil {
+	if err := w.writeKey(entity, w.copyBytes(nil, rowFormat)); err != nil {
 		return err
 	}
-	w.intents = append(w.intents, &wire.Intent{
+	*extendList(&w.intents) = wire.Intent{
 		Gateway: effect.Gateway,
 		Key:     effectKeyEncoding.EncodeToString(keyHash[:effectKeyHashBytes]),
 		Effect:  effect.Name,
 		Entity:  entity.name,
-		Payload: bytes.Clone(payload),
-	})
+		Payload: w.copyBytes(payload),
+	}
 	return w.countWrittenBytes(len(payload))
 }

@@ -4,9 +4,8 @@ package kv
 // Store is one replica's state. Reads see every earlier write. It is used
 // from one loop only.
 //
-// Keys are copied if they are retained. Values are shared: neither side
-// modifies one after passing it. Values are never empty. Keys that begin with
-// the byte 0xFF are reserved for the replica.
+// Writes copy their arguments. Nobody modifies a value that a read returns.
+// Values are never empty. Keys that begin with the byte 0xFF are reserved for the replica.
 type Store interface {
 	// Get returns the value of key, or nil. The value stays valid.
 	Get(key []byte) []byte

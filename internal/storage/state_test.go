@@ -169,7 +169,7 @@ func TestCollidingHashesKeepKeysApart(t *testing.T) {
 		buffer.addRow([]byte{byte(index)}, hash, []byte{byte(index)}, false)
 	}
 	for index := range 100 {
-		require.Equal(t, []byte{byte(index)}, buffer.findRow([]byte{byte(index)}, hash).value)
+		require.Equal(t, []byte{byte(index)}, buffer.findRow([]byte{byte(index)}, hash).getValue())
 	}
 	cache.addRow([]byte("a"), hash, []byte("value"))
 	_, isCached := cache.getValue([]byte("b"), hash)

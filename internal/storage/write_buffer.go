@@ -13,16 +13,28 @@ const (
 	// maxDirtyRanges is the number of range deletions at which a buffer is full; reads search them linearly.
 	maxDirtyRanges = 64
 	scanTreeDegree = 16
+	// Chunks grow with the buffer up to maxChunkBytes.
+	maxChunkBytes = 32 << 10
 	// minTableSlots is a power of two.
 	minTableSlots = 16
 )
 
 type dirtyRow struct {
-	// value is nil for a deletion.
-	value               []byte
-	keyOffset, keyLimit uint32
+	// data is the key and then the value, which is empty for a deletion.
+	data      []byte
+	keyLength uint32
 	// isNew means that no older layer has the key, so its deletion need not be written.
 	isNew bool
+}
+
+func (r *dirtyRow) getKey() []byte { return r.data[:r.keyLength] }
+
+// getValue returns nil for a deletion.
+func (r *dirtyRow) getValue() []byte {
+	if len(r.data) == int(r.keyLength) {
+		return nil
+	}
+	return r.data[r.keyLength:]
 }
 
 type tableSlot struct {
@@ -43,9 +55,10 @@ type orderedKey struct {
 type writeBuffer struct {
 	// table is a hash table with linear probing, at most half full. Unlike a
 	// Go map, it costs one cache miss for a lookup and the insertion that follows.
-	table  []tableSlot
-	rows   []dirtyRow
-	keys   []byte
+	table []tableSlot
+	rows  []dirtyRow
+	// chunk receives the data of rows. It is never reused, because readers keep values.
+	chunk  []byte
 	ranges []keyRange
 	size   int
 
@@ -65,15 +78,13 @@ func newWriteBuffer() *writeBuffer { return &writeBuffer{table: make([]tableSlot
 func (b *writeBuffer) reset() {
 	clear(b.table)
 	clear(b.rows)
-	*b = writeBuffer{table: b.table, rows: b.rows[:0], keys: b.keys[:0]}
+	*b = writeBuffer{table: b.table, rows: b.rows[:0]}
 }
-
-func (b *writeBuffer) getKey(row *dirtyRow) []byte { return b.keys[row.keyOffset:row.keyLimit] }
 
 func (b *writeBuffer) findRow(key []byte, hash uint64) *dirtyRow {
 	mask := uint32(len(b.table) - 1)
 	for index := uint32(hash) & mask; b.table[index].rowNumber != 0; index = (index + 1) & mask {
-		if slot := b.table[index]; slot.hash == uint32(hash) && bytes.Equal(b.getKey(&b.rows[slot.rowNumber-1]), key) {
+		if slot := b.table[index]; slot.hash == uint32(hash) && bytes.Equal(b.rows[slot.rowNumber-1].getKey(), key) {
 			return &b.rows[slot.rowNumber-1]
 		}
 	}
@@ -102,7 +113,7 @@ func (b *writeBuffer) growTable() {
 // getValue reports whether the buffer decides the value of key.
 func (b *writeBuffer) getValue(key []byte, hash uint64) (value []byte, isDecided bool) {
 	if row := b.findRow(key, hash); row != nil {
-		return row.value, true
+		return row.getValue(), true
 	}
 	return nil, b.isInDeletedRange(key)
 }
@@ -118,19 +129,34 @@ func (b *writeBuffer) isInDeletedRange(key []byte) bool {
 
 // addRow adds a key that findRow does not find.
 func (b *writeBuffer) addRow(key []byte, hash uint64, value []byte, isNew bool) {
-	keyOffset := len(b.keys)
-	b.keys = append(b.keys, key...)
-	b.rows = append(b.rows, dirtyRow{value: value, keyOffset: uint32(keyOffset), keyLimit: uint32(len(b.keys)), isNew: isNew})
+	b.rows = append(b.rows, dirtyRow{data: b.copyRow(key, value), keyLength: uint32(len(key)), isNew: isNew})
 	if 2*len(b.rows) > len(b.table) {
 		b.growTable()
 	}
 	b.insertSlot(tableSlot{hash: uint32(hash), rowNumber: uint32(len(b.rows))})
-	b.size += len(key) + len(value) + dirtyRowOverheadBytes
+	b.size += dirtyRowOverheadBytes
 }
 
 func (b *writeBuffer) updateRow(row *dirtyRow, value []byte) {
-	b.size += len(value) - len(row.value)
-	row.value = value
+	if value == nil {
+		row.data = row.getKey()
+	} else {
+		row.data = b.copyRow(row.getKey(), value)
+	}
+}
+
+func (b *writeBuffer) copyRow(key, value []byte) []byte {
+	length := len(key) + len(value)
+	b.size += length
+	if length > maxChunkBytes/8 {
+		return bytes.Join([][]byte{key, value}, nil)
+	}
+	if length > cap(b.chunk)-len(b.chunk) {
+		b.chunk = make([]byte, 0, min(b.size, maxChunkBytes))
+	}
+	start := len(b.chunk)
+	b.chunk = append(append(b.chunk, key...), value...)
+	return b.chunk[start:len(b.chunk):len(b.chunk)]
 }
 
 func (b *writeBuffer) deleteRange(start, end []byte) {
@@ -159,7 +185,7 @@ func (b *writeBuffer) orderRange(start, end []byte) {
 	}
 	for class, lastClass := getClassRange(start, end); class <= lastClass; class++ {
 		for index := int(b.orderedCounts[class]); index < len(b.rows); index++ {
-			if key := b.getKey(&b.rows[index]); getKeyClass(key) == class {
+			if key := b.rows[index].getKey(); getKeyClass(key) == class {
 				b.order.ReplaceOrInsert(orderedKey{key, index})
 			}
 		}
@@ -185,13 +211,13 @@ func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder fun
 	b.orderRange(start, end)
 	next, shouldContinue := b.seekRow(start, end, nil), true
 	visitNext := func() {
-		key, value := b.getKey(next), next.value
+		key, value := next.getKey(), next.getValue()
 		next = b.seekRow(key, end, next)
 		shouldContinue = value == nil || visit(key, value)
 	}
 	err := scanOlder(func(key, value []byte) bool {
 		for shouldContinue && next != nil {
-			order := bytes.Compare(b.getKey(next), key)
+			order := bytes.Compare(next.getKey(), key)
 			if order > 0 {
 				break
 			}

@@ -29,7 +29,7 @@ func (b *writeBuffer) addRangesToBatch(batch disk.Batch, prefix statePrefix) {
 func (b *writeBuffer) addRowsToBatch(batch disk.Batch, prefix statePrefix) {
 	items := make([]sortItem, 0, len(b.rows))
 	for index := range b.rows {
-		if row := &b.rows[index]; row.value != nil || !row.isNew {
+		if row := &b.rows[index]; row.getValue() != nil || !row.isNew {
 			items = append(items, sortItem{rowIndex: uint32(index)})
 		}
 	}
@@ -37,8 +37,8 @@ func (b *writeBuffer) addRowsToBatch(batch disk.Batch, prefix statePrefix) {
 	var engineKey []byte
 	for _, item := range items {
 		row := &b.rows[item.rowIndex]
-		if engineKey = prefix.encodeKey(engineKey, b.getKey(row)); row.value != nil {
-			batch.Set(engineKey, row.value)
+		if engineKey = prefix.encodeKey(engineKey, row.getKey()); row.getValue() != nil {
+			batch.Set(engineKey, row.getValue())
 		} else {
 			batch.Delete(engineKey)
 		}
@@ -59,7 +59,7 @@ type sortItem struct {
 func (b *writeBuffer) sortItems(items []sortItem, depth int) {
 	for index := range items {
 		var digit [8]byte
-		digit[digitBytes] = byte(copy(digit[:digitBytes], b.getKey(&b.rows[items[index].rowIndex])[depth:]))
+		digit[digitBytes] = byte(copy(digit[:digitBytes], b.rows[items[index].rowIndex].getKey()[depth:]))
 		items[index].digit = binary.BigEndian.Uint64(digit[:])
 	}
 	slices.SortFunc(items, func(x, y sortItem) int { return cmp.Compare(x.digit, y.digit) })

@@ -15,8 +15,15 @@ type Message interface {
 }
 
 // Marshal encodes message. Generated marshalling has no failure mode.
-func Marshal(message Message) []byte {
-	buffer := make([]byte, message.SizeVT())
+func Marshal(message Message) []byte { return MarshalInto([]byte{}, message) }
+
+// MarshalInto is Marshal, but overwrites buffer if its capacity suffices.
+func MarshalInto(buffer []byte, message Message) []byte {
+	if size := message.SizeVT(); size <= cap(buffer) {
+		buffer = buffer[:size]
+	} else {
+		buffer = make([]byte, size)
+	}
 	if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
 		panic(fmt.Sprintf("marshal %T: %v", message, err))
 	}

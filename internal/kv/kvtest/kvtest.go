@@ -1,6 +1,7 @@
 // Package kvtest provides an in-memory kv.Store for tests.
 package kvtest
 
+import "bytes"
 import "github.com/google/btree"
 
 type pair struct {
@@ -37,7 +38,7 @@ func (s *Store) Scan(start, end []byte, visit func(key, value []byte) bool) {
 }
 
 // Set implements kv.Store.
-func (s *Store) Set(key, value []byte) { s.pairs.ReplaceOrInsert(pair{string(key), value}) }
+func (s *Store) Set(key, value []byte) { s.pairs.ReplaceOrInsert(pair{string(key), bytes.Clone(value)}) }
 
 // Delete implements kv.Store.
 func (s *Store) Delete(key []byte) { s.pairs.Delete(pair{key: string(key)}) }
