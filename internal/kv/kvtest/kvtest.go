@@ -1,8 +1,11 @@
 // Package kvtest provides an in-memory kv.Store for tests.
 package kvtest
 
-import "bytes"
-import "github.com/google/btree"
+import (
+	"bytes"
+
+	"github.com/google/btree"
+)
 
 type pair struct {
 	key   string
