@@ -1,9 +1,9 @@
-// Package quorate embeds the sources from which the quorate binary builds its default module.
+// Package quorate embeds the sources from which the quorate binary builds its example modules.
 package quorate
 
 import "embed"
 
-// ModuleSources holds go.mod, the SDK and the claims example, at their paths in the repository.
+// ModuleSources holds go.mod, the SDK and the examples, at their paths in the repository.
 //
-//go:embed go.mod sdk examples/claims
+//go:embed go.mod sdk examples/claims examples/transfers
 var ModuleSources embed.FS

@@ -45,8 +45,9 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",failover,overload,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run failover, overload, outage, stranded or dedup. --rate then defaults to 25000."`
+	Scenario       string        `enum:",deployment,failover,overload,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run deployment, failover, overload, outage, stranded or dedup. --rate then defaults to 25000."`
 	Faults         []string      `enum:"kill,pause,cut" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause or cut."`
+	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
 	OverloadFactor int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
 	QueuedPayouts  int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
@@ -59,6 +60,8 @@ type scenarioFlags struct {
 // configureScenario sets the scenario of options, and the cluster that it needs.
 func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) error {
 	switch f.Scenario {
+	case "deployment":
+		return bench.Deployment{Rate: rate, DeploymentCount: f.Deployments}.Configure(options)
 	case "failover":
 		return bench.Failover{Rate: rate, Faults: f.Faults, FaultDuration: f.FaultDuration}.Configure(options)
 	case "overload":

@@ -17,7 +17,18 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const claimsDirectory = "examples/claims"
+// ClaimsDirectory is the path of the claims module in the repository.
+const ClaimsDirectory = "examples/claims"
+
+// revisionSource makes a module's Wasm differ without changing what it does.
+const revisionSource = `package main
+
+import "runtime"
+
+var buildRevision = []byte("revision %d")
+
+func init() { runtime.KeepAlive(&buildRevision) }
+`
 
 // Build compiles the module in directory, and reads its manifest by running it in the sandbox.
 func Build(ctx context.Context, directory string) (*wire.Artifact, error) {
@@ -43,6 +54,12 @@ func Build(ctx context.Context, directory string) (*wire.Artifact, error) {
 // binary. The result equals that of Build on examples/claims, and is cached in
 // os.UserCacheDir if that is writable.
 func BuildClaims(ctx context.Context) (*wire.Artifact, error) {
+	return BuildExample(ctx, ClaimsDirectory, 0)
+}
+
+// BuildExample is BuildClaims for any embedded example. Each revision above 0
+// behaves like revision 0, but has other Wasm bytes, so that nodes must compile it.
+func BuildExample(ctx context.Context, directory string, revision int) (*wire.Artifact, error) {
 	sourceDirectory, err := os.MkdirTemp("", "quorate-claims-")
 	if err != nil {
 		return nil, fmt.Errorf("create source directory: %w", err)
@@ -52,11 +69,21 @@ func BuildClaims(ctx context.Context) (*wire.Artifact, error) {
 	if err != nil {
 		return nil, err
 	}
+	if directory != ClaimsDirectory || revision != 0 {
+		variantKey := sha256.Sum256(fmt.Appendf(cacheKey, "%s %d", directory, revision))
+		cacheKey = variantKey[:]
+	}
 	cachePath := getCachePath(cacheKey)
 	if artifact, err := readCachedArtifact(cachePath); err == nil {
 		return artifact, nil
 	}
-	artifact, err := Build(ctx, filepath.Join(sourceDirectory, claimsDirectory))
+	moduleDirectory := filepath.Join(sourceDirectory, directory)
+	if revision != 0 {
+		if err := os.WriteFile(filepath.Join(moduleDirectory, "revision.go"), fmt.Appendf(nil, revisionSource, revision), 0o600); err != nil {
+			return nil, fmt.Errorf("write revision %d: %w", revision, err)
+		}
+	}
+	artifact, err := Build(ctx, moduleDirectory)
 	if err != nil {
 		return nil, err
 	}
