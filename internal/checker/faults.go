@@ -54,7 +54,7 @@ func (i *injection) corruptNode(node *localcluster.Node) error { return node.Cor
 
 func (i *injection) rollBackMinority(ctx context.Context) error {
 	minority, _ := i.drawMinority()
-	return i.rollBackNodes(ctx, minority, minority, (*localcluster.Node).RollBackData)
+	return i.rollBackNodes(ctx, minority, minority)
 }
 
 func (i *injection) getCopyDirectory() string { return filepath.Join(i.cluster.Directory, "copies") }
@@ -71,15 +71,15 @@ func (i *injection) copyData(ctx context.Context, nodes []*localcluster.Node) er
 }
 
 // rollBackNodes copies the disks of rolledBack, lets those nodes acknowledge more
-// entries, and then restarts the nodes in restarted, after installCopy on each of rolledBack.
-func (i *injection) rollBackNodes(ctx context.Context, restarted, rolledBack []*localcluster.Node, installCopy func(*localcluster.Node, string) error) error {
+// entries, and then restarts the nodes in restarted with the copies in place.
+func (i *injection) rollBackNodes(ctx context.Context, restarted, rolledBack []*localcluster.Node) error {
 	defer os.RemoveAll(i.getCopyDirectory())
 	if err := i.copyData(ctx, rolledBack); err != nil {
 		return err
 	}
 	i.holdFault(ctx)
 	return i.restartNodes(ctx, restarted, rolledBack, func(node *localcluster.Node) error {
-		return installCopy(node, filepath.Join(i.getCopyDirectory(), node.Name))
+		return node.RollBackData(filepath.Join(i.getCopyDirectory(), node.Name))
 	})
 }
 
@@ -102,7 +102,7 @@ func (i *injection) killAllAndDamage(ctx context.Context) error {
 	default:
 		i.addDetail("rollback")
 		rolledBack, _ := i.drawNodes(1)
-		return i.rollBackNodes(ctx, i.cluster.Nodes, rolledBack, (*localcluster.Node).RollBackData)
+		return i.rollBackNodes(ctx, i.cluster.Nodes, rolledBack)
 	}
 }
 

@@ -16,12 +16,12 @@ import (
 
 const interruptionCount = 3
 
-// waitForStep waits until the count of step on node exceeds that of lesserStep, which may be empty.
-func (i *injection) waitForStep(ctx context.Context, node *localcluster.Node, step, lesserStep string) error {
+// waitForStep waits until the count of step on node exceeds that of baseStep, which may be empty, by minCount.
+func (i *injection) waitForStep(ctx context.Context, node *localcluster.Node, step, baseStep string, minCount int) error {
 	return retryUntilRecovered(ctx, func() error {
 		counts, err := i.cluster.ReadStepCounts(ctx, node)
-		if err == nil && counts[step] <= counts[lesserStep] {
-			err = fmt.Errorf("%s has reached the step %s %d times, expected more than %d", node.Name, step, counts[step], counts[lesserStep])
+		if expectedCount := counts[baseStep] + minCount; err == nil && counts[step] < expectedCount {
+			err = fmt.Errorf("%s has reached the step %s %d times, expected at least %d", node.Name, step, counts[step], expectedCount)
 		}
 		return err
 	})
@@ -46,7 +46,7 @@ func (i *injection) interruptSnapshots(ctx context.Context) error {
 		if err := errors.Join(wiped[0].WipeData(), wiped[0].Start()); err != nil {
 			return err
 		}
-		if err := i.waitForStep(ctx, wiped[0], "replica.begin_download", "replica.install_snapshot"); err != nil {
+		if err := i.waitForStep(ctx, wiped[0], "replica.begin_download", "replica.install_snapshot", 1); err != nil {
 			return err
 		}
 		if err := interrupt(); err != nil {
@@ -60,9 +60,20 @@ func (i *injection) interruptSnapshots(ctx context.Context) error {
 	return nil
 }
 
+// rollBackState gives a node a state so old that its log no longer holds the entries that follow it.
 func (i *injection) rollBackState(ctx context.Context) error {
-	minority, _ := i.drawMinority()
-	return i.rollBackNodes(ctx, minority, minority, (*localcluster.Node).RollBackState)
+	const logSegmentCount = 5 // More than a log of config.MinLogBytes holds.
+	nodes, _ := i.drawNodes(1)
+	defer os.RemoveAll(i.getCopyDirectory())
+	if err := i.copyData(ctx, nodes); err != nil {
+		return err
+	}
+	if err := i.waitForStep(ctx, nodes[0], "storage.remove_segment", "", logSegmentCount); err != nil {
+		return err
+	}
+	return i.restartNodes(ctx, nodes, nodes, func(node *localcluster.Node) error {
+		return node.RollBackState(filepath.Join(i.getCopyDirectory(), node.Name))
+	})
 }
 
 // restartDuringRecovery restarts the nodes in first. While they recover, on slow
@@ -71,7 +82,7 @@ func (i *injection) restartDuringRecovery(ctx context.Context, first []*localclu
 	if err := errors.Join(setDiskFault(first, faultdisk.FaultSlow), i.restartNodes(ctx, first, nil, nil)); err != nil {
 		return err
 	}
-	if err := i.waitForStep(ctx, first[0], step, ""); err != nil {
+	if err := i.waitForStep(ctx, first[0], step, "", 1); err != nil {
 		return err
 	}
 	for range interruptionCount {

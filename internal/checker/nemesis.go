@@ -24,6 +24,7 @@ type faultKind struct {
 // These faults need settings for the whole run.
 const (
 	faultSnapshot      = "snapshot"
+	faultRollbackState = "rollback-state"
 	faultGatewayForget = "gateway-forget"
 )
 
@@ -42,7 +43,7 @@ var faultKinds = []faultKind{
 	{"stuck-disk", false, impairDisk(faultdisk.FaultStuck)},
 	{"stuck-state", false, impairDisk(faultdisk.FaultStuckState)},
 	{"full-disk", false, impairDisk(faultdisk.FaultFull)},
-	{"rollback-state", false, (*injection).rollBackState},
+	{faultRollbackState, false, (*injection).rollBackState},
 	{"rollback-lagging", false, (*injection).rollBackWithLaggingPeers},
 	{faultSnapshot, false, (*injection).interruptSnapshots},
 	{"restart-rejoin", false, (*injection).restartDuringRejoin},

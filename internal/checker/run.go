@@ -148,7 +148,7 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		ConfigureNode: func(node *config.Node) {
 			r.network.ConfigureNode(node)
 			localcluster.EnableFaultFiles(node)
-			if slices.Contains(r.Faults, faultSnapshot) {
+			if slices.Contains(r.Faults, faultSnapshot) || slices.Contains(r.Faults, faultRollbackState) {
 				node.LogBytes = config.MinLogBytes
 			}
 		},
