@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/checker"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
 var (
@@ -76,4 +77,13 @@ func TestFaultCatalogue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNondeterministicHandlersUnderLoad(t *testing.T) {
+	l := startPairLoad(t, localcluster.Options{PartitionCount: 2})
+	testNondeterministicHandlers(t, l.cluster)
+	l.waitForReceipts(isCrossPartition)
+	l.stopSending()
+	l.waitForStatus(isIdle)
+	require.Equal(t, l.countExecutedClaims(), l.countPaidClaims())
 }
