@@ -143,7 +143,8 @@ func (i *injection) isolateMinority(ctx context.Context) error {
 // cutOneWay cuts one direction between a minority and some or all of the other nodes.
 func (i *injection) cutOneWay(ctx context.Context) error {
 	minority, others := i.drawMinority()
-	if i.random.IntN(3) == 0 {
+	isPartial := i.random.IntN(3) == 0
+	if isPartial {
 		others = others[:2]
 		i.addDetail("only with %s, %s", others[0].Name, others[1].Name)
 	}
@@ -152,8 +153,10 @@ func (i *injection) cutOneWay(ctx context.Context) error {
 	} else {
 		defer i.cutLinks(others, minority, "inbound")()
 	}
-	i.holdFault(ctx)
-	return nil
+	if i.holdFault(ctx); isPartial {
+		return nil
+	}
+	return i.waitForTakeover(ctx, others, true)
 }
 
 func (i *injection) stepClock(ctx context.Context) error {

@@ -87,7 +87,10 @@ func (d *Disk) sleepOnce() (isOpen bool) {
 func (d *Disk) hasFault(faults ...Fault) bool { return slices.Contains(faults, d.fault.Load().(Fault)) }
 
 func (d *Disk) blockDuring(faults ...Fault) {
-	for d.hasFault(faults...) && d.sleepOnce() {
+	for d.hasFault(faults...) {
+		if !d.sleepOnce() {
+			return
+		}
 	}
 }
 
@@ -128,6 +131,7 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 type heldWrite struct {
 	data   []byte
 	offset int64
+	time   time.Time
 }
 
 type file struct {
@@ -140,7 +144,7 @@ type file struct {
 func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	err := f.disk.runWrite(func() error {
 		f.mutex.Lock()
-		f.heldWrites = append(f.heldWrites, heldWrite{bytes.Clone(data), offset})
+		f.heldWrites = append(f.heldWrites, heldWrite{bytes.Clone(data), offset, time.Now()})
 		f.mutex.Unlock()
 		if f.disk.hasFault(FaultVolatile) {
 			return nil
@@ -153,10 +157,12 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	return len(data), nil
 }
 
-func (f *file) releaseWrites() error {
+func (f *file) releaseWrites() error { return f.releaseWritesUntil(time.Now()) }
+
+func (f *file) releaseWritesUntil(end time.Time) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for ; len(f.heldWrites) > 0; f.heldWrites = f.heldWrites[1:] {
+	for ; len(f.heldWrites) > 0 && !f.heldWrites[0].time.After(end); f.heldWrites = f.heldWrites[1:] {
 		if _, err := f.File.WriteAt(f.heldWrites[0].data, f.heldWrites[0].offset); err != nil {
 			return err
 		}
@@ -179,10 +185,12 @@ func (f *file) GetSize() (int64, error) {
 	return f.File.GetSize()
 }
 
+// Sync covers only the writes that precede it.
 func (f *file) Sync() error {
+	startTime := time.Now()
 	f.disk.delaySync()
 	f.disk.blockDuring(FaultStuck)
-	return errors.Join(f.releaseWrites(), f.File.Sync())
+	return errors.Join(f.releaseWritesUntil(startTime), f.File.Sync())
 }
 
 func (f *file) Close() error { return errors.Join(f.releaseWrites(), f.File.Close()) }
