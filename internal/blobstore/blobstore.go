@@ -63,6 +63,16 @@ func Open(ctx context.Context, configuration Config) (*Store, error) {
 	return &Store{bucket: bucket, directory: directory, keys: keys}, err
 }
 
+// OpenExisting is Open for a reader: it refuses a directory that does not exist, instead of creating it.
+func OpenExisting(ctx context.Context, configuration Config) (*Store, error) {
+	if configuration.Validate() == nil && !configuration.IsS3() {
+		if _, err := os.Stat(configuration.URL); err != nil {
+			return nil, err
+		}
+	}
+	return Open(ctx, configuration)
+}
+
 // New returns a Store over bucket.
 func New(bucket *blob.Bucket, keys KeySource) *Store { return &Store{bucket: bucket, keys: keys} }
 

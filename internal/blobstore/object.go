@@ -201,20 +201,3 @@ func (o *Object) ReadBlock(ctx context.Context, index int) ([]byte, error) {
 	block, err := getDecoder().DecodeAll(compressed, nil)
 	return block, describeError("decompress", o.name, err)
 }
-
-// Rekey rewrites an object's header under the first key, and reports whether it was under another.
-func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
-	keys, err := s.keys()
-	if err != nil {
-		return false, err
-	}
-	object, err := s.OpenObject(ctx, name)
-	if err != nil || object.header.keyID == keys[0].GetID() {
-		return false, err
-	}
-	if object, err = s.LoadObject(ctx, name); err != nil {
-		return false, err
-	}
-	copy(object.initialContent, object.header.encode(keys[0], name))
-	return true, s.writeContent(ctx, name, object.initialContent)
-}

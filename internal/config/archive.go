@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"strings"
 )
 
@@ -20,6 +21,16 @@ type BlobStore struct {
 
 // IsS3 reports whether URL names a bucket and not a directory.
 func (b *BlobStore) IsS3() bool { return strings.HasPrefix(b.URL, "s3://") }
+
+// ResolvePaths makes the paths that are relative to directory absolute.
+func (b *BlobStore) ResolvePaths(directory string) {
+	if b.URL != "" && !strings.Contains(b.URL, "://") && !filepath.IsAbs(b.URL) {
+		b.URL = filepath.Join(directory, b.URL)
+	}
+	if b.KeyFile != "" && !filepath.IsAbs(b.KeyFile) {
+		b.KeyFile = filepath.Join(directory, b.KeyFile)
+	}
+}
 
 // Validate returns an error that names the first invalid field.
 func (b *BlobStore) Validate() error {

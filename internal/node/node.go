@@ -57,6 +57,7 @@ type Config struct {
 	SavedClockBaseline int64
 	SaveClockBaseline  func(baseline int64)
 	SnapshotChunkBytes int
+	Archive            *partition.Archive
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }

@@ -40,6 +40,7 @@ type leader struct {
 	triggerPropose     func()
 
 	channels channelTable
+	archiver archiver
 	roots    rootTable
 	// executor is nil while the partition is halted.
 	executor *executor.Executor

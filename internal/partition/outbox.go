@@ -34,13 +34,14 @@ func (p *Partition) makeRootReport() *corepb.RootReport {
 	return &corepb.RootReport{Epoch: p.machine.GetEpoch(), TreeSize: tree.GetSize(), AuditRoot: tree.GetRoot()}
 }
 
-// reportRoot tells the leader this follower's root, if an intent may be waiting for it.
+// reportRoot tells the leader this follower's root, if an intent or a segment may be waiting for it.
 func (p *Partition) reportRoot() {
 	leaderNode, treeSize := p.status.Leader, p.machine.GetTree().GetSize()
 	if leaderNode == 0 || leaderNode == p.config.NodeID || treeSize == p.reportedTreeSize {
 		return
 	}
-	if slices.ContainsFunc(p.machine.ListOutboxes(), func(outbox *wire.OutboxState) bool { return outbox.PendingCount > 0 && !outbox.Paused }) {
+	isSendable := func(outbox *wire.OutboxState) bool { return outbox.PendingCount > 0 && !outbox.Paused }
+	if p.config.Archive != nil && p.machine.GetArchiveState().HasBacklog() || slices.ContainsFunc(p.machine.ListOutboxes(), isSendable) {
 		p.reportedTreeSize = treeSize
 		p.sendPeerMessage(leaderNode, p.config.ID, &corepb.PeerMessage{RootReport: p.makeRootReport()})
 	}
@@ -57,6 +58,7 @@ func (l *leader) receiveRootReport(from group.NodeID, report *corepb.RootReport)
 	if follower := l.roots.followers[index]; follower.unchecked == nil && report.TreeSize > follower.agreedSize {
 		follower.unchecked = report
 		l.confirmRoots()
+		l.updateArchive()
 	}
 }
 
@@ -88,6 +90,9 @@ func (l *leader) confirmRoots() {
 func (l *leader) checkRootReport(follower *followerRoot) bool {
 	report := follower.unchecked
 	follower.unchecked = nil
+	if report.TreeSize < l.machine.GetTree().GetPrunedSize() {
+		return true // A majority has confirmed a later root.
+	}
 	var root []byte
 	for _, recent := range slices.Backward(l.roots.recent) {
 		if recent.TreeSize == report.TreeSize {

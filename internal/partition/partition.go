@@ -50,6 +50,8 @@ type Config struct {
 	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
 	Pacer *Pacer
+	// Archive may be nil; the ledger then stays in Store.
+	Archive *Archive
 	// OnFault reports a fault of the host that occurred outside Apply.
 	OnFault func(error)
 	Logger  *slog.Logger
@@ -65,6 +67,7 @@ type Partition struct {
 	limits          concurrencyLimits
 	ready           atomic.Bool
 	queuedPeerBytes atomic.Int64
+	archiveGauges   archiveGauges
 
 	// machine is nil before the first Restore and after a fault.
 	machine *core.Machine
@@ -88,6 +91,7 @@ type Partition struct {
 	sessionWaiters []*request
 
 	reportedTreeSize uint64
+	archiveReadCount int
 	busyTickArmed    bool
 }
 
@@ -180,6 +184,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.leader != nil {
 		p.leader.notifyApplied(applied)
 	}
+	p.updateArchive()
 	p.armBusyTick()
 	return nil
 }
@@ -278,6 +283,7 @@ func (p *Partition) runIdleTick() {
 	if p.leader != nil {
 		p.leader.proposeHousekeeping()
 	}
+	p.updateArchive()
 }
 
 func (p *Partition) updateReadiness() {
@@ -292,6 +298,8 @@ func (p *Partition) getUnavailableReason() string {
 	switch reason := p.getUnreadableReason(); {
 	case reason != "":
 		return reason
+	case p.isArchiveBacklogFull():
+		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
 	case !trusted:
 		return "the leader's clock is not trusted"
 	case unixNanos <= p.machine.GetFenceUnixNanos():

@@ -3,6 +3,7 @@ package partition
 import (
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -95,6 +96,7 @@ func (p *Partition) runQuery(r *request) {
 }
 
 // runAtTreeSize calls read with the tree size to use: treeSize or, if that is 0, the current one.
+// It calls read again after fetching archived leaves, so read must have no side effect.
 func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSize uint64) (*wire.Response, error)) {
 	currentSize := p.machine.GetTree().GetSize()
 	if treeSize > currentSize {
@@ -104,9 +106,7 @@ func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSiz
 	if treeSize == 0 {
 		treeSize = currentSize
 	}
-	if response, err := read(treeSize); p.checkRead(err) {
-		p.answer(r, response)
-	}
+	p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) { return read(treeSize) })
 }
 
 func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {

@@ -50,6 +50,7 @@ var faults = []fault{
 	{"gateway_cached_error", changeGateway(func(g *gatewaystub.Settings) { g.CachedErrorPercent, g.UnpaidCachedErrorPercent = 30, 10 })},
 	{"gateway_delayed_call", (*simulation).delayGatewayCalls},
 	{"repeated_effect_result", (*simulation).repeatEffectResults},
+	{"archive_outage", (*simulation).interruptArchive},
 	{"deployment", (*simulation).deployVersion},
 	{"overload", (*simulation).sendBurst},
 }

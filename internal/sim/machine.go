@@ -88,6 +88,7 @@ func (s *simulation) createCluster() {
 		s.cluster.PartitionReplicas = append(s.cluster.PartitionReplicas, drawReplicas())
 	}
 	s.placeEntities()
+	s.createArchive()
 	syncDelay := drawElement(s, simdisk.DefaultSyncDelay, 2*time.Millisecond, 8*time.Millisecond)
 	for index := range nodeCount {
 		m := &machine{simulation: s, id: group.NodeID(index + 1), syncDelay: syncDelay, clockError: s.drawDuration(2*maxClockError) - maxClockError}
@@ -148,7 +149,7 @@ func (m *machine) startProcess() {
 			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil }, GatewayClient: s.gateway,
 			Create: !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
-			SnapshotChunkBytes: 4 << 10, WrapOutbox: s.wrapOutbox,
+			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: s.wrapOutbox,
 		})
 	}
 	if err != nil {

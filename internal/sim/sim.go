@@ -74,6 +74,7 @@ type simulation struct {
 	machines  []*machine
 	links     linkState
 	gateway   *simgateway.Gateway
+	archive   *archive
 	nemesis   nemesis
 	workload  workload
 	transfers transferWorkload

@@ -26,6 +26,7 @@ func (s *simulation) verifyPromises() {
 	for partition := range s.cluster.PartitionReplicas {
 		status := s.getPartitionStatus(partition)
 		s.verifyRoots(status)
+		s.verifyArchive(status)
 		s.readAuditTree(status, claimsByID)
 	}
 	s.verifyGatewayLog(isHalted)
