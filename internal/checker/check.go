@@ -123,8 +123,12 @@ func Check(history *History) Report {
 		{CheckRoots, "replica roots", x.checkRoots},
 		{CheckMinority, "writes to a minority", x.checkMinorityWrites},
 		{CheckModel, "attempts", x.checkErrorCodes},
+		{CheckSends, "sent commands", x.checkSends},
 		{CheckRecovery, "faults", x.checkCompletion},
 	} {
+		if check.name == CheckSends && !history.Header.HasSends {
+			continue
+		}
 		result := &CheckResult{Name: check.name, Subject: check.subject}
 		for _, finding := range history.Findings {
 			if finding.Check == check.name {

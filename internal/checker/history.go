@@ -53,6 +53,9 @@ type Header struct {
 	RefusalTimeout time.Duration `json:"refusal_timeout_ns"`
 	// DedupRetention is 0 if it outlasts the run.
 	DedupRetention time.Duration `json:"dedup_retention_ns,omitempty"`
+	// HasSends is set if the run had sends and timers, and SentCommandCount of them ran.
+	HasSends         bool `json:"sends,omitempty"`
+	SentCommandCount int  `json:"sent_commands,omitempty"`
 	// IsComplete is set if the run recorded the cluster's final state.
 	IsComplete bool `json:"complete"`
 }

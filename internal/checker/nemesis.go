@@ -49,6 +49,7 @@ var faultKinds = []faultKind{
 	{"restart-rejoin", false, (*injection).restartDuringRejoin},
 	{"restart-cold-start", false, (*injection).restartDuringColdStart},
 	{faultGatewayForget, false, (*injection).pauseUntilKeysExpire},
+	{faultDeploy, true, (*injection).deployModules},
 	{"clock", true, (*injection).stepClock},
 	{"clock-all", true, (*injection).stepAllClocks},
 	{"gateway-limit", true, (*injection).limitGatewayRate},

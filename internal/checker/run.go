@@ -96,6 +96,8 @@ type runner struct {
 	backend     *recordingBackend
 	workload    *workload.Run
 	registers   *registerLoad
+	// transfers is nil without the fault "deploy".
+	transfers *transferRun
 }
 
 // Run starts a cluster, loads it under faults, and returns the history. A
@@ -176,7 +178,7 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		cluster:       r.cluster,
 		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
 	}
-	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx))
+	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx))
 }
 
 // getWorkloadParameters returns the standard workload with more cross-partition claims, retries and reads.
@@ -209,6 +211,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	var load, faults sync.WaitGroup
 	load.Go(func() { r.sendWorkload(ctx, loadContext) })
 	load.Go(func() { r.registers.sendLoad(loadContext) })
+	load.Go(func() { r.sendTransfers(ctx, loadContext) })
 	load.Go(func() { r.sampleRoots(loadContext) })
 	deadline := time.Now().Add(r.Duration)
 	for _, isBackground := range []bool{false, true} {
@@ -255,6 +258,7 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 	}{
 		{"Sending the workload's commands again", r.workload.ResendCommands},
 		{"Sending the registers' writes again", r.registers.resendWrites},
+		{"Comparing accounts, statements and holds", r.verifyTransfers},
 		{"Comparing the workload with the model", r.verifyWorkload},
 		{"Reading the registers", r.registers.readFinalState},
 		{"Reading proofs and roots", r.recordAudit},

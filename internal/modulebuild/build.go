@@ -20,14 +20,15 @@ import (
 // ClaimsDirectory is the path of the claims module in the repository.
 const ClaimsDirectory = "examples/claims"
 
-// revisionSource makes a module's Wasm differ without changing what it does.
+// revisionSource makes a module's code differ without changing what it does.
 const revisionSource = `package main
 
 import "runtime"
 
-var buildRevision = []byte("revision %d")
+//go:noinline
+func getBuildRevision() int { return %d }
 
-func init() { runtime.KeepAlive(&buildRevision) }
+func init() { runtime.KeepAlive(getBuildRevision()) }
 `
 
 // Build compiles the module in directory, and reads its manifest by running it in the sandbox.
@@ -70,7 +71,7 @@ func BuildExample(ctx context.Context, directory string, revision int) (*wire.Ar
 		return nil, err
 	}
 	if directory != ClaimsDirectory || revision != 0 {
-		variantKey := sha256.Sum256(fmt.Appendf(cacheKey, "%s %d", directory, revision))
+		variantKey := sha256.Sum256(fmt.Appendf(cacheKey, "%s "+revisionSource, directory, revision))
 		cacheKey = variantKey[:]
 	}
 	cachePath := getCachePath(cacheKey)
