@@ -2,6 +2,9 @@ package backup
 
 import (
 	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/google/uuid"
@@ -56,6 +59,16 @@ type PartitionReport struct {
 
 	// newestEpoch includes the discarded entries.
 	newestEpoch uint64
+}
+
+// ReadReport returns the report in a restored cluster's directory.
+func ReadReport(directory string) (*Report, error) {
+	encoded, err := os.ReadFile(filepath.Join(directory, ReportFileName))
+	if err != nil {
+		return nil, err
+	}
+	report := &Report{}
+	return report, json.Unmarshal(encoded, report)
 }
 
 func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
