@@ -2,18 +2,22 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/ledger"
 )
 
 // selectLineage sets p.archiveEpoch to the archive's newest epoch, and drops the
 // backup's entries that an earlier restore has discarded from that history.
 func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) error {
 	lineage, err := archive.ReadLineage(ctx, p.id, 0)
-	if err != nil {
+	if errors.Is(err, ledger.ErrEmpty) && p.machine.GetArchiveState().GetArchivedIndex() == 0 {
+		return nil // The partition had not written its first segment.
+	} else if err != nil {
 		return err
 	}
 	getEpochAt := func(index uint64) (epochID uint64) {

@@ -29,6 +29,7 @@ func ListCounterNames() []string {
 		counterPowerLossAfterReceipt, counterQuarantine, counterIntentResolved, counterHalt, counterBlockedSend, counterModuleRollback,
 		faultCounterPrefix + string(ModeRollback), faultCounterPrefix + string(ModeUnevenRollback),
 	}
+	names = append(names, restoreCounterNames...)
 	for _, f := range faults {
 		names = append(names, faultCounterPrefix+f.name)
 	}

@@ -34,6 +34,8 @@ type nemesis struct {
 type rollback struct {
 	// The copies were taken from firstBackupTime to lastBackupTime, and installed at restoreTime.
 	firstBackupTime, lastBackupTime, restoreTime time.Duration
+	// isKept tells, after a restore, whether its report keeps each earlier receipt.
+	isKept map[*claim]bool
 }
 
 // injectFaults returns once every fault has been repaired.
@@ -45,9 +47,12 @@ func (s *simulation) injectFaults() {
 	s.links.faultRate = drawElement(s, 0, 0.002, 0.01, 0.04)
 	n.stallRate = drawElement(s, 0, 0, 0.0002, 0.002)
 	s.GetTaskDelay = s.drawTaskDelay
-	if s.mode == ModeMinority {
+	switch s.mode {
+	case ModeMinority:
 		s.injectFaultsFor(faultPeriod)
-	} else {
+	case ModeRestore:
+		s.restoreAllDisks()
+	default:
 		s.rollBackAllDisks()
 	}
 	n.onReceipt = nil

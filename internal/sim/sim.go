@@ -41,6 +41,9 @@ const (
 
 // GetMode returns the mode of seed.
 func GetMode(seed uint64) Mode {
+	if seed >= firstRestoreSeed && seed%restoreSeedInterval == 0 {
+		return ModeRestore
+	}
 	return [...]Mode{ModeMinority, ModeMinority, ModeMinority, ModeRollback, ModeUnevenRollback}[seed%5]
 }
 

@@ -25,6 +25,8 @@ const (
 	minSeedCount  = 50
 	seedCountStep = 10
 	maxSeedCount  = 400
+
+	minRestoreSeedCount = 6
 )
 
 // optionalSteps gives the reason why a step's count may be zero.
@@ -49,6 +51,9 @@ func TestSimulator(t *testing.T) {
 			maps.Copy(counts, probe.GetCounts())
 		}
 		runSeeds(0, minSeedCount)
+		for index := uint64(0); index < minRestoreSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedRestoreCounter(counts); index++ {
+			runSeeds(firstRestoreSeed+index*restoreSeedInterval, 1)
+		}
 		for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 			runSeeds(seed, seedCountStep)
 		}
@@ -56,13 +61,17 @@ func TestSimulator(t *testing.T) {
 	})
 	t.Run("SeedDeterminesExecution", func(t *testing.T) {
 		var previous Result
-		for seed := uint64(2); seed < 5; seed++ {
+		for _, seed := range []uint64{2, 3, 4, firstRestoreSeed} {
 			result := Run(module, seed, nil)
 			require.Equal(t, result, Run(module, seed, io.Discard))
 			require.NotEqual(t, previous.Digest, result.Digest)
 			previous = result
 		}
 	})
+}
+
+func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry"), func(name string) bool { return counts[name] == 0 })
 }
 
 func listUnreached(counts map[string]uint64) []string {

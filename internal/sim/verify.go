@@ -29,6 +29,7 @@ func (s *simulation) verifyPromises() {
 		s.verifyArchive(status)
 		s.readAuditTree(status, claimsByID)
 	}
+	s.verifyDiscardedClaims()
 	s.verifyGatewayLog(isHalted)
 	for _, c := range s.workload.claims {
 		s.verifyClaim(c, isHalted)

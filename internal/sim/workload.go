@@ -256,7 +256,7 @@ func (s *simulation) isCrossPartition(m member) bool {
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
 func (s *simulation) mayBeLost(c *claim) bool {
 	rollback := s.nemesis.rollback
-	return c.firstReceiptTime >= rollback.firstBackupTime && c.lastReceiptTime <= rollback.restoreTime
+	return !rollback.isKept[c] && c.firstReceiptTime >= rollback.firstBackupTime && c.lastReceiptTime <= rollback.restoreTime
 }
 
 func (s *simulation) sendRead(c *client, done func(*wire.Response)) {

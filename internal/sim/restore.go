@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"gocloud.dev/blob/memblob"
+
+	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// ModeRestore takes a backup under faults, later loses every disk, and restores the cluster.
+	ModeRestore Mode = "restore"
+	// From firstRestoreSeed on, one seed in restoreSeedInterval has ModeRestore.
+	firstRestoreSeed    = 1000
+	restoreSeedInterval = 4
+
+	// faultyBackupCount attempts at a backup have faults injected between their steps.
+	faultyBackupCount = 2
+	exportTimeout     = 6 * time.Second
+
+	counterBackupFailed          = "outcome.backup_failed"
+	counterRestoredInFlight      = "outcome.restored_transaction_in_flight"
+	counterRestoreLostClaim      = "outcome.restore_lost_claim"
+	counterRestoreAfterKeyExpiry = "outcome.restore_after_key_expiry"
+)
+
+var restoreCounterNames = []string{
+	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
+}
+
+// backupSource implements backup.Source. Its calls run the simulation.
+type backupSource struct {
+	*simulation
+	faultRate float64
+}
+
+func (b *backupSource) Sleep(_ context.Context, duration time.Duration) { b.runFor(duration) }
+
+func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
+	s, target := b.simulation, drawElement(b.simulation, b.machines...)
+	if node != nil {
+		target = s.machines[node.Id-1]
+	}
+	if s.drawChance(b.faultRate) {
+		s.injectFaultsFor(time.Millisecond)
+	}
+	// The long delays separate the snapshots by many transactions.
+	if s.runFor(s.drawLatency()); request.Step != backuppb.ExportRequest_STEP_READ {
+		s.runFor(s.drawDuration(drawElement(s, 0, 20*time.Millisecond, 300*time.Millisecond)))
+	}
+	var response *backuppb.ExportResponse
+	process := target.process
+	target.deliverInput(func() {
+		target.node.Export(request.CloneVT(), func(received *backuppb.ExportResponse) { response = received.CloneVT() })
+	})
+	s.runUntil(exportTimeout, func() bool { return response != nil || target.node == nil || target.process != process })
+	if response == nil {
+		return nil, errors.New("no response")
+	}
+	return response, nil
+}
+
+// createBackup returns the simulated times at which the successful attempt began and ended.
+func (s *simulation) createBackup(store backup.ObjectStore) (manifest *backup.Manifest, startTime, endTime time.Duration) {
+	attemptCount := 0
+	s.waitUntil("a backup", func() bool {
+		source := &backupSource{simulation: s}
+		if attemptCount++; attemptCount <= faultyBackupCount {
+			source.faultRate = 0.03
+		}
+		var err error
+		startTime = s.GetElapsed()
+		manifest, err = backup.Create(context.Background(), backup.CreateOptions{Source: source, Store: store, ExportID: s.random.Uint64(), PartBytes: 64 << 10})
+		if s.logger.Info("backup", "error", err); err != nil {
+			s.counts[counterBackupFailed]++
+		}
+		return err == nil
+	})
+	return manifest, startTime, s.GetElapsed()
+}
+
+// restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
+func (s *simulation) restoreAllDisks() {
+	store := blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+	defer store.Close()
+	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
+	options := backup.CutOptions{Store: store, Loader: s.module}
+	var record rollback
+	options.Manifest, record.firstBackupTime, record.lastBackupTime = s.createBackup(store)
+	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
+
+	// The gateway forgets its keys only if no pending repair starts a node.
+	outlastsKeys := s.drawChance(0.3)
+	s.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || s.nemesis.activeCount == 0 })
+	for _, m := range s.machines {
+		m.endProcess()
+	}
+	record.restoreTime = s.GetElapsed()
+	if s.drawChance(0.6) {
+		options.Archive, record.lastBackupTime = s.archive.Archive, record.restoreTime
+	}
+	s.useOfflineStore(simdisk.New(s.Scheduler), func(scratch *storage.Store) {
+		options.Scratch = scratch
+		cut, err := backup.BuildCut(context.Background(), options)
+		s.require(err == nil, "restore: %v", err)
+		for _, m := range s.machines {
+			m.installDisk(simdisk.New(s.Scheduler))
+			m.backups, m.damage, m.isCorrupt = nil, damageNone, false
+			s.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
+				err := cut.Install(context.Background(), nodeStore, s.cluster.ListHostedGroups(m.id))
+				s.require(err == nil, "restore node %s: %v", m.id, err)
+			})
+			m.disk.LosePower()
+		}
+		record.isKept = s.classifyClaims(cut.Report, record.firstBackupTime)
+	})
+	s.nemesis.rollback = record
+	s.logger.Info("fault", "name", s.mode, "has_archive", options.Archive != nil, "backup_time", record.firstBackupTime)
+	s.counts[faultCounterPrefix+string(s.mode)]++
+	if outlastsKeys {
+		s.counts[counterRestoreAfterKeyExpiry]++
+		s.runFor(gatewayKeyRetention)
+	}
+	for _, m := range s.machines {
+		s.scheduleRepair(m.startProcess)
+	}
+	s.runFor(s.drawDuration(maxFaultDuration))
+	s.injectFaultsFor(faultPeriod / 2)
+}
+
+func (s *simulation) useOfflineStore(disk *simdisk.Disk, action func(*storage.Store)) {
+	process := s.NewProcess()
+	defer process.Kill()
+	store, err := storage.Open(storage.Options{Disk: disk, Runtime: process, Limits: storage.GetSmallLimits()})
+	s.require(err == nil, "open an offline store: %v", err)
+	action(store)
+	err = store.Close()
+	s.require(err == nil, "close an offline store: %v", err)
+}
+
+// classifyClaims returns, for each claim with a receipt, whether report says that the receipt is still valid.
+func (s *simulation) classifyClaims(report *backup.Report, backupTime time.Duration) map[*claim]bool {
+	for _, partition := range report.Partitions {
+		s.counts[counterRestoredInFlight] += partition.PendingAttemptCount
+	}
+	isKept := map[*claim]bool{}
+	for _, c := range s.workload.claims {
+		if c.receipt == nil {
+			continue
+		}
+		partition := report.Partitions[c.receipt.Partition]
+		if isKept[c] = c.receipt.LogIndex <= partition.LogIndex; isKept[c] {
+			continue
+		}
+		s.counts[counterRestoreLostClaim]++
+		receiptUnixNanos := s.GetUnixNanos() - int64(s.GetElapsed()-c.firstReceiptTime)
+		s.require(c.firstReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
+		s.require(receiptUnixNanos+core.MaxClockSkewNanos >= partition.LostAfter.UnixNano(),
+			"P1: the restore lost claim %d, which was acknowledged before the reported time %s", c.index, partition.LostAfter)
+	}
+	return isKept
+}
+
+// verifyDiscardedClaims requires that the audit trees have been read. A
+// transaction may have been decided in the kept history, but no other claim returns.
+func (s *simulation) verifyDiscardedClaims() {
+	for _, c := range s.workload.claims {
+		if isKept, hadReceipt := s.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !s.isCrossPartition(c.member) {
+			s.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
+		}
+	}
+}
