@@ -36,6 +36,9 @@ func newRuleError(format string, arguments ...any) error {
 // nothing: the outcome holds the writes and intents of every partition.
 // Apart from its result and rejection, it is valid only until the next run.
 func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	if m.candidate != nil {
+		return m.executeWithCandidate(*c, fetched, unixNanos, seed)
+	}
 	space := &m.workspace
 	space.reset(m, c, fetched)
 	space.invocation = execution.Invocation{HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed}

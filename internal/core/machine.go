@@ -91,6 +91,8 @@ type Machine struct {
 	// lastProgram is the program of lastVersion.
 	lastVersion *moduleVersion
 	lastProgram execution.Program
+	// candidate is nil except in a replay.
+	candidate *candidate
 }
 
 // entryState lives from the beginning to the end of one Apply.

@@ -1,0 +1,68 @@
+package core
+
+import (
+	"fmt"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Run is one version's run of a handler.
+type Run struct {
+	// Handler and Outcome are nil if the version has no such handler.
+	Handler *schema.Handler
+	Outcome *corepb.Outcome
+}
+
+// Comparison holds two runs with the same request, rows, time and seed. It is valid only during the call that reports it.
+type Comparison struct {
+	Command             *wire.Command
+	LogIndex            uint64
+	Recorded, Candidate Run
+}
+
+// candidate is a version that runs beside the recorded ones, and whose outcomes are only reported.
+type candidate struct {
+	version *moduleVersion
+	report  func(*Comparison)
+}
+
+// SetCandidate makes the Machine repeat each run of a command or callback of
+// artifact's module with artifact, and report both. It changes no state. It is for
+// replays: the Loader must load artifact without reading it from the store.
+func (m *Machine) SetCandidate(artifact *wire.Artifact, report func(*Comparison)) error {
+	manifest := &wire.Manifest{}
+	if err := manifest.UnmarshalVT(artifact.Manifest); err != nil {
+		return fmt.Errorf("decode the candidate's manifest: %w", err)
+	}
+	module, err := schema.Compile(manifest)
+	if err != nil {
+		return fmt.Errorf("compile the candidate's manifest: %w", err)
+	}
+	m.candidate = &candidate{version: &moduleVersion{Module: module, codeHash: execution.ComputeCodeHash(artifact)}, report: report}
+	return nil
+}
+
+// executeWithCandidate runs the recorded version last, since its outcome lives in the workspace.
+func (m *Machine) executeWithCandidate(recorded call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	c := m.candidate
+	m.candidate = nil
+	defer func() { m.candidate = c }()
+	if recorded.isQuery() || recorded.version.Manifest.Module != c.version.Manifest.Module {
+		return m.execute(&recorded, fetched, unixNanos, seed)
+	}
+	comparison := &Comparison{Command: recorded.command, LogIndex: m.appliedIndex}
+	if handler := c.version.GetHandler(recorded.handler.Name); handler != nil && handler.Kind == recorded.handler.Kind {
+		repeated := recorded
+		repeated.version, repeated.handler = c.version, handler
+		comparison.Candidate = Run{handler, m.execute(&repeated, fetched, unixNanos, seed).CloneVT()}
+	}
+	outcome := m.execute(&recorded, fetched, unixNanos, seed)
+	if comparison.Recorded = (Run{recorded.handler, outcome}); outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && m.Err() == nil {
+		c.report(comparison)
+	}
+	return outcome
+}

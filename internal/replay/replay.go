@@ -1,0 +1,149 @@
+// Package replay executes an archived ledger again, and compares the outcome with the record.
+// It sends nothing: the partitions' messages to each other and the gateways' answers are in their entries.
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/loop/systemloop"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/storage/osdisk"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Options is the argument of Run.
+type Options struct {
+	Archive *ledger.Archive
+	Loader  execution.Loader
+	// Partitions is empty for all.
+	Partitions []group.ID
+	// EpochID selects the history that ends with that epoch; 0 selects the newest.
+	EpochID uint64
+	// WorkDirectory receives a temporary directory for the state, which may exceed memory. Empty selects the system's.
+	WorkDirectory string
+	// Candidate, if set, runs beside the recorded versions of its module. OnChange
+	// then receives each run that it would change, one at a time.
+	Candidate *wire.Artifact
+	OnChange  func(*Change)
+}
+
+// Report describes the replay of one partition.
+type Report struct {
+	Partition group.ID
+	// The last entry that matched the archive, and the tree there.
+	Epoch, LogIndex, TreeSize uint64
+	AuditRoot                 []byte
+	// Err is a *Difference, or why the archive could not be read to its end, or nil.
+	Err error
+	// Counts of handler runs with a candidate: all, those with another outcome, and those without any.
+	ComparedCount, ChangedCount, UndeterminedCount uint64
+}
+
+type replayer struct {
+	Options
+	runtime *systemloop.Runtime
+	store   *storage.Store
+	// changeMutex serializes OnChange.
+	changeMutex sync.Mutex
+}
+
+// Run replays partitions in parallel, each from its first entry to the end of the archive or to its first error.
+func Run(ctx context.Context, options Options) (reports []Report, err error) {
+	if options.Partitions, err = listPartitions(ctx, options); err != nil {
+		return nil, err
+	}
+	directory, err := os.MkdirTemp(options.WorkDirectory, "quorate-replay-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(directory)
+	disk, err := osdisk.Open(directory, osdisk.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	r := &replayer{Options: options, runtime: systemloop.New()}
+	if r.Candidate != nil {
+		r.Loader = candidateLoader{r.Loader, execution.ComputeCodeHash(r.Candidate), r.Candidate}
+	}
+	if r.store, err = storage.Open(storage.Options{Disk: disk, Runtime: r.runtime}); err != nil {
+		r.runtime.Stop()
+		return nil, err
+	}
+	reports = make([]Report, len(r.Partitions))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for index, partition := range r.Partitions {
+		workers.Go(func() error {
+			reports[index] = r.replayOnLoop(ctx, partition)
+			return nil
+		})
+	}
+	err = workers.Wait()
+	r.runtime.Stop()
+	return reports, errors.Join(err, ctx.Err(), r.store.Close())
+}
+
+func listPartitions(ctx context.Context, options Options) ([]group.ID, error) {
+	if len(options.Partitions) > 0 {
+		return options.Partitions, nil
+	}
+	lineage, err := options.Archive.ReadLineage(ctx, 0, 0)
+	if err != nil {
+		return nil, err
+	}
+	partitions := make([]group.ID, lineage.Placement.PartitionCount)
+	for index := range partitions {
+		partitions[index] = group.ID(index)
+	}
+	return partitions, nil
+}
+
+// replayOnLoop runs the replay as one task of the loop that owns the partition's state.
+func (r *replayer) replayOnLoop(ctx context.Context, partition group.ID) Report {
+	stateLoop, done := r.runtime.NewLoop(fmt.Sprintf("replay-%d", partition)), make(chan Report)
+	stateLoop.Post(func() {
+		_, state := r.store.OpenGroup(partition, stateLoop, stateLoop)
+		report := Report{Partition: partition}
+		report.Err = r.replayPartition(ctx, state, &report)
+		state.Wipe(nil)
+		done <- report
+	})
+	return <-done
+}
+
+func (r *replayer) replayPartition(ctx context.Context, state *storage.State, report *Report) error {
+	lineage, err := r.Archive.ReadLineage(ctx, report.Partition, r.EpochID)
+	if err != nil {
+		return err
+	}
+	machine, err := core.Open(core.Config{Partition: report.Partition, Placement: &lineage.Placement, Store: state, Loader: r.Loader}, 0)
+	if err == nil && r.Candidate != nil {
+		err = machine.SetCandidate(r.Candidate, func(comparison *core.Comparison) { r.recordComparison(report, comparison) })
+	}
+	if err != nil {
+		return err
+	}
+	for entry, err := range r.Archive.ReadEntries(ctx, report.Partition, lineage.Epochs[len(lineage.Epochs)-1].Id, ledger.Position{}) {
+		if err == nil {
+			_, err = Apply(machine, entry)
+		}
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		state.FinishEntry(storage.Position{Index: entry.Index})
+		report.Epoch, report.LogIndex, report.TreeSize, report.AuditRoot = machine.GetEpoch(), entry.Index, entry.TreeSize, machine.GetTree().GetRoot()
+	}
+	return nil
+}
