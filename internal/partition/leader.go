@@ -39,6 +39,9 @@ type leader struct {
 	isWaitingForSlot   bool
 	triggerPropose     func()
 
+	// preloadReplies are the newest replies of followers that have compiled a version.
+	preloadReplies []preloadReply
+
 	channels channelTable
 	archiver archiver
 	roots    rootTable

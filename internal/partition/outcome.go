@@ -20,8 +20,7 @@ const (
 	// log, since all but the first may meet the next lock.
 	maxWokenCommandCount = 4
 	// maxLockQueueDelay is the age of an entity's oldest waiting command above which no other joins it.
-	maxLockQueueDelay   = 250 * time.Millisecond
-	compilePollInterval = 50 * time.Millisecond
+	maxLockQueueDelay = 250 * time.Millisecond
 )
 
 var (
@@ -134,17 +133,6 @@ func (p *Partition) retryAfterConflict(r *request, lockedEntity string) {
 	}
 	backoff := min(baseConflictBackoff<<min(r.conflictCount, 16), maxConflictBackoff)
 	p.loop.PostAfter(time.Duration(p.loop.GetRandom().Int64N(int64(backoff))), func() { p.enqueue(r) })
-}
-
-func (p *Partition) answerWhenCompiled(r *request) {
-	if r.isAnswered() {
-		return
-	}
-	if p.machine.PreloadVersion(r.GetStageModule().CodeHash) {
-		p.answer(r, &wire.Response{})
-	} else {
-		p.loop.PostAfter(compilePollInterval, func() { p.answerWhenCompiled(r) })
-	}
 }
 
 // lockWaiters holds, for each locked entity, its requests in order of arrival.

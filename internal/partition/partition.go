@@ -230,7 +230,10 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 	p.loop.Post(func() {
 		p.queuedPeerBytes.Add(-byteCount)
 		message := &corepb.PeerMessage{}
-		if p.leader == nil || message.UnmarshalVTUnsafe(payload) != nil {
+		if message.UnmarshalVTUnsafe(payload) != nil {
+			return
+		}
+		if p.receivePreloadMessage(from, message); p.leader == nil {
 			return
 		}
 		switch {

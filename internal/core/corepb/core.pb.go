@@ -1829,6 +1829,9 @@ type PeerMessage struct {
 	ReceiverEpoch  uint64      `protobuf:"varint,2,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
 	ReplyRequested bool        `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
 	RootReport     *RootReport `protobuf:"bytes,4,opt,name=root_report,json=rootReport,proto3" json:"root_report,omitempty"`
+	// The code hash of a version that a follower should compile, and of one that it has compiled.
+	PreloadRequest []byte `protobuf:"bytes,30,opt,name=preload_request,json=preloadRequest,proto3" json:"preload_request,omitempty"`
+	PreloadReply   []byte `protobuf:"bytes,31,opt,name=preload_reply,json=preloadReply,proto3" json:"preload_reply,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1887,6 +1890,20 @@ func (x *PeerMessage) GetReplyRequested() bool {
 func (x *PeerMessage) GetRootReport() *RootReport {
 	if x != nil {
 		return x.RootReport
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetPreloadRequest() []byte {
+	if x != nil {
+		return x.PreloadRequest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetPreloadReply() []byte {
+	if x != nil {
+		return x.PreloadReply
 	}
 	return nil
 }
@@ -2102,13 +2119,15 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xdf\x01\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\xad\x02\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
 	"\x0freply_requested\x18\x03 \x01(\bR\x0ereplyRequested\x12<\n" +
 	"\vroot_report\x18\x04 \x01(\v2\x1b.quorate.core.v1.RootReportR\n" +
-	"rootReport\"^\n" +
+	"rootReport\x12'\n" +
+	"\x0fpreload_request\x18\x1e \x01(\fR\x0epreloadRequest\x12#\n" +
+	"\rpreload_reply\x18\x1f \x01(\fR\fpreloadReply\"^\n" +
 	"\n" +
 	"RootReport\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
