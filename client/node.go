@@ -25,7 +25,11 @@ const (
 	silenceTimeout = 4 * protocol.HeartbeatInterval
 	// attemptTimeout ends an attempt on a node that is running but does not answer it.
 	attemptTimeout = 5 * time.Second
-	reconnectDelay = 100 * time.Millisecond
+	// A batch costs a node as much as several requests. So while busyAttemptCount attempts are
+	// unanswered, and fewer than that wait to be sent, batches are busyBatchInterval apart.
+	busyAttemptCount  = 32
+	busyBatchInterval = time.Millisecond
+	reconnectDelay    = 100 * time.Millisecond
 )
 
 var errSilent = errors.New("no data received for " + silenceTimeout.String())
@@ -165,7 +169,16 @@ func (n *node) sendBatches(ctx context.Context, stream *batchStream, abort conte
 			return
 		}
 		clear(batch.Requests)
+		if n.isBusy() {
+			sleep(ctx, busyBatchInterval)
+		}
 	}
+}
+
+func (n *node) isBusy() bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return len(n.sent) >= busyAttemptCount && len(n.queue) < busyAttemptCount
 }
 
 // takeRequests moves one batch of attempts from queue to sent.

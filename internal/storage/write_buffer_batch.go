@@ -29,7 +29,7 @@ func (b *writeBuffer) addRangesToBatch(batch disk.Batch, prefix statePrefix) {
 func (b *writeBuffer) addRowsToBatch(batch disk.Batch, prefix statePrefix) {
 	items := make([]sortItem, 0, len(b.rows))
 	for index := range b.rows {
-		if row := &b.rows[index]; row.getValue() != nil || !row.isNew {
+		if row := &b.rows[index]; row.getValue() != nil || !row.isNew && !b.isInDeletedRange(row.getKey()) {
 			items = append(items, sortItem{rowIndex: uint32(index)})
 		}
 	}
