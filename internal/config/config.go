@@ -21,23 +21,32 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return err
 }
 
-// Cluster is what every node knows from the cluster's creation.
+// DefaultReplaceAfter is the value of a zero Cluster.ReplaceAfter.
+const DefaultReplaceAfter = 5 * time.Minute
+
+// Cluster is what every node knows from the cluster's creation. Nodes and the
+// replica lists are only initial values: the control group holds the current
+// ones. A node that was added later has itself and its seeds, and no replica lists.
 type Cluster struct {
 	// ID is random; nodes of different clusters refuse each other.
 	ID        string          `json:"id"`
 	Nodes     []Peer          `json:"nodes"`
 	Placement placement.Table `json:"placement"`
 	// PartitionReplicas lists the nodes of each partition; the first is its preferred leader.
-	PartitionReplicas [][]group.NodeID `json:"partition_replicas"`
-	ControlReplicas   []group.NodeID   `json:"control_replicas"`
+	PartitionReplicas [][]group.NodeID `json:"partition_replicas,omitempty"`
+	ControlReplicas   []group.NodeID   `json:"control_replicas,omitempty"`
 	DedupRetention    Duration         `json:"dedup_retention"`
 	Gateways          []Gateway        `json:"gateways"`
+	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.
+	ReplaceAfter Duration `json:"replace_after,omitzero"`
 }
 
 // Peer is a node's address. One port serves clients and peers.
 type Peer struct {
 	ID  group.NodeID `json:"id"`
 	URL string       `json:"url"`
+	// Zone names the machines that can fail together. All nodes have one, or none has.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Gateway configures the delivery of effects to one external service.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
@@ -16,6 +17,8 @@ const (
 	MaxPartitionCount = 1024
 	MaxReplicaCount   = 7
 	MinDedupRetention = time.Second
+	MinReplaceAfter   = time.Second
+	MaxZoneBytes      = 64
 )
 
 // GetPeer returns the node with the given ID.
@@ -46,6 +49,9 @@ func (c *Cluster) Validate() error {
 	if retention := time.Duration(c.DedupRetention); retention < MinDedupRetention {
 		return fmt.Errorf("dedup_retention is %s, expected at least %s", retention, MinDedupRetention)
 	}
+	if delay := time.Duration(c.ReplaceAfter); delay != 0 && delay < MinReplaceAfter {
+		return fmt.Errorf("replace_after is %s, expected at least %s", delay, MinReplaceAfter)
+	}
 	for _, validate := range []func() error{c.validateNodes, c.validatePlacement, c.validateGateways} {
 		if err := validate(); err != nil {
 			return err
@@ -63,11 +69,23 @@ func (c *Cluster) validateNodes() error {
 		if peer.ID == 0 || slices.ContainsFunc(c.Nodes[:index], isDuplicate) {
 			return fmt.Errorf("nodes[%d] has id %d and url %q, expected both unique and id above 0", index, peer.ID, peer.URL)
 		}
-		if err := peer.ValidateURL(); err != nil {
+		if err := peer.Validate(); err != nil {
 			return fmt.Errorf("nodes[%d].%w", index, err)
+		}
+		if (peer.Zone == "") != (c.Nodes[0].Zone == "") {
+			return fmt.Errorf("nodes[%d].zone is %q and nodes[0].zone is %q, expected a zone for all nodes or for none", index, peer.Zone, c.Nodes[0].Zone)
 		}
 	}
 	return nil
+}
+
+// Validate checks the URL and the zone.
+func (p Peer) Validate() error {
+	isInvalid := func(r rune) bool { return r <= ' ' || r > '~' }
+	if len(p.Zone) > MaxZoneBytes || strings.ContainsFunc(p.Zone, isInvalid) {
+		return fmt.Errorf("zone is %.80q, expected at most %d printable ASCII characters without spaces", p.Zone, MaxZoneBytes)
+	}
+	return p.ValidateURL()
 }
 
 func (c *Cluster) validatePlacement() error {
@@ -75,13 +93,16 @@ func (c *Cluster) validatePlacement() error {
 	if partitionCount < 1 || partitionCount > MaxPartitionCount {
 		return fmt.Errorf("partition_count is %d, expected 1 to %d", partitionCount, MaxPartitionCount)
 	}
-	if len(c.PartitionReplicas) != partitionCount {
-		return fmt.Errorf("partition_replicas has %d entries, expected %d", len(c.PartitionReplicas), partitionCount)
-	}
 	for name, partition := range c.Placement.NamedGroups {
 		if int(partition) >= partitionCount {
 			return fmt.Errorf("named_groups[%q] is %d, expected below %d", name, partition, partitionCount)
 		}
+	}
+	if c.PartitionReplicas == nil && c.ControlReplicas == nil {
+		return nil
+	}
+	if len(c.PartitionReplicas) != partitionCount {
+		return fmt.Errorf("partition_replicas has %d entries, expected %d", len(c.PartitionReplicas), partitionCount)
 	}
 	for partition, replicas := range c.PartitionReplicas {
 		if err := c.validateReplicas(replicas); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/topology"
 )
 
 const (
@@ -28,7 +29,10 @@ type ClusterOptions struct {
 	// Directory receives nN.json, nN.json.bootstrap and trust-root. Node N's data directory is Directory/nN.
 	Directory string
 	// NodeURLs are the URLs of nodes n1, n2 and so on, such as "http://127.0.0.1:7100".
-	NodeURLs       []string
+	NodeURLs []string
+	// NodeZones is empty, or has the zone of each of NodeURLs.
+	NodeZones      []string
+	ReplaceAfter   time.Duration
 	PartitionCount int
 	ReplicaCount   int
 	DedupRetention time.Duration
@@ -112,49 +116,27 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	case options.ReplicaCount < 1 || options.ReplicaCount > min(nodeCount, config.MaxReplicaCount):
 		return nil, fmt.Errorf("replica count is %d, expected 1 to %d with %d nodes",
 			options.ReplicaCount, min(nodeCount, config.MaxReplicaCount), nodeCount)
+	case len(options.NodeZones) != 0 && len(options.NodeZones) != nodeCount:
+		return nil, fmt.Errorf("zone count is %d, expected one for each of %d nodes", len(options.NodeZones), nodeCount)
 	}
 	cluster := &config.Cluster{
 		ID:             strings.ToLower(rand.Text()),
 		Placement:      placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}},
 		DedupRetention: config.Duration(options.DedupRetention),
 		Gateways:       options.Gateways,
+		ReplaceAfter:   config.Duration(options.ReplaceAfter),
 	}
 	for index, url := range options.NodeURLs {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})
 	}
+	for index, zone := range options.NodeZones {
+		cluster.Nodes[index].Zone = zone
+	}
 	for index := range namedGroupCount {
 		cluster.Placement.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}
-	balancer := newReplicaBalancer(nodeCount)
-	for range partitionCount {
-		cluster.PartitionReplicas = append(cluster.PartitionReplicas, balancer.assignReplicas(options.ReplicaCount))
-	}
-	cluster.ControlReplicas = balancer.assignReplicas(max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
+	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()
-}
-
-// replicaBalancer deals replicas to nodes round-robin, and prefers as leader the replica whose node leads least.
-type replicaBalancer struct {
-	nextNodeIndex int
-	leaderCounts  []int
-}
-
-func newReplicaBalancer(nodeCount int) *replicaBalancer {
-	return &replicaBalancer{leaderCounts: make([]int, nodeCount)}
-}
-
-func (b *replicaBalancer) assignReplicas(replicaCount int) []group.NodeID {
-	replicas := make([]group.NodeID, replicaCount)
-	leaderIndex := 0
-	for index := range replicas {
-		replicas[index] = group.NodeID(b.nextNodeIndex + 1)
-		if b.leaderCounts[b.nextNodeIndex] < b.leaderCounts[replicas[leaderIndex]-1] {
-			leaderIndex = index
-		}
-		b.nextNodeIndex = (b.nextNodeIndex + 1) % len(b.leaderCounts)
-	}
-	b.leaderCounts[replicas[leaderIndex]-1]++
-	return append(replicas[leaderIndex:], replicas[:leaderIndex]...)
 }
 
 func buildNodes(cluster *config.Cluster, token string, configure func(*config.Node)) (nodes []*config.Node, trustRoot []byte, err error) {

@@ -127,6 +127,7 @@ type Request struct {
 	//	*Request_StageModule
 	//	*Request_ActivateModule
 	//	*Request_Deploy
+	//	*Request_ChangeNode
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -287,6 +288,15 @@ func (x *Request) GetDeploy() *DeployRequest {
 	return nil
 }
 
+func (x *Request) GetChangeNode() *NodeChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ChangeNode); ok {
+			return x.ChangeNode
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -334,6 +344,10 @@ type Request_Deploy struct {
 	Deploy *DeployRequest `protobuf:"bytes,19,opt,name=deploy,proto3,oneof"`
 }
 
+type Request_ChangeNode struct {
+	ChangeNode *NodeChange `protobuf:"bytes,30,opt,name=change_node,json=changeNode,proto3,oneof"`
+}
+
 func (*Request_Command) isRequest_Operation() {}
 
 func (*Request_Query) isRequest_Operation() {}
@@ -353,6 +367,8 @@ func (*Request_StageModule) isRequest_Operation() {}
 func (*Request_ActivateModule) isRequest_Operation() {}
 
 func (*Request_Deploy) isRequest_Operation() {}
+
+func (*Request_ChangeNode) isRequest_Operation() {}
 
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1966,7 +1982,7 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\"\xe1\x05\n" +
+	"quorate.v1\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\x9c\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -1982,7 +1998,9 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x10effect_operation\x18\x10 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x11 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
-	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deployB\v\n" +
+	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x129\n" +
+	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
+	"changeNodeB\v\n" +
 	"\toperation\"\xa0\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -2186,9 +2204,10 @@ var file_internal_wire_api_proto_goTypes = []any{
 	nil,                            // 24: quorate.v1.ClusterDescription.PlacementGroupsEntry
 	(*ListEffectsRequest)(nil),     // 25: quorate.v1.ListEffectsRequest
 	(*EffectOperation)(nil),        // 26: quorate.v1.EffectOperation
-	(*EffectList)(nil),             // 27: quorate.v1.EffectList
-	(*OutboxState)(nil),            // 28: quorate.v1.OutboxState
-	(*Catalog)(nil),                // 29: quorate.v1.Catalog
+	(*NodeChange)(nil),             // 27: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 28: quorate.v1.EffectList
+	(*OutboxState)(nil),            // 29: quorate.v1.OutboxState
+	(*Catalog)(nil),                // 30: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2201,32 +2220,33 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	7,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
 	8,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
 	9,  // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
-	0,  // 10: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	11, // 11: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	12, // 12: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	13, // 13: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	14, // 14: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	15, // 15: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	27, // 16: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	28, // 17: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	23, // 18: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	16, // 19: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	1,  // 20: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	10, // 21: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	29, // 22: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	24, // 23: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	21, // 24: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	22, // 25: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	22, // 26: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	19, // 27: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	17, // 28: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	20, // 29: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	18, // 30: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	29, // [29:31] is the sub-list for method output_type
-	27, // [27:29] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	27, // 10: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	0,  // 11: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	11, // 12: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	12, // 13: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	13, // 14: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	14, // 15: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	15, // 16: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	28, // 17: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	29, // 18: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	23, // 19: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	16, // 20: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	1,  // 21: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	10, // 22: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	30, // 23: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	24, // 24: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	21, // 25: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	22, // 26: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	22, // 27: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	19, // 28: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	17, // 29: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	20, // 30: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	18, // 31: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	30, // [30:32] is the sub-list for method output_type
+	28, // [28:30] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2236,6 +2256,7 @@ func file_internal_wire_api_proto_init() {
 	}
 	file_internal_wire_effect_proto_init()
 	file_internal_wire_module_proto_init()
+	file_internal_wire_topology_proto_init()
 	file_internal_wire_api_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Command)(nil),
 		(*Request_Query)(nil),
@@ -2247,6 +2268,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_StageModule)(nil),
 		(*Request_ActivateModule)(nil),
 		(*Request_Deploy)(nil),
+		(*Request_ChangeNode)(nil),
 	}
 	file_internal_wire_api_proto_msgTypes[9].OneofWrappers = []any{
 		(*Response_Proof)(nil),

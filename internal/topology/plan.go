@@ -1,0 +1,201 @@
+package topology
+
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// The cluster moves at most minMoveLimit replicas at once, or one for every nodesPerMove nodes.
+	minMoveLimit = 4
+	nodesPerMove = 30
+	// maxIncomingCount bounds the replicas that one node receives at once.
+	maxIncomingCount = 2
+	// An outage of more than minOutageLimit nodes, and of more than one in outageDivisor, suspends replacement.
+	minOutageLimit = 2
+	outageDivisor  = 5
+)
+
+// Liveness is the control leader's opinion of a node.
+type Liveness int
+
+// The values are ordered by the time since the node last reported.
+const (
+	// Alive has reported within the last seconds.
+	Alive Liveness = iota
+	// Silent has not.
+	Silent
+	// Dead has been silent for the cluster's replace_after.
+	Dead
+)
+
+// GroupReport is what a group's leader has reported within the last seconds.
+type GroupReport struct {
+	Voters []uint32
+	// CurrentNodes are the voters whose replica is running and current.
+	CurrentNodes []uint32
+}
+
+// Observation is the input of Plan.
+type Observation struct {
+	GetLiveness func(id uint32) Liveness
+	// Groups is indexed like Topology.Groups; nil for a group without a leader's report.
+	Groups []*GroupReport
+}
+
+// Reason says why a replica moves.
+type Reason string
+
+// The reasons, in order of priority.
+const (
+	ReasonDead    Reason = "dead"
+	ReasonDrain   Reason = "drain"
+	ReasonZone    Reason = "zone"
+	ReasonBalance Reason = "balance"
+)
+
+// Move replaces one node in a group's target.
+type Move struct {
+	GroupIndex int
+	From, To   uint32
+	Reason     Reason
+}
+
+// Outcome describes one round of Plan.
+type Outcome struct {
+	Moves []Move
+	// IsMassOutage is true while too many nodes are silent for a dead one to be replaced.
+	IsMassOutage bool
+}
+
+type planner struct {
+	*placer
+	Observation
+	Outcome
+	moveCount      int
+	incomingCounts map[uint32]int
+	silentCount    int
+}
+
+// Plan updates t with the observed voters, begins the moves that are due and
+// within the limits, balances the preferred leaders and completes removals.
+func Plan(t *wire.Topology, observation Observation) Outcome {
+	p := &planner{Observation: observation, incomingCounts: map[uint32]int{}}
+	for index, placement := range t.Groups {
+		p.followGroup(t, placement, observation.Groups[index])
+	}
+	p.placer = newPlacer(t, p.isAlive)
+	activeCount := 0
+	for _, node := range t.Nodes {
+		hasReplicas := CountReplicas(t, node.Id) > 0
+		switch {
+		case node.State == wire.NodeState_NODE_STATE_LEAVING && !hasReplicas:
+			node.State = wire.NodeState_NODE_STATE_REMOVED
+		case isActive(node) && p.isAlive(node.Id):
+			activeCount++
+		case isActive(node) && hasReplicas:
+			activeCount++
+			p.silentCount++
+		}
+	}
+	p.IsMassOutage = p.silentCount > max(minOutageLimit, activeCount/outageDivisor)
+	moveLimit := max(minMoveLimit, activeCount/nodesPerMove)
+	for _, reason := range []Reason{ReasonDead, ReasonDrain, ReasonZone, ReasonBalance} {
+		for index := range t.Groups {
+			if p.moveCount < moveLimit && p.canMove(index) {
+				p.planMove(index, reason)
+			}
+		}
+	}
+	if !p.IsMassOutage {
+		// A silent node stays preferred until it is dead, so that a restart moves no other leader.
+		p.balanceLeaders(func(id uint32) bool { return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead })
+	}
+	return p.Outcome
+}
+
+func (p *planner) isAlive(id uint32) bool { return p.GetLiveness(id) == Alive }
+
+func subtractIDs(ids, removed []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool { return slices.Contains(removed, id) })
+}
+
+// followGroup records the group's voters, cancels a move whose destination has
+// become unusable, and counts the moves in progress.
+func (p *planner) followGroup(t *wire.Topology, placement *wire.GroupPlacement, report *GroupReport) {
+	if report == nil {
+		return
+	}
+	if len(subtractIDs(report.Voters, placement.Replicas)) > 0 {
+		placement.Replicas = orderLike(report.Voters, placement.Target)
+	}
+	incoming := subtractIDs(placement.Target, placement.Replicas)
+	if slices.ContainsFunc(incoming, func(id uint32) bool { return !isActive(FindNode(t, id)) || !p.isAlive(id) }) {
+		placement.Target = orderLike(placement.Replicas, placement.Target)
+		return
+	}
+	for _, id := range incoming {
+		p.moveCount++
+		p.incomingCounts[id]++
+	}
+}
+
+// orderLike returns ids with those that are in order first, in that order.
+func orderLike(ids, order []uint32) []uint32 {
+	return append(subtractIDs(order, subtractIDs(order, ids)), subtractIDs(ids, order)...)
+}
+
+// canMove reports whether the group has a leader with a current majority, and no move in progress.
+func (p *planner) canMove(index int) bool {
+	placement, report := p.topology.Groups[index], p.Groups[index]
+	return report != nil && len(report.CurrentNodes) > len(report.Voters)/2 && len(subtractIDs(placement.Target, placement.Replicas)) == 0
+}
+
+// planMove moves the first replica of the group for which reason holds and a destination exists.
+func (p *planner) planMove(index int, reason Reason) {
+	target, report := p.topology.Groups[index].Target, p.Groups[index]
+	isOptional := reason == ReasonZone || reason == ReasonBalance
+	if isOptional && (p.silentCount > 0 || len(report.CurrentNodes) < len(target)) {
+		return
+	}
+	// The preferred leader is considered last.
+	for position, from := range slices.Backward(target) {
+		if !p.isDue(from, report, reason) {
+			continue
+		}
+		kept := slices.Delete(slices.Clone(target), position, position+1)
+		to, excess := p.chooseNode(kept, target, len(target), acceptAnyNode)
+		// A busy destination is awaited, because a worse one would have to be corrected later.
+		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
+			continue
+		}
+		target[position] = to.Id
+		p.replicaCounts[from]--
+		p.replicaCounts[to.Id]++
+		p.incomingCounts[to.Id]++
+		p.moveCount++
+		p.Moves = append(p.Moves, Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
+		return
+	}
+}
+
+func (p *planner) isDue(id uint32, report *GroupReport, reason Reason) bool {
+	switch reason {
+	case ReasonDead:
+		// A node that only the control leader cannot hear keeps its replicas.
+		return !p.IsMassOutage && p.GetLiveness(id) == Dead && !slices.Contains(report.CurrentNodes, id)
+	case ReasonDrain:
+		return !isActive(FindNode(p.topology, id))
+	default:
+		return true
+	}
+}
+
+// isImprovement reports whether a move that nothing forces serves its reason. excess is that of the destination's zone.
+func (p *planner) isImprovement(target []uint32, from, to uint32, excess int, reason Reason) bool {
+	if reason == ReasonZone {
+		return p.countByZone(target)[FindNode(p.topology, from).GetZone()]-p.getZoneLimit(len(target)) > excess
+	}
+	return excess == 0 && p.replicaCounts[from] > p.replicaCounts[to]+1
+}
