@@ -192,6 +192,7 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
 		node.Process = c.newProcess(id.String(), "node", "--config", configPath)
 		node.cpus = c.options.NodeCPUs
+		node.shareProcessors(len(nodeConfig.Cluster.Nodes))
 		c.Nodes = append(c.Nodes, node)
 		nodeConfigs = append(nodeConfigs, nodeConfig)
 	}
