@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"gocloud.dev/blob/memblob"
@@ -178,4 +180,22 @@ func (s *simulation) verifyDiscardedClaims() {
 			s.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
 		}
 	}
+}
+
+// waitForCatalog requires that the catalog learns of the deployments that only the archive had.
+func (s *simulation) waitForCatalog() {
+	s.waitUntil("the catalog to name the partitions' active versions", func() bool {
+		activeCodeHashes := map[string][]byte{}
+		for _, module := range s.machines[0].node.GetCatalog().Wire().Modules {
+			if module.ActiveCodeHash != nil {
+				activeCodeHashes[module.Name] = module.ActiveCodeHash
+			}
+		}
+		for partition := range s.cluster.Placement.PartitionCount {
+			if !maps.EqualFunc(activeCodeHashes, s.getPartitionStatus(partition).ActiveCodeHashes, bytes.Equal) {
+				return false
+			}
+		}
+		return true
+	})
 }

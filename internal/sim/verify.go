@@ -15,6 +15,9 @@ import (
 // verifyPromises requires that all faults have been repaired and the clients have stopped.
 func (s *simulation) verifyPromises() {
 	isHalted := s.waitForRecovery()
+	if s.mode == ModeRestore {
+		s.waitForCatalog()
+	}
 	if !isHalted {
 		s.requireService()
 		isHalted = s.waitForRecovery()
