@@ -51,7 +51,7 @@ Each was enabled alone in a copy of the tree, on seeds 0 to 49. With none enable
 | Reuse attempt numbers after a cold start | **0** | **Not caught in these seeds** |
 
 The last one needs the home to lose an attempt that its decider keeps, over three partitions. Only 10 of the 50 seeds roll
-back unevenly, and no fault aims at that window.
+back unevenly, and no fault aims at that window. A later check of the invariant itself catches it ([fault catalogue](fault-catalogue.md)).
 
 My first version of the sync bug ran the waiters before the log's synced position had advanced. No cluster ever started,
 which showed nothing about durability, so I replaced it.

@@ -143,6 +143,7 @@ func (i *injection) isolateMinority(ctx context.Context) error {
 // cutOneWay cuts one direction between a minority and some or all of the other nodes.
 func (i *injection) cutOneWay(ctx context.Context) error {
 	minority, others := i.drawMinority()
+	connected := others[len(others)-1]
 	isPartial := i.random.IntN(3) == 0
 	if isPartial {
 		others = others[:2]
@@ -154,7 +155,7 @@ func (i *injection) cutOneWay(ctx context.Context) error {
 		defer i.cutLinks(others, minority, "inbound")()
 	}
 	if i.holdFault(ctx); isPartial {
-		return nil
+		return i.registers.waitForCommits(ctx, connected)
 	}
 	return i.waitForTakeover(ctx, others, true)
 }

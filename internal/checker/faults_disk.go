@@ -26,13 +26,11 @@ func impairDisk(fault faultdisk.Fault) func(*injection, context.Context) error {
 	}
 }
 
-// waitForTakeover waits until a command on each partition succeeds at one of healthy. With
+// waitForTakeover waits until commands on all partitions succeed at one of healthy. With
 // requiresLeadership, they must also lead every partition. Without, a leader that is not affected yet may stay.
 func (i *injection) waitForTakeover(ctx context.Context, healthy []*localcluster.Node, requiresLeadership bool) error {
-	for partition := range i.cluster.PartitionCount {
-		if err := i.registers.sendProbeCommand(ctx, healthy[0], partition); err != nil {
-			return err
-		}
+	if err := i.registers.waitForCommits(ctx, healthy[0]); err != nil {
+		return err
 	}
 	return retryUntilRecovered(ctx, func() error {
 		status, err := i.backend.nodeClients[slices.Index(i.cluster.Nodes, healthy[0])].GetStatus(ctx)

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
@@ -17,16 +19,25 @@ const (
 	maxClockLead = 500 * time.Millisecond
 )
 
-// sendProbeCommand sends new commands to node until one commits on partition.
-func (r *registerLoad) sendProbeCommand(ctx context.Context, node *localcluster.Node, partition int) error {
-	return retryUntilRecovered(ctx, func() error {
-		id := r.cluster.Client.NewCommandID()
-		request := fmt.Appendf(nil, `{"provider_id":"r%02d/probe-%s","bank_account":"ACCT-1"}`, partition, id)
-		if answered := r.sendAttempt(ctx, node, Attempt{CommandID: id, Handler: "register_provider", Request: request}, nil, longTimeout); answered.Code != "" {
-			return fmt.Errorf("a command on partition %d got %s at %s: %s", partition, answered.Code, node.Name, answered.Message)
-		}
-		return nil
-	})
+// waitForCommits sends new commands to node until one has committed for every home and decider.
+// They are claims of an unknown member, so the handler rejects them and changes nothing.
+func (r *registerLoad) waitForCommits(ctx context.Context, node *localcluster.Node) error {
+	var probes errgroup.Group
+	for pair := range r.cluster.PartitionCount * r.cluster.PartitionCount {
+		home, decider := pair/r.cluster.PartitionCount, pair%r.cluster.PartitionCount
+		probes.Go(func() error {
+			return retryUntilRecovered(ctx, func() error {
+				id := r.cluster.Client.NewCommandID()
+				request := fmt.Appendf(nil, `{"claim_id":"%[1]s","member_id":"r%02[2]d/%[1]s","provider_id":"r%02[3]d/probe","service_date":%[4]q,"lines":[{"procedure_code":"TEST","billed_cents":2}]}`,
+					id, home, decider, serviceDate)
+				if answered := r.sendAttempt(ctx, node, Attempt{CommandID: id, Handler: handlerSubmitClaim, Request: request}, nil, longTimeout); answered.Code != "" {
+					return fmt.Errorf("a command over partitions %d and %d got %s at %s: %s", home, decider, answered.Code, node.Name, answered.Message)
+				}
+				return nil
+			})
+		})
+	}
+	return probes.Wait()
 }
 
 // sampleRoots records the latest root of random replicas while commits continue.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,6 +39,7 @@ type peerChannel struct {
 	node group.NodeID
 	// lastHeardNode sent the last batch; it is used while the peer's leader is unknown.
 	lastHeardNode group.NodeID
+	path          channelPath
 
 	// Messages up to sentSequence have been sent to node.
 	sentSequence uint64
@@ -100,10 +102,7 @@ func (l *leader) sendChangedChannels() {
 }
 
 func (l *leader) getPeerNode(channel *peerChannel) group.NodeID {
-	if node := l.config.GetLeader(channel.peer); node != 0 {
-		return node
-	}
-	return channel.lastHeardNode
+	return cmp.Or(channel.path.relayNode, channel.path.returnNode, l.config.GetLeader(channel.peer), channel.lastHeardNode)
 }
 
 // getSendLimit returns the last sequence that may be sent now.
@@ -136,7 +135,7 @@ func (l *leader) sendBatch(channel *peerChannel, node group.NodeID, replyRequest
 	}
 	batch := l.machine.BuildChannelBatch(channel.peer, channel.sentSequence, l.getSendLimit(channel), maxChannelBatchBytes)
 	message := &corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: channel.epoch, ReplyRequested: replyRequested}
-	if !l.checkMachine() || !l.sendPeerMessage(node, channel.peer, message) {
+	if !l.checkMachine() || !l.sendOnPath(channel, node, message) {
 		return false
 	}
 	channel.sentSequence = batch.Start.GetSequence() + uint64(len(batch.Messages))
@@ -151,13 +150,14 @@ func (l *leader) tickChannels() bool {
 		if channel == nil || l.isStopped() {
 			continue
 		}
-		state, node := l.machine.GetChannel(channel.peer), l.getPeerNode(channel)
+		state := l.machine.GetChannel(channel.peer)
 		unacknowledged := l.getSendLimit(channel) > channel.getAcknowledgedSequence()
 		// A halted partition keeps telling its peer, until the peer has halted too.
 		unsettled := !channel.verified || unacknowledged || state.GetMismatch() && !channel.acknowledgement.GetMismatch() ||
 			!state.GetMismatch() && l.machine.GetComparisonStage(channel.peer) != core.StageConfirmed
 		waiting = waiting || unsettled
-		switch {
+		l.updatePath(channel, unsettled)
+		switch node := l.getPeerNode(channel); {
 		case unsettled && (node != channel.node || l.loop.GetElapsed()-channel.progressTime > resendTimeout):
 			if unacknowledged {
 				stepResendMessages.Record()
@@ -186,7 +186,7 @@ func (l *leader) receiveChannelBatch(from group.NodeID, message *corepb.PeerMess
 	if batch.SenderEpoch > channel.epoch {
 		channel.epoch, channel.verified, channel.acknowledgement = batch.SenderEpoch, false, nil
 	}
-	channel.lastHeardNode = from
+	channel.recordSender(from, message.Hop)
 	if message.ReceiverEpoch > l.machine.GetEpoch() {
 		return // This leader is of an epoch that has ended.
 	}

@@ -31,6 +31,7 @@ type testCluster struct {
 	gateway     *simgateway.Gateway
 	// getDelays returns the delay of each copy of a partition message that is delivered.
 	getDelays        func(from group.NodeID, to group.ID) []time.Duration
+	isLinkCut        func(from, to group.NodeID) bool
 	isClockUntrusted bool
 	faults           []error
 	lastSerial       uint64
@@ -67,6 +68,9 @@ func (n testNetwork) Send(to group.NodeID, _ network.Lane, message network.Messa
 	c := n.cluster
 	if message.Kind == network.KindGatewayBudget {
 		c.Schedule(transitDelay, func() { c.dispatchers[to-1].Receive(n.node, message.Payload) })
+		return true
+	}
+	if c.isLinkCut != nil && c.isLinkCut(n.node, to) {
 		return true
 	}
 	for _, delay := range c.getDelays(n.node, message.Group) {

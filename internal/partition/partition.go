@@ -230,7 +230,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 	p.loop.Post(func() {
 		p.queuedPeerBytes.Add(-byteCount)
 		message := &corepb.PeerMessage{}
-		if message.UnmarshalVTUnsafe(payload) != nil {
+		if message.UnmarshalVTUnsafe(payload) != nil || p.relayMessage(message) {
 			return
 		}
 		if p.receivePreloadMessage(from, message); p.leader == nil {

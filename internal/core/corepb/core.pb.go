@@ -81,6 +81,65 @@ func (OutcomeStatus) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{0}
 }
 
+// Hop is the leg of a channel batch that travels through a follower, the relay.
+type Hop int32
+
+const (
+	// From leader to leader.
+	Hop_HOP_UNSPECIFIED Hop = 0
+	// From a leader to its relay, and from there to the peer's leader.
+	Hop_HOP_TO_RELAY   Hop = 1
+	Hop_HOP_FROM_RELAY Hop = 2
+	// From the peer's leader to that relay, and from there to the relay's leader.
+	Hop_HOP_RETURN_TO_RELAY   Hop = 3
+	Hop_HOP_RETURN_FROM_RELAY Hop = 4
+)
+
+// Enum value maps for Hop.
+var (
+	Hop_name = map[int32]string{
+		0: "HOP_UNSPECIFIED",
+		1: "HOP_TO_RELAY",
+		2: "HOP_FROM_RELAY",
+		3: "HOP_RETURN_TO_RELAY",
+		4: "HOP_RETURN_FROM_RELAY",
+	}
+	Hop_value = map[string]int32{
+		"HOP_UNSPECIFIED":       0,
+		"HOP_TO_RELAY":          1,
+		"HOP_FROM_RELAY":        2,
+		"HOP_RETURN_TO_RELAY":   3,
+		"HOP_RETURN_FROM_RELAY": 4,
+	}
+)
+
+func (x Hop) Enum() *Hop {
+	p := new(Hop)
+	*p = x
+	return p
+}
+
+func (x Hop) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Hop) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_corepb_core_proto_enumTypes[1].Descriptor()
+}
+
+func (Hop) Type() protoreflect.EnumType {
+	return &file_internal_core_corepb_core_proto_enumTypes[1]
+}
+
+func (x Hop) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Hop.Descriptor instead.
+func (Hop) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{1}
+}
+
 // Entry is the data of one Raft entry: everything that apply depends on.
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1826,8 +1885,11 @@ type PeerMessage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ChannelBatch *ChannelBatch          `protobuf:"bytes,1,opt,name=channel_batch,json=channelBatch,proto3" json:"channel_batch,omitempty"`
 	// The receiver's epoch as the sender of channel_batch knows it.
-	ReceiverEpoch  uint64      `protobuf:"varint,2,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
-	ReplyRequested bool        `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
+	ReceiverEpoch  uint64 `protobuf:"varint,2,opt,name=receiver_epoch,json=receiverEpoch,proto3" json:"receiver_epoch,omitempty"`
+	ReplyRequested bool   `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
+	Hop            Hop    `protobuf:"varint,10,opt,name=hop,proto3,enum=quorate.core.v1.Hop" json:"hop,omitempty"`
+	// The receiver of channel_batch, for HOP_TO_RELAY.
+	RelayPartition uint32      `protobuf:"varint,11,opt,name=relay_partition,json=relayPartition,proto3" json:"relay_partition,omitempty"`
 	RootReport     *RootReport `protobuf:"bytes,4,opt,name=root_report,json=rootReport,proto3" json:"root_report,omitempty"`
 	// The code hash of a version that a follower should compile, and of one that it has compiled.
 	PreloadRequest []byte `protobuf:"bytes,30,opt,name=preload_request,json=preloadRequest,proto3" json:"preload_request,omitempty"`
@@ -1885,6 +1947,20 @@ func (x *PeerMessage) GetReplyRequested() bool {
 		return x.ReplyRequested
 	}
 	return false
+}
+
+func (x *PeerMessage) GetHop() Hop {
+	if x != nil {
+		return x.Hop
+	}
+	return Hop_HOP_UNSPECIFIED
+}
+
+func (x *PeerMessage) GetRelayPartition() uint32 {
+	if x != nil {
+		return x.RelayPartition
+	}
+	return 0
 }
 
 func (x *PeerMessage) GetRootReport() *RootReport {
@@ -2119,11 +2195,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xad\x02\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\xfe\x02\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
-	"\x0freply_requested\x18\x03 \x01(\bR\x0ereplyRequested\x12<\n" +
+	"\x0freply_requested\x18\x03 \x01(\bR\x0ereplyRequested\x12&\n" +
+	"\x03hop\x18\n" +
+	" \x01(\x0e2\x14.quorate.core.v1.HopR\x03hop\x12'\n" +
+	"\x0frelay_partition\x18\v \x01(\rR\x0erelayPartition\x12<\n" +
 	"\vroot_report\x18\x04 \x01(\v2\x1b.quorate.core.v1.RootReportR\n" +
 	"rootReport\x12'\n" +
 	"\x0fpreload_request\x18\x1e \x01(\fR\x0epreloadRequest\x12#\n" +
@@ -2139,7 +2218,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17OUTCOME_STATUS_CONFLICT\x10\x02\x12\x1f\n" +
 	"\x1bOUTCOME_STATUS_MISSING_READ\x10\x03\x12\x1a\n" +
-	"\x16OUTCOME_STATUS_TOO_OLD\x10\x04B7Z5github.com/nivara-health/quorate/internal/core/corepbb\x06proto3"
+	"\x16OUTCOME_STATUS_TOO_OLD\x10\x04*t\n" +
+	"\x03Hop\x12\x13\n" +
+	"\x0fHOP_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fHOP_TO_RELAY\x10\x01\x12\x12\n" +
+	"\x0eHOP_FROM_RELAY\x10\x02\x12\x17\n" +
+	"\x13HOP_RETURN_TO_RELAY\x10\x03\x12\x19\n" +
+	"\x15HOP_RETURN_FROM_RELAY\x10\x04B7Z5github.com/nivara-health/quorate/internal/core/corepbb\x06proto3"
 
 var (
 	file_internal_core_corepb_core_proto_rawDescOnce sync.Once
@@ -2153,87 +2238,89 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 	return file_internal_core_corepb_core_proto_rawDescData
 }
 
-var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
-	(*Entry)(nil),                // 1: quorate.core.v1.Entry
-	(*Item)(nil),                 // 2: quorate.core.v1.Item
-	(*ArchiveMark)(nil),          // 3: quorate.core.v1.ArchiveMark
-	(*Reservation)(nil),          // 4: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),        // 5: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 6: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 7: quorate.core.v1.ChannelMessage
-	(*Send)(nil),                 // 8: quorate.core.v1.Send
-	(*Attempt)(nil),              // 9: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 10: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 11: quorate.core.v1.Read
-	(*Row)(nil),                  // 12: quorate.core.v1.Row
-	(*Outcome)(nil),              // 13: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 14: quorate.core.v1.Metadata
-	(*Epoch)(nil),                // 15: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 16: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 17: quorate.core.v1.Hold
-	(*Channel)(nil),              // 18: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 19: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 20: quorate.core.v1.PeerMessage
-	(*RootReport)(nil),           // 21: quorate.core.v1.RootReport
-	(*wire.Command)(nil),         // 22: quorate.v1.Command
-	(*wire.Query)(nil),           // 23: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 24: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 25: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 26: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 27: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 28: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 29: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 30: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 31: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 32: quorate.v1.Receipt
+	(Hop)(0),                     // 1: quorate.core.v1.Hop
+	(*Entry)(nil),                // 2: quorate.core.v1.Entry
+	(*Item)(nil),                 // 3: quorate.core.v1.Item
+	(*ArchiveMark)(nil),          // 4: quorate.core.v1.ArchiveMark
+	(*Reservation)(nil),          // 5: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),        // 6: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),         // 7: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),       // 8: quorate.core.v1.ChannelMessage
+	(*Send)(nil),                 // 9: quorate.core.v1.Send
+	(*Attempt)(nil),              // 10: quorate.core.v1.Attempt
+	(*RunInputs)(nil),            // 11: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 12: quorate.core.v1.Read
+	(*Row)(nil),                  // 13: quorate.core.v1.Row
+	(*Outcome)(nil),              // 14: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 15: quorate.core.v1.Metadata
+	(*Epoch)(nil),                // 16: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 17: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 18: quorate.core.v1.Hold
+	(*Channel)(nil),              // 19: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 20: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 21: quorate.core.v1.PeerMessage
+	(*RootReport)(nil),           // 22: quorate.core.v1.RootReport
+	(*wire.Command)(nil),         // 23: quorate.v1.Command
+	(*wire.Query)(nil),           // 24: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 25: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 26: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 27: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 28: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 29: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 30: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 31: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 32: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 33: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
-	2,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	22, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	23, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	6,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	24, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	25, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	26, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	27, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	4,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	3,  // 9: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	5,  // 10: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	5,  // 11: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 12: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	13, // 13: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	8,  // 14: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	22, // 15: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	22, // 16: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	11, // 17: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	11, // 18: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	10, // 19: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 20: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
+	23, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	24, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	7,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	25, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	26, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	27, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	28, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	5,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	4,  // 9: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	6,  // 10: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	6,  // 11: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	10, // 12: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	14, // 13: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	9,  // 14: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	23, // 15: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	23, // 16: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	12, // 17: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	12, // 18: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	11, // 19: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	13, // 20: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	0,  // 21: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	11, // 22: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	28, // 23: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	12, // 24: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	29, // 25: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	10, // 26: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	8,  // 27: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	30, // 28: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	31, // 29: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	32, // 30: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	28, // 31: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	9,  // 32: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	5,  // 33: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	5,  // 34: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	5,  // 35: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	6,  // 36: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	21, // 37: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 22: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	29, // 23: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	13, // 24: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	30, // 25: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	11, // 26: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	9,  // 27: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	31, // 28: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	32, // 29: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	33, // 30: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	29, // 31: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	10, // 32: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	6,  // 33: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	6,  // 34: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	6,  // 35: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 36: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 37: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	22, // 38: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2262,7 +2349,7 @@ func file_internal_core_corepb_core_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

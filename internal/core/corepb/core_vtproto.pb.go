@@ -757,6 +757,8 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.ChannelBatch = m.ChannelBatch.CloneVT()
 	r.ReceiverEpoch = m.ReceiverEpoch
 	r.ReplyRequested = m.ReplyRequested
+	r.Hop = m.Hop
+	r.RelayPartition = m.RelayPartition
 	r.RootReport = m.RootReport.CloneVT()
 	if rhs := m.PreloadRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2609,6 +2611,16 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.RelayPartition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayPartition))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Hop != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hop))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RootReport != nil {
 		size, err := m.RootReport.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3501,6 +3513,12 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.RootReport != nil {
 		l = m.RootReport.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Hop != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hop))
+	}
+	if m.RelayPartition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayPartition))
 	}
 	l = len(m.PreloadRequest)
 	if l > 0 {
@@ -7919,6 +7937,44 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hop", wireType)
+			}
+			m.Hop = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Hop |= Hop(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayPartition", wireType)
+			}
+			m.RelayPartition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayPartition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreloadRequest", wireType)
@@ -12474,6 +12530,44 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hop", wireType)
+			}
+			m.Hop = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Hop |= Hop(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayPartition", wireType)
+			}
+			m.RelayPartition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayPartition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PreloadRequest", wireType)
