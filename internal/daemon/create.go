@@ -37,6 +37,8 @@ type ClusterOptions struct {
 	ReplicaCount   int
 	DedupRetention time.Duration
 	Gateways       []config.Gateway
+	// Original is set by RestoreCluster to the cluster that the new one continues.
+	Original *config.Cluster
 	// ConfigureNode, if set, edits each node's config before it is written.
 	ConfigureNode func(node *config.Node)
 }
@@ -135,6 +137,9 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	for index := range namedGroupCount {
 		cluster.Placement.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}
+	if original := options.Original; original != nil {
+		cluster.ID, cluster.Placement = makeSuccessorID(original.ID), original.Placement
+	}
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()
 }
@@ -182,8 +187,11 @@ func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot 
 	}
 	for index, node := range nodes {
 		configPath := created.Nodes[index].ConfigPath
-		if err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
-			return err
+		// A restored node must never found an empty group.
+		if _, restoreTime := splitClusterID(node.Cluster.ID); restoreTime == 0 {
+			if err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
+				return err
+			}
 		}
 		if err := node.Save(configPath); err != nil {
 			return err
