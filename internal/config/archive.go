@@ -66,3 +66,13 @@ type Archive struct {
 	// MaxBacklogBytes is the size of a partition's unarchived ledger at which it refuses commands. 0 selects 4 GiB.
 	MaxBacklogBytes uint64 `json:"max_backlog_bytes,omitempty"`
 }
+
+// checkArchivePaths refuses an archive that would be lost with the data directory. It requires absolute paths.
+func (n *Node) checkArchivePaths() error {
+	for _, path := range []string{n.Archive.URL, n.Archive.KeyFile} {
+		if relativePath, err := filepath.Rel(n.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
+			return fmt.Errorf("archive: %s is inside data_directory, expected it outside", path)
+		}
+	}
+	return nil
+}

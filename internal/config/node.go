@@ -57,6 +57,7 @@ type Node struct {
 	// LogBytes is the size above which the node's Raft log is compacted; 0 selects 512 MiB.
 	LogBytes int     `json:"log_bytes,omitempty"`
 	Cluster  Cluster `json:"cluster"`
+	Archive  Archive `json:"archive"`
 }
 
 // HashToken returns the value of Node.TokenHash for token.
@@ -89,6 +90,10 @@ func LoadNode(path string) (*Node, error) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
+	node.Archive.ResolvePaths(filepath.Dir(path))
+	if err := node.checkArchivePaths(); err != nil {
+		return nil, fmt.Errorf("node config %s: %w", path, err)
+	}
 	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
 		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
 	}
@@ -117,6 +122,9 @@ func (n *Node) Validate() error {
 	}
 	if n.LogBytes != 0 && n.LogBytes < MinLogBytes {
 		return fmt.Errorf("log_bytes is %d, expected 0 or at least %d", n.LogBytes, MinLogBytes)
+	}
+	if err := n.Archive.Validate(); err != nil {
+		return fmt.Errorf("archive: %w", err)
 	}
 	if n.DataDirectory == "" {
 		return errors.New("data_directory is empty")

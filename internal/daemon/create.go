@@ -37,6 +37,8 @@ type ClusterOptions struct {
 	ReplicaCount   int
 	DedupRetention time.Duration
 	Gateways       []config.Gateway
+	// Archive defaults to the directory archive and the key file archive-keys in Directory. A missing key file is created.
+	Archive config.Archive
 	// Original is set by RestoreCluster to the cluster that the new one continues.
 	Original *config.Cluster
 	// ConfigureNode, if set, edits each node's config before it is written.
@@ -83,7 +85,7 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 		return nil, fmt.Errorf("resolve cluster directory: %w", err)
 	}
 	created := &CreatedCluster{Token: rand.Text(), TrustRootPath: GetTrustRootPath(directory)}
-	nodes, trustRoot, err := buildNodes(cluster, created.Token, options.ConfigureNode)
+	nodes, trustRoot, err := buildNodes(cluster, created.Token, &options)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +99,9 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 		})
 	}
 	if err := writeClusterFiles(created, nodes, trustRoot); err != nil {
+		return nil, err
+	}
+	if err := createArchiveKey(directory, nodes[0].Archive); err != nil {
 		return nil, err
 	}
 	if cluster.Nodes[0].UsesTLS() {
@@ -144,7 +149,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	return cluster, cluster.Validate()
 }
 
-func buildNodes(cluster *config.Cluster, token string, configure func(*config.Node)) (nodes []*config.Node, trustRoot []byte, err error) {
+func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) (nodes []*config.Node, trustRoot []byte, err error) {
 	secret := make([]byte, config.MinClusterSecretBytes)
 	_, _ = rand.Read(secret) // Never fails.
 	for _, peer := range cluster.Nodes {
@@ -161,10 +166,11 @@ func buildNodes(cluster *config.Cluster, token string, configure func(*config.No
 			ClusterSecret: secret,
 			SigningKey:    signingKey,
 			Cluster:       *cluster,
+			Archive:       applyArchiveDefaults(options.Archive),
 		}
 		ConfigureTLS(node, peer)
-		if configure != nil {
-			configure(node)
+		if options.ConfigureNode != nil {
+			options.ConfigureNode(node)
 		}
 		if err := node.Validate(); err != nil {
 			return nil, nil, fmt.Errorf("config of %s: %w", peer.ID, err)
