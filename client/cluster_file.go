@@ -44,8 +44,8 @@ func LoadClusterFile(path string) (*ClusterFile, error) {
 	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\uFEFF")), file); err != nil {
 		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
 	}
-	if file.Token == "" || len(file.Nodes) == 0 {
-		return nil, fmt.Errorf(`cluster file %s: "token" and "nodes" are required`, path)
+	if len(file.Nodes) == 0 {
+		return nil, fmt.Errorf(`cluster file %s: "nodes" is required`, path)
 	}
 	if file.CertificateAuthority != "" && !filepath.IsAbs(file.CertificateAuthority) {
 		file.CertificateAuthority = filepath.Join(filepath.Dir(path), file.CertificateAuthority)

@@ -16,10 +16,13 @@ import (
 )
 
 type clusterCommand struct {
-	Create       clusterCreateCommand       `cmd:"" help:"Write the config files of a new cluster, without starting it."`
-	Certificates clusterCertificatesCommand `cmd:"" help:"Issue new TLS certificates for the nodes."`
-	Recover      clusterRecoverCommand      `cmd:"" help:"Recover a group from a bare majority of its replicas."`
-	ConfirmClock clusterConfirmClockCommand `cmd:"" help:"Tell a node that its clock is correct after a step."`
+	Create          clusterCreateCommand          `cmd:"" help:"Write the config files of a new cluster, without starting it."`
+	Certificates    clusterCertificatesCommand    `cmd:"" help:"Issue new TLS certificates for the nodes."`
+	Restart         clusterRestartCommand         `cmd:"" help:"Restart the nodes one at a time, with the binary that is installed."`
+	FinalizeUpgrade clusterFinalizeUpgradeCommand `cmd:"" help:"Move to the newest protocol version that every node implements."`
+	Actions         clusterActionsCommand         `cmd:"" help:"List the operator actions."`
+	Recover         clusterRecoverCommand         `cmd:"" help:"Recover a group from a bare majority of its replicas."`
+	ConfirmClock    clusterConfirmClockCommand    `cmd:"" help:"Tell a node that its clock is correct after a step."`
 }
 
 type clusterCreateCommand struct {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -61,6 +63,8 @@ func (f *clientFlags) loadClusterFile() (*client.ClusterFile, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--cluster: %w ('quorate dev' writes this file once its cluster serves)", err)
 	}
+	// The environment, unlike a flag, is not visible to other users.
+	file.Token = cmp.Or(os.Getenv("QUORATE_TOKEN"), file.Token)
 	return file, nil
 }
 

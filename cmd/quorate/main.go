@@ -34,9 +34,11 @@ type commandLine struct {
 	Query       queryCommand       `cmd:"" help:"Run one query, or a JSON Lines file of them."`
 	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
+	Token       tokenCommand       `cmd:"" help:"Create, list, rotate and revoke bearer tokens."`
 	Bench       benchCommand       `cmd:"" help:"Measure a cluster under an open-loop workload, and check every answer."`
 	Check       checkCommand       `cmd:"" help:"Load a temporary cluster under faults, and check its history against every guarantee."`
 	GatewayStub gatewayStubCommand `cmd:"" help:"Run the stand-in bank."`
+	Version     versionCommand     `cmd:"" help:"Print the build and the protocol versions that it implements."`
 }
 
 // exitError is an error with its own exit code.

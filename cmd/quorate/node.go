@@ -2,6 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"syscall"
 
 	"github.com/nivara-health/quorate/internal/daemon"
 )
@@ -12,5 +16,16 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
-	return daemon.Run(ctx, daemon.Options{ConfigPath: c.Config, Logger: c.newLogger()})
+	// Unlike os.Executable, this does not resolve a symbolic link, which an upgrade may change.
+	executable, _ := exec.LookPath(os.Args[0])
+	logger := c.newLogger()
+	err := daemon.Run(ctx, daemon.Options{ConfigPath: c.Config, Executable: executable, Logger: logger})
+	if !errors.Is(err, daemon.ErrRestartRequested) {
+		return err
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	logger.Info("restarting", "executable", executable)
+	return syscall.Exec(executable, os.Args, os.Environ())
 }

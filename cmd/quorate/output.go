@@ -40,9 +40,14 @@ func replaceControlCharacter(character rune) rune {
 }
 
 type logFlags struct {
-	LogLevel slog.Level `default:"info" env:"QUORATE_LOG_LEVEL" help:"Least severe level that is logged: debug, info, warn or error."`
+	LogLevel  slog.Level `default:"info" env:"QUORATE_LOG_LEVEL" help:"Least severe level that is logged: debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" env:"QUORATE_LOG_FORMAT" help:"Format of log lines: text or json."`
 }
 
 func (f logFlags) newLogger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel}))
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	if f.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }

@@ -45,8 +45,9 @@ type Control struct {
 	unansweredCount atomic.Int64
 
 	// The remaining fields belong to the current term of leadership.
-	submissions []*submission
-	rollouts    []*rollout
+	submissions     []*submission
+	rollouts        []*rollout
+	administrations []administration
 }
 
 // New returns a Control that waits for Restore.
@@ -75,6 +76,7 @@ func (c *Control) Apply(entry group.Entry) error {
 		return err
 	}
 	c.config.PublishCatalog(c.machine.state.Catalog)
+	c.answerAdministrations()
 	if entry.Epoch != nil {
 		c.endLeadership()
 	}
@@ -100,6 +102,7 @@ func (c *Control) advance() {
 }
 
 func (c *Control) endLeadership() {
+	c.abandonAdministrations()
 	for _, submission := range c.submissions {
 		if submission.phase >= phaseProposed {
 			submission.respond(wire.Code_CODE_OUTCOME_UNKNOWN, "the control group's leader changed during the deployment")

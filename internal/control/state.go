@@ -29,6 +29,8 @@ type machine struct {
 	state *controlpb.State
 	// catalog is state.Catalog, decoded.
 	catalog *wire.Catalog
+	// appliedAdministration is the request in the last entry, until it is answered.
+	appliedAdministration []byte
 }
 
 func (m *machine) load() error {
@@ -39,7 +41,7 @@ func (m *machine) load() error {
 	if m.state.FormatVersion != formatVersion {
 		return fmt.Errorf("control state has format version %d, expected %d", m.state.FormatVersion, formatVersion)
 	}
-	return m.catalog.UnmarshalVT(m.state.Catalog)
+	return errors.Join(m.catalog.UnmarshalVT(m.state.Catalog), m.checkProtocolVersion())
 }
 
 // apply executes an entry that begins an epoch or has data.
@@ -72,6 +74,8 @@ func (m *machine) applyData(entry group.Entry) error {
 		m.beginDeployment(change.Begin, version, entry.Index)
 	case *controlpb.Entry_Complete:
 		m.completeDeployment(change.Complete)
+	case *controlpb.Entry_Administration:
+		return m.applyAdministration(change.Administration)
 	default:
 		return errors.New("unknown change")
 	}

@@ -65,6 +65,10 @@ func (s *submission) respond(code wire.Code, message string) {
 
 // Handle implements group.Service.
 func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
+	if administration := request.GetAdministration(); administration != nil {
+		c.handleAdministration(administration, respond)
+		return
+	}
 	deploy := request.GetDeploy()
 	if refusal := validateDeployRequest(deploy); refusal != nil {
 		respond(refusal)

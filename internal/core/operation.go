@@ -23,6 +23,7 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 		m.changeOutbox(operation.Gateway).Paused = false
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		m.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
+	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	default:
 		if refusal := m.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
 			return refusal

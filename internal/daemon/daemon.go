@@ -33,6 +33,8 @@ const (
 type Options struct {
 	// ConfigPath names a config file that CreateCluster wrote.
 	ConfigPath string
+	// Executable is the path of the binary that an operator's restart executes. Without it, restarts are refused.
+	Executable string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 }
@@ -75,7 +77,7 @@ func Run(ctx context.Context, options Options) error {
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
-			err = (&instance{configPath: options.ConfigPath, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates}).run(ctx)
+			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates}).run(ctx)
 		}
 		if isDiskFull(err) {
 			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {

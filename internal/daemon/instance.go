@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
 	"fmt"
 	"log/slog"
 	"net"
@@ -12,7 +11,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
@@ -24,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/disk"
 	"github.com/nivara-health/quorate/internal/transport"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 const (
@@ -38,6 +37,7 @@ const (
 // instance is one life of a node, from opening its store until closing it.
 type instance struct {
 	configPath string
+	executable string
 	config     *config.Node
 	disk       disk.Disk
 	logger     *slog.Logger
@@ -96,6 +96,7 @@ func (i *instance) createTransport() *transport.Transport {
 	transportConfig := transport.Config{
 		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: addresses, Logger: i.logger,
 	}
+	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
 	if i.certificates != nil {
 		transportConfig.Certificates = i.certificates
 	}
@@ -118,6 +119,9 @@ func (i *instance) startNode() error {
 	if i.node, err = node.New(nodeConfig); err != nil {
 		return err
 	}
+	if err := version.CheckSupported(i.node.GetProtocolVersion()); err != nil {
+		return err
+	}
 	i.transport.SetReceiver(i.node)
 	i.node.Start()
 	if !isFirstStart {
@@ -133,10 +137,15 @@ func (i *instance) startNode() error {
 
 func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	metrics := newMetrics(i.node, i.transport, i.store)
-	tokenHash, _ := hex.DecodeString(i.config.TokenHash)
-	clientServer := server.New(server.Config{
-		Backend: metrics, NodeID: i.config.ID, Credentials: access.NewRegistry(tokenHash), Profiler: i.createProfiler(),
-		Metrics: metrics.newHandler(i.listHostCollectors()...), Logger: i.logger,
+	host, err := i.openHost()
+	if err != nil {
+		return err
+	}
+	defer host.startSynchronizing()()
+	var clientServer *server.Server
+	clientServer = server.New(server.Config{
+		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
+		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})
 	httpServer := &http.Server{Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)
@@ -149,6 +158,8 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 		i.logger.Error("stopping all replicas after a fault of this host", "error", err)
 		return fmt.Errorf("node %s stopped: %w", i.config.ID, err)
 	case <-ctx.Done():
+	case <-host.restarts:
+		err = ErrRestartRequested
 	}
 	i.logger.Info("handing leadership over before stopping")
 	handedOver := make(chan struct{})
@@ -161,7 +172,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	_ = httpServer.Shutdown(drainContext) // On a timeout, Close ends the remaining requests.
-	return nil
+	return err
 }
 
 func (i *instance) createHandler(clientServer *server.Server) http.Handler {

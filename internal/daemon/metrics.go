@@ -16,6 +16,9 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+// processStart lets a request read only the monotonic clock, which is cheaper than time.Now.
+var processStart = time.Now()
+
 // metrics is a server.Backend that counts its responses.
 type metrics struct {
 	*node.Node
@@ -24,6 +27,8 @@ type metrics struct {
 	requests  *prometheus.CounterVec
 	// requestCounters avoids a label look-up per request.
 	requestCounters map[wire.Code]prometheus.Counter
+
+	commandDurations, queryDurations prometheus.Histogram
 }
 
 func newMetrics(served *node.Node, transport *transport.Transport, store *storage.Store) *metrics {
@@ -31,6 +36,8 @@ func newMetrics(served *node.Node, transport *transport.Transport, store *storag
 	m.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "quorate_requests_total", Help: "Client requests that this node routed, by response code.",
 	}, []string{"code"})
+	m.commandDurations = newDurationHistogram("command_duration_seconds", "Time from a command's arrival at this node to its receipt.")
+	m.queryDurations = newDurationHistogram("query_duration_seconds", "Time from a query's arrival at this node to its result.")
 	for number, name := range wire.Code_name {
 		if code := wire.Code(number); code != wire.Code_CODE_NOT_LEADER {
 			m.requestCounters[code] = m.requests.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, "CODE_")))
@@ -41,7 +48,18 @@ func newMetrics(served *node.Node, transport *transport.Transport, store *storag
 
 // Handle implements server.Backend.
 func (m *metrics) Handle(request *wire.Request, respond func(*wire.Response)) {
+	var durations prometheus.Histogram
+	switch request.Operation.(type) {
+	case *wire.Request_Command:
+		durations = m.commandDurations
+	case *wire.Request_Query:
+		durations = m.queryDurations
+	}
+	start := time.Since(processStart)
 	m.Node.Handle(request, func(response *wire.Response) {
+		if durations != nil && response.Code == wire.Code_CODE_OK {
+			durations.Observe((time.Since(processStart) - start).Seconds())
+		}
 		if counter := m.requestCounters[response.Code]; counter != nil {
 			counter.Inc()
 		}
@@ -49,22 +67,40 @@ func (m *metrics) Handle(request *wire.Request, respond func(*wire.Response)) {
 	})
 }
 
-func (m *metrics) newHandler(others ...prometheus.Collector) http.Handler {
+func (m *metrics) newHandler(collectHost func(emitter)) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(others...)
-	registry.MustRegister(m.requests, prometheus.CollectorFunc(m.collect),
+	collect := func(output chan<- prometheus.Metric) {
+		emit := newEmitter(output)
+		m.collect(emit)
+		m.collectGroups(emit)
+		collectHost(emit)
+	}
+	registry.MustRegister(m.requests, m.commandDurations, m.queryDurations, uncheckedCollector(collect),
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{Timeout: 10 * time.Second})
 }
 
-func (m *metrics) collect(output chan<- prometheus.Metric) {
-	emit := func(name, help string, value float64, labelPair ...string) {
+// uncheckedCollector describes nothing, because its series come and go with leadership.
+type uncheckedCollector func(chan<- prometheus.Metric)
+
+func (uncheckedCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c uncheckedCollector) Collect(output chan<- prometheus.Metric) { c(output) }
+
+// emitter sends one sample. labelPair lists the label names, then their values. No label may come from a request.
+type emitter func(name, help string, value float64, labelPair ...string)
+
+func newEmitter(output chan<- prometheus.Metric) emitter {
+	return func(name, help string, value float64, labelPair ...string) {
 		valueType, half := prometheus.GaugeValue, len(labelPair)/2
 		if strings.HasSuffix(name, "_total") {
 			valueType = prometheus.CounterValue
 		}
 		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("quorate_"+name, help, labelPair[:half], nil), valueType, value, labelPair[half:]...)
 	}
+}
+
+func (m *metrics) collect(emit emitter) {
 	emit("ready", "1 if the node is ready.", convertBool(m.IsReady()))
 	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
 	for step, count := range probe.GetCounts() {

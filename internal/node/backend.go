@@ -19,7 +19,7 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Command.GetHome()))
 	case *wire.Request_Query:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Query.GetHome()))
-	case *wire.Request_Deploy:
+	case *wire.Request_Administration, *wire.Request_Deploy:
 		request.Group = uint32(group.ControlID)
 	case *wire.Request_StageModule, *wire.Request_ActivateModule:
 		respondWithError(request, respond, wire.Code_CODE_FORBIDDEN, "only the control group may stage or activate a module")

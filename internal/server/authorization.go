@@ -22,7 +22,7 @@ func getCredential(ctx context.Context) *wire.Credential {
 // mergeCatalogCredentials brings the registry up to date with the node's catalog.
 func (s *Server) mergeCatalogCredentials() {
 	if current := s.backend.GetCatalog(); current != s.mergedCatalog.Load() && current != nil {
-		s.credentials.Merge(nil)
+		s.credentials.Merge(current.GetCredentials())
 		s.mergedCatalog.Store(current)
 	}
 }

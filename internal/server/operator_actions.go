@@ -9,19 +9,15 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const maxActionTextBytes = 300
-
-// ActionLog keeps operator actions durably.
-type ActionLog interface {
-	// BeginAction returns once action is durable.
-	BeginAction(action *wire.OperatorAction) error
-	// EndAction adds the detail and the status to an action that has begun.
-	EndAction(action *wire.OperatorAction)
-}
+const (
+	maxActionTextBytes = 300
+	actionPageSize     = 1000
+)
 
 type actionKey struct{}
 
@@ -42,12 +38,10 @@ func (s *Server) auditEndpoint(serve endpoint) endpoint {
 			Id: id[:], UnixNanos: time.Now().UnixNano(), Node: uint32(s.nodeID),
 			TokenId: access.GetTokenID(credential), TokenName: credential.Name, Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
 		}
-		if s.actions != nil {
-			if err := s.actions.BeginAction(action); err != nil {
-				return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v cannot record the action: %v", s.nodeID, err)
-			}
-			defer s.actions.EndAction(action)
+		if err := s.host.BeginAction(action); err != nil {
+			return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v cannot record the action: %v", s.nodeID, err)
 		}
+		defer s.host.EndAction(action)
 		document, failure := serve(w, r.WithContext(context.WithValue(r.Context(), actionKey{}, action)))
 		if action.Status = http.StatusOK; failure != nil {
 			action.Status = uint32(failure.status)
@@ -56,4 +50,26 @@ func (s *Server) auditEndpoint(serve endpoint) endpoint {
 			"request", action.Request, "detail", action.Detail, "status", action.Status)
 		return document, failure
 	}
+}
+
+func (s *Server) getOperatorActions(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	list := &wire.ListActionsRequest{Limit: actionPageSize}
+	if after := r.URL.Query().Get("after"); after != "" {
+		id, err := uuid.Parse(after)
+		if err != nil {
+			return nil, newInvalidRequest("parameter after is not an action's ID")
+		}
+		list.AfterId = id[:]
+	}
+	response, failure := s.administer(r.Context(), &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_ListActions{ListActions: list}})
+	if failure != nil {
+		return nil, failure
+	}
+	return map[string]any{"actions": convertSlice(response.GetOperatorActions().GetActions(), func(action *wire.OperatorAction) client.OperatorAction {
+		return client.OperatorAction{
+			ID: uuid.UUID(action.Id).String(), Time: convertTime(action.UnixNanos), Node: formatNode(action.Node),
+			TokenID: action.TokenId, TokenName: action.TokenName, Request: action.Request, Detail: action.Detail,
+			Status: int(action.Status), LeafIndex: action.LeafIndex,
+		}
+	})}, nil
 }

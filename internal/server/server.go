@@ -6,6 +6,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -44,8 +45,7 @@ type Config struct {
 	Backend     Backend
 	NodeID      group.NodeID
 	Credentials *access.Registry
-	// Without Actions, operator actions are only logged.
-	Actions ActionLog
+	Host        Host
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
 	Logger            *slog.Logger
@@ -56,7 +56,8 @@ type Server struct {
 	backend     Backend
 	nodeID      group.NodeID
 	credentials *access.Registry
-	actions     ActionLog
+	host        Host
+	processID   string
 	logger      *slog.Logger
 	router      http.Handler
 	// lifetime ends with Close.
@@ -80,7 +81,7 @@ type methods map[string]endpoint
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
-	s.credentials, s.actions = config.Credentials, config.Actions
+	s.credentials, s.host, s.processID = config.Credentials, config.Host, rand.Text()
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)

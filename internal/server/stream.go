@@ -38,7 +38,9 @@ func (s streamService) Describe(ctx context.Context, request *connect.Request[wi
 	if request.Header().Get(protocol.HeaderRefreshCatalog) != "" {
 		s.refreshCatalog(ctx)
 	}
-	return connect.NewResponse(s.backend.Describe()), nil
+	description := s.backend.Describe()
+	description.Catalog = removeCredentials(description.Catalog)
+	return connect.NewResponse(description), nil
 }
 
 func (s streamService) Stream(ctx context.Context, batches *batchStream) error {

@@ -24,7 +24,7 @@ import (
 // The handshake is an HTTP Upgrade in which each side proves, over both sides'
 // nonces, that it knows the cluster secret. The secret is never sent:
 //
-//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=
+//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=
 //	acceptor: 101 with its nonce and proof
 //	dialer:   its proof, then frames
 const (
@@ -78,7 +78,7 @@ func (t *Transport) dialPeer(peer *peer, lane network.Lane) (net.Conn, error) {
 func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, lane network.Lane) error {
 	exchange := handshake{clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text()}
 	query := url.Values{
-		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce},
+		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce}, "versions": {t.getVersions().String()},
 		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))}, "lane": {strconv.Itoa(int(lane))},
 	}
 	request := &http.Request{

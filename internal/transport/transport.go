@@ -41,6 +41,8 @@ type Config struct {
 	Secret    []byte
 	// Addresses gives the host:port to dial for each peer.
 	Addresses map[group.NodeID]string
+	// GetProtocolVersion returns the cluster's version, which a peer's build must implement. It may be nil.
+	GetProtocolVersion func() uint32
 	// Certificates is nil without TLS.
 	Certificates Certificates
 	// Dial opens a connection; nil selects TCP.
@@ -147,6 +149,9 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	exchange, err := t.parseUpgradeRequest(request)
 	if err == nil {
 		err = t.verifyDialer(request.TLS, exchange.from)
+	}
+	if err == nil {
+		err = t.checkDialerVersions(request.URL.Query().Get("versions"))
 	}
 	if err != nil {
 		http.Error(writer, err.Error(), http.StatusForbidden)

@@ -122,7 +122,9 @@ type CredentialSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Sorted by token_hash.
-	Credentials   []*Credential `protobuf:"bytes,2,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	Credentials []*Credential `protobuf:"bytes,2,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// Set only in a node's file.
+	ClusterId     string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *CredentialSet) GetCredentials() []*Credential {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *CredentialSet) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // OperatorAction records one request that could change the cluster.
@@ -293,6 +302,7 @@ type AdministrationRequest struct {
 	//	*AdministrationRequest_RecordAction
 	//	*AdministrationRequest_ListActions
 	//	*AdministrationRequest_RaiseProtocolVersion
+	//	*AdministrationRequest_GetStatus
 	Operation     isAdministrationRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -371,6 +381,15 @@ func (x *AdministrationRequest) GetRaiseProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *AdministrationRequest) GetGetStatus() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*AdministrationRequest_GetStatus); ok {
+			return x.GetStatus
+		}
+	}
+	return false
+}
+
 type isAdministrationRequest_Operation interface {
 	isAdministrationRequest_Operation()
 }
@@ -392,6 +411,11 @@ type AdministrationRequest_RaiseProtocolVersion struct {
 	RaiseProtocolVersion uint32 `protobuf:"varint,4,opt,name=raise_protocol_version,json=raiseProtocolVersion,proto3,oneof"`
 }
 
+type AdministrationRequest_GetStatus struct {
+	// Answered with a PartitionStatus that has current_nodes.
+	GetStatus bool `protobuf:"varint,5,opt,name=get_status,json=getStatus,proto3,oneof"`
+}
+
 func (*AdministrationRequest_MergeCredentials) isAdministrationRequest_Operation() {}
 
 func (*AdministrationRequest_RecordAction) isAdministrationRequest_Operation() {}
@@ -399,6 +423,8 @@ func (*AdministrationRequest_RecordAction) isAdministrationRequest_Operation() {
 func (*AdministrationRequest_ListActions) isAdministrationRequest_Operation() {}
 
 func (*AdministrationRequest_RaiseProtocolVersion) isAdministrationRequest_Operation() {}
+
+func (*AdministrationRequest_GetStatus) isAdministrationRequest_Operation() {}
 
 type ListActionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -512,10 +538,12 @@ const file_internal_wire_administration_proto_rawDesc = "" +
 	"\amodules\x18\x04 \x03(\tR\amodules\x12,\n" +
 	"\x12created_unix_nanos\x18\x05 \x01(\x03R\x10createdUnixNanos\x12,\n" +
 	"\x12expires_unix_nanos\x18\x06 \x01(\x03R\x10expiresUnixNanos\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"p\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\"\x8f\x01\n" +
 	"\rCredentialSet\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
-	"\vcredentials\x18\x02 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\"\xf6\x01\n" +
+	"\vcredentials\x18\x02 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xf6\x01\n" +
 	"\x0eOperatorAction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
@@ -528,12 +556,14 @@ const file_internal_wire_administration_proto_rawDesc = "" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x16\n" +
 	"\x06status\x18\b \x01(\rR\x06status\x12\x1d\n" +
 	"\n" +
-	"leaf_index\x18\t \x01(\x04R\tleafIndex\"\xae\x02\n" +
+	"leaf_index\x18\t \x01(\x04R\tleafIndex\"\xcf\x02\n" +
 	"\x15AdministrationRequest\x12H\n" +
 	"\x11merge_credentials\x18\x01 \x01(\v2\x19.quorate.v1.CredentialSetH\x00R\x10mergeCredentials\x12A\n" +
 	"\rrecord_action\x18\x02 \x01(\v2\x1a.quorate.v1.OperatorActionH\x00R\frecordAction\x12C\n" +
 	"\flist_actions\x18\x03 \x01(\v2\x1e.quorate.v1.ListActionsRequestH\x00R\vlistActions\x126\n" +
-	"\x16raise_protocol_version\x18\x04 \x01(\rH\x00R\x14raiseProtocolVersionB\v\n" +
+	"\x16raise_protocol_version\x18\x04 \x01(\rH\x00R\x14raiseProtocolVersion\x12\x1f\n" +
+	"\n" +
+	"get_status\x18\x05 \x01(\bH\x00R\tgetStatusB\v\n" +
 	"\toperation\"E\n" +
 	"\x12ListActionsRequest\x12\x19\n" +
 	"\bafter_id\x18\x01 \x01(\fR\aafterId\x12\x14\n" +
@@ -585,6 +615,7 @@ func file_internal_wire_administration_proto_init() {
 		(*AdministrationRequest_RecordAction)(nil),
 		(*AdministrationRequest_ListActions)(nil),
 		(*AdministrationRequest_RaiseProtocolVersion)(nil),
+		(*AdministrationRequest_GetStatus)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -127,6 +127,7 @@ type Request struct {
 	//	*Request_StageModule
 	//	*Request_ActivateModule
 	//	*Request_Deploy
+	//	*Request_Administration
 	//	*Request_ChangeNode
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -288,6 +289,15 @@ func (x *Request) GetDeploy() *DeployRequest {
 	return nil
 }
 
+func (x *Request) GetAdministration() *AdministrationRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Administration); ok {
+			return x.Administration
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetChangeNode() *NodeChange {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_ChangeNode); ok {
@@ -344,6 +354,10 @@ type Request_Deploy struct {
 	Deploy *DeployRequest `protobuf:"bytes,19,opt,name=deploy,proto3,oneof"`
 }
 
+type Request_Administration struct {
+	Administration *AdministrationRequest `protobuf:"bytes,40,opt,name=administration,proto3,oneof"`
+}
+
 type Request_ChangeNode struct {
 	ChangeNode *NodeChange `protobuf:"bytes,30,opt,name=change_node,json=changeNode,proto3,oneof"`
 }
@@ -367,6 +381,8 @@ func (*Request_StageModule) isRequest_Operation() {}
 func (*Request_ActivateModule) isRequest_Operation() {}
 
 func (*Request_Deploy) isRequest_Operation() {}
+
+func (*Request_Administration) isRequest_Operation() {}
 
 func (*Request_ChangeNode) isRequest_Operation() {}
 
@@ -887,6 +903,7 @@ type Response struct {
 	//	*Response_Root
 	//	*Response_PartitionStatus
 	//	*Response_Effects
+	//	*Response_OperatorActions
 	Detail        isResponse_Detail `protobuf_oneof:"detail"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1035,6 +1052,15 @@ func (x *Response) GetEffects() *EffectList {
 	return nil
 }
 
+func (x *Response) GetOperatorActions() *OperatorActionList {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_OperatorActions); ok {
+			return x.OperatorActions
+		}
+	}
+	return nil
+}
+
 type isResponse_Detail interface {
 	isResponse_Detail()
 }
@@ -1055,6 +1081,10 @@ type Response_Effects struct {
 	Effects *EffectList `protobuf:"bytes,23,opt,name=effects,proto3,oneof"`
 }
 
+type Response_OperatorActions struct {
+	OperatorActions *OperatorActionList `protobuf:"bytes,40,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
+}
+
 func (*Response_Proof) isResponse_Detail() {}
 
 func (*Response_Root) isResponse_Detail() {}
@@ -1062,6 +1092,8 @@ func (*Response_Root) isResponse_Detail() {}
 func (*Response_PartitionStatus) isResponse_Detail() {}
 
 func (*Response_Effects) isResponse_Detail() {}
+
+func (*Response_OperatorActions) isResponse_Detail() {}
 
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1982,7 +2014,7 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\x9c\x06\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\xe9\x06\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -1998,7 +2030,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x10effect_operation\x18\x10 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x11 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
-	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x129\n" +
+	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12K\n" +
+	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
 	"changeNodeB\v\n" +
 	"\toperation\"\xa0\x01\n" +
@@ -2034,7 +2067,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xb2\x04\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xff\x04\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2051,7 +2084,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +
-	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffectsB\b\n" +
+	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffects\x12K\n" +
+	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActionsB\b\n" +
 	"\x06detail\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -2204,10 +2238,12 @@ var file_internal_wire_api_proto_goTypes = []any{
 	nil,                            // 24: quorate.v1.ClusterDescription.PlacementGroupsEntry
 	(*ListEffectsRequest)(nil),     // 25: quorate.v1.ListEffectsRequest
 	(*EffectOperation)(nil),        // 26: quorate.v1.EffectOperation
-	(*NodeChange)(nil),             // 27: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 28: quorate.v1.EffectList
-	(*OutboxState)(nil),            // 29: quorate.v1.OutboxState
-	(*Catalog)(nil),                // 30: quorate.v1.Catalog
+	(*AdministrationRequest)(nil),  // 27: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 28: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 29: quorate.v1.EffectList
+	(*OperatorActionList)(nil),     // 30: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 31: quorate.v1.OutboxState
+	(*Catalog)(nil),                // 32: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2220,33 +2256,35 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	7,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
 	8,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
 	9,  // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
-	27, // 10: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	0,  // 11: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	11, // 12: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	12, // 13: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	13, // 14: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	14, // 15: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	15, // 16: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	28, // 17: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	29, // 18: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	23, // 19: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	16, // 20: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	1,  // 21: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	10, // 22: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	30, // 23: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	24, // 24: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	21, // 25: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	22, // 26: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	22, // 27: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	19, // 28: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	17, // 29: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	20, // 30: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	18, // 31: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	30, // [30:32] is the sub-list for method output_type
-	28, // [28:30] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	27, // 10: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	28, // 11: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	0,  // 12: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	11, // 13: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	12, // 14: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	13, // 15: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	14, // 16: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	15, // 17: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	29, // 18: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	30, // 19: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	31, // 20: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	23, // 21: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	16, // 22: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	1,  // 23: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	10, // 24: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	32, // 25: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	24, // 26: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	21, // 27: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	22, // 28: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	22, // 29: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	19, // 30: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	17, // 31: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	20, // 32: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	18, // 33: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	32, // [32:34] is the sub-list for method output_type
+	30, // [30:32] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2254,6 +2292,7 @@ func file_internal_wire_api_proto_init() {
 	if File_internal_wire_api_proto != nil {
 		return
 	}
+	file_internal_wire_administration_proto_init()
 	file_internal_wire_effect_proto_init()
 	file_internal_wire_module_proto_init()
 	file_internal_wire_topology_proto_init()
@@ -2268,6 +2307,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_StageModule)(nil),
 		(*Request_ActivateModule)(nil),
 		(*Request_Deploy)(nil),
+		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
 	}
 	file_internal_wire_api_proto_msgTypes[9].OneofWrappers = []any{
@@ -2275,6 +2315,7 @@ func file_internal_wire_api_proto_init() {
 		(*Response_Root)(nil),
 		(*Response_PartitionStatus)(nil),
 		(*Response_Effects)(nil),
+		(*Response_OperatorActions)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

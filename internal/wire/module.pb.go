@@ -1044,6 +1044,10 @@ type Catalog struct {
 	Epoch    uint64           `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	LogIndex uint64           `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	Modules  []*CatalogModule `protobuf:"bytes,3,rep,name=modules,proto3" json:"modules,omitempty"`
+	// Sorted by token_hash. Nodes do not send them to clients.
+	Credentials []*Credential `protobuf:"bytes,20,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	// 0 until the cluster leaves the protocol version of its creation.
+	ProtocolVersion uint32 `protobuf:"varint,21,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Unset until the control group's first leader has recorded it.
 	Topology      *Topology `protobuf:"bytes,30,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1101,6 +1105,20 @@ func (x *Catalog) GetModules() []*CatalogModule {
 	return nil
 }
 
+func (x *Catalog) GetCredentials() []*Credential {
+	if x != nil {
+		return x.Credentials
+	}
+	return nil
+}
+
+func (x *Catalog) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 func (x *Catalog) GetTopology() *Topology {
 	if x != nil {
 		return x.Topology
@@ -1113,7 +1131,7 @@ var File_internal_wire_module_proto protoreflect.FileDescriptor
 const file_internal_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/module.proto\x12\n" +
-	"quorate.v1\x1a\x1cinternal/wire/topology.proto\"\xb0\x01\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1cinternal/wire/topology.proto\"\xb0\x01\n" +
 	"\bArtifact\x12\x12\n" +
 	"\x04wasm\x18\x01 \x01(\fR\x04wasm\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\x12\x1d\n" +
@@ -1180,11 +1198,13 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\rCatalogModule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x125\n" +
 	"\bversions\x18\x02 \x03(\v2\x19.quorate.v1.ModuleVersionR\bversions\x12(\n" +
-	"\x10active_code_hash\x18\x03 \x01(\fR\x0eactiveCodeHash\"\xa3\x01\n" +
+	"\x10active_code_hash\x18\x03 \x01(\fR\x0eactiveCodeHash\"\x88\x02\n" +
 	"\aCatalog\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x123\n" +
-	"\amodules\x18\x03 \x03(\v2\x19.quorate.v1.CatalogModuleR\amodules\x120\n" +
+	"\amodules\x18\x03 \x03(\v2\x19.quorate.v1.CatalogModuleR\amodules\x128\n" +
+	"\vcredentials\x18\x14 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\x12)\n" +
+	"\x10protocol_version\x18\x15 \x01(\rR\x0fprotocolVersion\x120\n" +
 	"\btopology\x18\x1e \x01(\v2\x14.quorate.v1.TopologyR\btopology*x\n" +
 	"\vHandlerKind\x12\x1c\n" +
 	"\x18HANDLER_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
@@ -1232,7 +1252,8 @@ var file_internal_wire_module_proto_goTypes = []any{
 	(*ModuleVersion)(nil),     // 13: quorate.v1.ModuleVersion
 	(*CatalogModule)(nil),     // 14: quorate.v1.CatalogModule
 	(*Catalog)(nil),           // 15: quorate.v1.Catalog
-	(*Topology)(nil),          // 16: quorate.v1.Topology
+	(*Credential)(nil),        // 16: quorate.v1.Credential
+	(*Topology)(nil),          // 17: quorate.v1.Topology
 }
 var file_internal_wire_module_proto_depIdxs = []int32{
 	5,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
@@ -1253,12 +1274,13 @@ var file_internal_wire_module_proto_depIdxs = []int32{
 	3,  // 15: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
 	13, // 16: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
 	14, // 17: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
-	16, // 18: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 18: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
+	17, // 19: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_module_proto_init() }
@@ -1266,6 +1288,7 @@ func file_internal_wire_module_proto_init() {
 	if File_internal_wire_module_proto != nil {
 		return
 	}
+	file_internal_wire_administration_proto_init()
 	file_internal_wire_topology_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

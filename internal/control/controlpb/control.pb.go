@@ -29,6 +29,7 @@ type Entry struct {
 	//
 	//	*Entry_Begin
 	//	*Entry_Complete
+	//	*Entry_Administration
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -96,6 +97,15 @@ func (x *Entry) GetComplete() []byte {
 	return nil
 }
 
+func (x *Entry) GetAdministration() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Administration); ok {
+			return x.Administration
+		}
+	}
+	return nil
+}
+
 type isEntry_Change interface {
 	isEntry_Change()
 }
@@ -109,9 +119,16 @@ type Entry_Complete struct {
 	Complete []byte `protobuf:"bytes,3,opt,name=complete,proto3,oneof"`
 }
 
+type Entry_Administration struct {
+	// An encoded AdministrationRequest.
+	Administration []byte `protobuf:"bytes,20,opt,name=administration,proto3,oneof"`
+}
+
 func (*Entry_Begin) isEntry_Change() {}
 
 func (*Entry_Complete) isEntry_Change() {}
+
+func (*Entry_Administration) isEntry_Change() {}
 
 type BeginDeployment struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -372,11 +389,12 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x12quorate.control.v1\"\x93\x01\n" +
+	"(internal/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xbd\x01\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\x05begin\x18\x02 \x01(\v2#.quorate.control.v1.BeginDeploymentH\x00R\x05begin\x12\x1c\n" +
-	"\bcomplete\x18\x03 \x01(\fH\x00R\bcompleteB\b\n" +
+	"\bcomplete\x18\x03 \x01(\fH\x00R\bcomplete\x12(\n" +
+	"\x0eadministration\x18\x14 \x01(\fH\x00R\x0eadministrationB\b\n" +
 	"\x06change\"\x7f\n" +
 	"\x0fBeginDeployment\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x18\n" +
@@ -434,6 +452,7 @@ func file_internal_control_controlpb_control_proto_init() {
 	file_internal_control_controlpb_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Begin)(nil),
 		(*Entry_Complete)(nil),
+		(*Entry_Administration)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -61,9 +61,10 @@ func StartCluster(t testing.TB, nodeCount int) *Cluster {
 		node.Credentials = access.NewRegistry(tokenHash[:])
 		node.Credentials.Merge(nil)
 		node.Server = server.New(server.Config{
-			Backend: node, NodeID: group.NodeID(index + 1), Credentials: node.Credentials,
-			Metrics: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
-			Logger:  slog.New(slog.DiscardHandler),
+			Backend: node, NodeID: group.NodeID(index + 1), Credentials: node.Credentials, Host: &node.Host,
+			Metrics:  http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
+			Profiler: http.NotFoundHandler(),
+			Logger:   slog.New(slog.DiscardHandler),
 		})
 		node.httpServer.Handler = node.Server
 		server.ConfigureHTTPServer(&node.httpServer)
@@ -93,6 +94,7 @@ func (c *Cluster) GetURLs() (urls []string) {
 type process struct {
 	Server      *server.Server
 	Credentials *access.Registry
+	Host        Host
 
 	httpServer http.Server
 	pause      sync.RWMutex

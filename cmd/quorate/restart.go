@@ -1,0 +1,73 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/rolling"
+	"github.com/nivara-health/quorate/internal/version"
+)
+
+type versionCommand struct {
+	JSON bool `help:"Print JSON."`
+}
+
+func (c *versionCommand) Run() error {
+	build := version.GetBuild()
+	if c.JSON {
+		return printJSON(build)
+	}
+	fmt.Printf("quorate %s, protocol versions %s\n", build.Version, build.ProtocolVersions)
+	return nil
+}
+
+type clusterRestartCommand struct {
+	Node        []string      `placeholder:"NAME" help:"Nodes to restart, such as n1; by default all."`
+	Skip        []string      `placeholder:"NAME" help:"Nodes to leave out, such as one that is down."`
+	NodeTimeout time.Duration `default:"15m" help:"Time limit of the wait for a spare voter, and for a restarted node to be ready."`
+	clientFlags
+}
+
+func (c *clusterRestartCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		status, err := clusterClient.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, name := range slices.Concat(c.Node, c.Skip) {
+			if !slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.ID == name }) {
+				return newUsageError("node is %q, expected a node of the cluster, such as n1", name)
+			}
+		}
+		restarter := rolling.Restarter{Client: clusterClient, NodeTimeout: c.NodeTimeout, ReportProgress: func(message string) { fmt.Println(message) }}
+		for _, node := range status.Nodes {
+			if slices.Contains(c.Skip, node.ID) || len(c.Node) > 0 && !slices.Contains(c.Node, node.ID) {
+				continue
+			}
+			if err := restarter.RestartNode(ctx, node); err != nil {
+				return fmt.Errorf("restart %s (the later nodes are untouched): %w", node.ID, err)
+			}
+		}
+		return nil
+	})
+}
+
+type clusterFinalizeUpgradeCommand struct{ clientFlags }
+
+func (c *clusterFinalizeUpgradeCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		previous, current, err := rolling.FinalizeUpgrade(ctx, clusterClient)
+		if err != nil {
+			return err
+		}
+		if current == previous {
+			fmt.Printf("The cluster stays at protocol version %d, the newest that every node implements.\n", current)
+		} else {
+			fmt.Printf("Raised the protocol version from %d to %d. Builds without it can no longer run in this cluster.\n", previous, current)
+		}
+		return nil
+	})
+}

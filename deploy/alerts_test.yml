@@ -1,0 +1,39 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: one cut-off node does not mean a lost quorum, but most nodes do
+    interval: 1m
+    input_series:
+      - {series: 'quorate_ready{job="quorate", instance="n1"}', values: 1x8}
+      - {series: 'quorate_ready{job="quorate", instance="n2"}', values: 1x8}
+      - {series: 'quorate_ready{job="quorate", instance="n3"}', values: 1x8}
+      - {series: 'quorate_group_without_leader{job="quorate", instance="n1", group="3"}', values: 1x8}
+      - {series: 'quorate_group_without_leader{job="quorate", instance="n2", group="3"}', values: _x4 1x4}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 3m, exp_samples: []}
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateGroupWithoutLeader", group="3"}', value: 1}]
+
+  - name: three of five voters leave no spare one, and four do
+    interval: 1m
+    input_series:
+      - {series: 'quorate_group_voters{job="quorate", instance="n1", group="0"}', values: 5x8}
+      - {series: 'quorate_group_current_voters{job="quorate", instance="n1", group="0"}', values: 4x3 3x4}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 3m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateGroupWithoutSpareVoter"}', value: 1}]
+
+  - name: a backlog alerts only once it stops draining
+    interval: 1m
+    input_series:
+      - {series: 'quorate_effects_pending{job="quorate", instance="n1", group="0", gateway="bank"}', values: 500x30}
+      - {series: 'quorate_effects_completed_total{job="quorate", instance="n1", group="0", gateway="bank"}', values: 0+100x10 1000x20}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{alertname="QuorateEffectsStalled"}', value: 1}]

@@ -1,0 +1,99 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/nivara-health/quorate/internal/access"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const credentialFormatVersion = 1
+
+// credentialFile stores a registry, so that a revocation survives an old or empty data directory.
+type credentialFile struct {
+	path      string
+	clusterID string
+	registry  *access.Registry
+
+	saveMutex sync.Mutex
+	// saved is what the file holds, if isSaved.
+	saved   []*wire.Credential
+	isSaved bool
+}
+
+func openCredentialFile(path, clusterID string, registry *access.Registry) (*credentialFile, error) {
+	file := &credentialFile{path: path, clusterID: clusterID, registry: registry}
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return file, nil
+	}
+	var set *wire.CredentialSet
+	if err == nil {
+		set, err = parseCredentialSet(content)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s (replace it with another node's, or delete it): %w", path, err)
+	}
+	if set.ClusterId == clusterID {
+		registry.Merge(set.Credentials)
+		file.saved, file.isSaved = registry.GetSet(), true
+	}
+	return file, nil
+}
+
+func parseCredentialSet(content []byte) (*wire.CredentialSet, error) {
+	set := &wire.CredentialSet{}
+	if err := protojson.Unmarshal(content, set); err != nil {
+		return nil, err
+	}
+	if set.FormatVersion != credentialFormatVersion {
+		return nil, fmt.Errorf("format version is %d, expected %d", set.FormatVersion, credentialFormatVersion)
+	}
+	for index, credential := range set.Credentials {
+		if err := access.Validate(credential); err != nil {
+			return nil, fmt.Errorf("credentials[%d]: %w", index, err)
+		}
+	}
+	return set, nil
+}
+
+// SaveCredentials implements server.Host.
+func (f *credentialFile) SaveCredentials() error {
+	f.saveMutex.Lock()
+	defer f.saveMutex.Unlock()
+	credentials := f.registry.GetSet()
+	if f.isSaved && slices.Equal(credentials, f.saved) {
+		return nil
+	}
+	content, err := protojson.Marshal(&wire.CredentialSet{FormatVersion: credentialFormatVersion, ClusterId: f.clusterID, Credentials: credentials})
+	if err == nil {
+		err = config.WriteFileAtomically(f.path, content)
+	}
+	f.saved, f.isSaved = credentials, err == nil
+	return err
+}
+
+// synchronizeCredentials stores the catalog's credentials, and gives the control group those that it
+// lacks: revocations made while it was down, and whatever it lost by returning to old disks.
+func (h *host) synchronizeCredentials(ctx context.Context) error {
+	current := h.GetCatalog()
+	if current == nil {
+		return nil
+	}
+	h.registry.Merge(current.GetCredentials())
+	err := h.SaveCredentials()
+	if _, missing := access.Merge(current.GetCredentials(), h.registry.GetSet()); len(missing) > 0 {
+		merge := &wire.AdministrationRequest_MergeCredentials{MergeCredentials: &wire.CredentialSet{Credentials: missing}}
+		err = errors.Join(err, h.administer(ctx, &wire.AdministrationRequest{Operation: merge}))
+	}
+	return err
+}

@@ -1,0 +1,42 @@
+package servertest
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Host is a server.Host that stores nothing.
+type Host struct {
+	// IsDiskFull makes BeginAction fail.
+	IsDiskFull atomic.Bool
+	// LastAction is the newest action that has ended.
+	LastAction   atomic.Pointer[wire.OperatorAction]
+	RestartCount atomic.Int64
+}
+
+// BeginAction implements server.Host.
+func (h *Host) BeginAction(*wire.OperatorAction) error {
+	if h.IsDiskFull.Load() {
+		return errors.New("the disk is full")
+	}
+	return nil
+}
+
+// EndAction implements server.Host.
+func (h *Host) EndAction(action *wire.OperatorAction) { h.LastAction.Store(action) }
+
+// SaveCredentials implements server.Host.
+func (*Host) SaveCredentials() error { return nil }
+
+// GetProtocolVersion implements server.Host.
+func (*Host) GetProtocolVersion() uint32 { return version.First }
+
+// Restart implements server.Host.
+func (h *Host) Restart(context.Context) error {
+	h.RestartCount.Add(1)
+	return nil
+}
