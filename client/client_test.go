@@ -279,5 +279,5 @@ func TestLoadClusterFile(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, []byte(`{}`), 0o600))
 	_, err = client.LoadClusterFile(path)
-	require.ErrorContains(t, err, `"token" and "nodes" are required`)
+	require.ErrorContains(t, err, `"nodes" is required`)
 }

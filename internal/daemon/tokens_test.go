@@ -77,8 +77,12 @@ func TestTokensOutliveControlGroupOutageAndOldDisks(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, later, revocation)
 	require.NotContains(t, later, actions[0])
-	require.Positive(t, revocation.LeafIndex)
-	survivor.requireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/partitions/0/root?tree_size=%d", revocation.LeafIndex+1), adminToken)
+	leafIndexes := map[uint64]bool{}
+	for _, action := range actions {
+		leafIndexes[action.LeafIndex] = true
+		survivor.requireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/partitions/0/proofs/%d", action.LeafIndex), adminToken)
+	}
+	require.Len(t, leafIndexes, len(actions))
 }
 
 func TestNodeWithoutTokensAllowsOnlyMonitoring(t *testing.T) {

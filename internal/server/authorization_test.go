@@ -23,20 +23,21 @@ import (
 
 // expectedRoles states the policy a second time. A route that is not listed must be for administrators only.
 var expectedRoles = map[string]access.Role{
-	"POST /v1/commands/{module}/{handler}":               access.RoleSubmit,
-	"POST /v1/queries/{module}/{handler}":                access.RoleRead,
-	"POST /v1/modules":                                   access.RoleDeploy,
-	"GET /v1/partitions/{partition}/proofs/{leaf_index}": access.RoleAudit,
-	"GET /v1/partitions/{partition}/root":                access.RoleAudit,
-	"GET /v1/partitions/{partition}/effects":             access.RoleAudit,
-	"GET /v1/operator-actions":                           access.RoleAudit,
-	"GET /metrics":                                       access.RoleMonitor,
-	"GET /v1/process":                                    access.RoleMonitor,
-	"GET /v1/process/restartable":                        access.RoleMonitor,
-	"GET /v1/status":                                     access.RoleAny,
-	"GET /v1/modules":                                    access.RoleAny,
-	"GET " + wireconnect.QuorateServiceDescribeProcedure: access.RoleAny,
-	"GET " + wireconnect.QuorateServiceStreamProcedure:   access.RoleAny,
+	"POST /v1/commands/{module}/{handler}":                    access.RoleSubmit,
+	"POST /v1/queries/{module}/{handler}":                     access.RoleRead,
+	"POST /v1/modules":                                        access.RoleDeploy,
+	"POST /v1/modules/{module}/versions/{code_hash}/activate": access.RoleDeploy,
+	"GET /v1/partitions/{partition}/proofs/{leaf_index}":      access.RoleAudit,
+	"GET /v1/partitions/{partition}/root":                     access.RoleAudit,
+	"GET /v1/partitions/{partition}/effects":                  access.RoleAudit,
+	"GET /v1/operator-actions":                                access.RoleAudit,
+	"GET /metrics":                                            access.RoleMonitor,
+	"GET /v1/process":                                         access.RoleMonitor,
+	"GET /v1/process/restartable":                             access.RoleMonitor,
+	"GET /v1/status":                                          access.RoleAny,
+	"GET /v1/modules":                                         access.RoleAny,
+	"GET " + wireconnect.QuorateServiceDescribeProcedure:      access.RoleAny,
+	"GET " + wireconnect.QuorateServiceStreamProcedure:        access.RoleAny,
 }
 
 func newCredential(token string, role access.Role, modules ...string) *wire.Credential {
@@ -109,7 +110,7 @@ func TestScopedTokenReachesOnlyItsModules(t *testing.T) {
 		{access.RoleSubmit, submitRoute, schematest.ClaimJSON},
 		{access.RoleRead, queryRoute, queryJSON},
 		{access.RoleDeploy, "POST /v1/modules", string(artifact)},
-		{access.RoleAudit, "GET /v1/partitions/1/proofs/0", ""},
+		{access.RoleAudit, "GET /v1/partitions/1/proofs/0?tree_size=1", ""},
 	} {
 		requireProblem(t, sendWithToken(t, node, addToken(node, request.role, "other"), request.route, request.body), 403, "forbidden", "limited to modules other")
 		answer := sendWithToken(t, node, addToken(node, request.role, "other", "claims"), request.route, request.body)

@@ -69,7 +69,7 @@ func (s *Server) getOperatorActions(_ http.ResponseWriter, r *http.Request) (any
 		return client.OperatorAction{
 			ID: uuid.UUID(action.Id).String(), Time: convertTime(action.UnixNanos), Node: formatNode(action.Node),
 			TokenID: action.TokenId, TokenName: action.TokenName, Request: action.Request, Detail: action.Detail,
-			Status: int(action.Status), LeafIndex: action.LeafIndex,
+			Status: int(action.Status), LeafIndex: action.GetLeafIndex(),
 		}
 	})}, nil
 }

@@ -195,7 +195,7 @@ type OperatorAction struct {
 	// The HTTP status; 0 if the node stopped before it answered.
 	Status uint32 `protobuf:"varint,8,opt,name=status,proto3" json:"status,omitempty"`
 	// The leaf in partition 0's audit tree that covers the fields above.
-	LeafIndex     uint64 `protobuf:"varint,9,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
+	LeafIndex     *uint64 `protobuf:"varint,9,opt,name=leaf_index,json=leafIndex,proto3,oneof" json:"leaf_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,8 +287,8 @@ func (x *OperatorAction) GetStatus() uint32 {
 }
 
 func (x *OperatorAction) GetLeafIndex() uint64 {
-	if x != nil {
-		return x.LeafIndex
+	if x != nil && x.LeafIndex != nil {
+		return *x.LeafIndex
 	}
 	return 0
 }
@@ -543,7 +543,7 @@ const file_internal_wire_administration_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x128\n" +
 	"\vcredentials\x18\x02 \x03(\v2\x16.quorate.v1.CredentialR\vcredentials\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\xf6\x01\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\"\x8a\x02\n" +
 	"\x0eOperatorAction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1d\n" +
 	"\n" +
@@ -554,9 +554,10 @@ const file_internal_wire_administration_proto_rawDesc = "" +
 	"token_name\x18\x05 \x01(\tR\ttokenName\x12\x18\n" +
 	"\arequest\x18\x06 \x01(\tR\arequest\x12\x16\n" +
 	"\x06detail\x18\a \x01(\tR\x06detail\x12\x16\n" +
-	"\x06status\x18\b \x01(\rR\x06status\x12\x1d\n" +
+	"\x06status\x18\b \x01(\rR\x06status\x12\"\n" +
 	"\n" +
-	"leaf_index\x18\t \x01(\x04R\tleafIndex\"\xcf\x02\n" +
+	"leaf_index\x18\t \x01(\x04H\x00R\tleafIndex\x88\x01\x01B\r\n" +
+	"\v_leaf_index\"\xcf\x02\n" +
 	"\x15AdministrationRequest\x12H\n" +
 	"\x11merge_credentials\x18\x01 \x01(\v2\x19.quorate.v1.CredentialSetH\x00R\x10mergeCredentials\x12A\n" +
 	"\rrecord_action\x18\x02 \x01(\v2\x1a.quorate.v1.OperatorActionH\x00R\frecordAction\x12C\n" +
@@ -610,6 +611,7 @@ func file_internal_wire_administration_proto_init() {
 	if File_internal_wire_administration_proto != nil {
 		return
 	}
+	file_internal_wire_administration_proto_msgTypes[2].OneofWrappers = []any{}
 	file_internal_wire_administration_proto_msgTypes[3].OneofWrappers = []any{
 		(*AdministrationRequest_MergeCredentials)(nil),
 		(*AdministrationRequest_RecordAction)(nil),

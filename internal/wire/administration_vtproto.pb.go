@@ -92,11 +92,14 @@ func (m *OperatorAction) CloneVT() *OperatorAction {
 	r.Request = m.Request
 	r.Detail = m.Detail
 	r.Status = m.Status
-	r.LeafIndex = m.LeafIndex
 	if rhs := m.Id; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Id = tmpBytes
+	}
+	if rhs := m.LeafIndex; rhs != nil {
+		tmpVal := *rhs
+		r.LeafIndex = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -392,8 +395,8 @@ func (m *OperatorAction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeafIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeafIndex))
+	if m.LeafIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LeafIndex))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -765,8 +768,8 @@ func (m *OperatorAction) SizeVT() (n int) {
 	if m.Status != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Status))
 	}
-	if m.LeafIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeafIndex))
+	if m.LeafIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LeafIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1499,7 +1502,7 @@ func (m *OperatorAction) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeafIndex", wireType)
 			}
-			m.LeafIndex = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1509,11 +1512,12 @@ func (m *OperatorAction) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeafIndex |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.LeafIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2593,7 +2597,7 @@ func (m *OperatorAction) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeafIndex", wireType)
 			}
-			m.LeafIndex = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2603,11 +2607,12 @@ func (m *OperatorAction) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeafIndex |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.LeafIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -157,6 +157,8 @@ func (c *Cluster) Execute(request *wire.Request) *wire.Response {
 		response.Detail = &wire.Response_Effects{Effects: &wire.EffectList{Intents: []*wire.Intent{
 			{Gateway: operation.ListEffects.Gateway, Sequence: operation.ListEffects.FirstSequence, State: wire.IntentState_INTENT_STATE_NEEDS_REVIEW},
 		}}}
+	case *wire.Request_Administration:
+		return &wire.Response{}
 	case *wire.Request_Deploy:
 		return &wire.Response{CodeHash: schematest.GetCodeHash(1)}
 	}
