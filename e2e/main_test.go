@@ -3,6 +3,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -185,7 +186,7 @@ func (c *devCluster) runClientCommand(t *testing.T, expectedExitCode int, argume
 // startLocalCluster starts a cluster whose processes the test controls.
 func startLocalCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	registerSources()
-	options.Executable, options.Directory = executable, t.TempDir()
+	options.Executable, options.Directory = cmp.Or(options.Executable, executable), t.TempDir()
 	printLogsOnFailure(t, options.Directory)
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)

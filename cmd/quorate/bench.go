@@ -40,6 +40,7 @@ type benchCommand struct {
 	NodeCPUs  string    `name:"node-cpus" placeholder:"LIST" group:"Temporary cluster" help:"Pin the nodes to these CPUs, such as 0-11 or 0,2,4 (Linux)."`
 	DataDir   string    `placeholder:"DIR" group:"Temporary cluster" help:"Keep the cluster's files and logs in this directory."`
 	Profiling bool      `group:"Temporary cluster" help:"Serve /debug/pprof/ on the nodes."`
+	TLS       bool      `group:"Temporary cluster" help:"Use TLS between the nodes and to them."`
 
 	Workload workloadFlags `embed:"" group:"Workload"`
 }
@@ -143,12 +144,12 @@ func (c *benchCommand) Run(ctx context.Context) error {
 
 func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 	if c.Cluster == "" {
-		options.LocalCluster.Directory = c.DataDir
+		options.LocalCluster.Directory, options.LocalCluster.UseTLS = c.DataDir, c.TLS
 		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling = c.Profiling }
 		options.LocalCluster.NodeCPUs, err = parseCPUList(c.NodeCPUs)
 		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster))
 	}
-	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling {
+	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling || c.TLS {
 		return newUsageError("--cluster cannot be combined with the flags of a temporary cluster")
 	}
 	if options.ClusterFile, err = client.LoadClusterFile(c.Cluster); err != nil {

@@ -14,6 +14,7 @@ type devCommand struct {
 	sizeFlags
 	BasePort *int   `placeholder:"${base_port}" help:"Port of the first node. The gateway stub uses the port below it."`
 	Module   string `type:"existingdir" placeholder:"DIR" help:"Module to build and deploy. A cluster without a module gets claims."`
+	TLS      bool   `help:"Give a new cluster certificates and https URLs."`
 	gatewayFlags
 }
 
@@ -25,6 +26,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	options := localcluster.Options{
 		Directory:        c.DataDir,
 		DefaultBasePort:  defaultBasePort,
+		UseTLS:           c.TLS,
 		ModuleDirectory:  c.Module,
 		OnUnexpectedExit: func(err error) { fmt.Fprintln(os.Stderr, err) },
 	}

@@ -32,11 +32,13 @@ type Cluster struct {
 	// Client is connected to the cluster until Close.
 	Client *client.Client
 
-	options     Options
-	state       savedState
-	isTemporary bool
-	lockFile    *os.File
-	ports       *PortReservation
+	options Options
+	state   savedState
+	// authorityPath is empty without TLS.
+	authorityPath string
+	isTemporary   bool
+	lockFile      *os.File
+	ports         *PortReservation
 }
 
 // Start creates or resumes a cluster, and returns once every partition serves,
@@ -182,6 +184,8 @@ func (c *Cluster) GetClusterFilePath() string { return c.getPath(ClusterFileName
 // GetClusterFile returns the content of cluster.json, with the latest process IDs.
 func (c *Cluster) GetClusterFile() *client.ClusterFile {
 	file := &client.ClusterFile{
+		CertificateAuthority: c.authorityPath,
+
 		Token:     c.state.Token,
 		TrustRoot: daemon.GetTrustRootPath(c.Directory),
 		Gateway:   client.ClusterGateway{URL: c.GetGatewayURL(), CallLog: c.getPath(gatewayDirectoryName, gatewaystub.CallLogName)},

@@ -106,8 +106,12 @@ func (c *Cluster) createFiles() (err error) {
 	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
 	options.Gateway.LookupURL = options.Gateway.URL
 	var nodeURLs []string
+	scheme := "http://"
+	if options.UseTLS {
+		scheme = "https://"
+	}
 	for index := range options.NodeCount {
-		nodeURLs = append(nodeURLs, "http://"+formatAddress(options.BasePort+index))
+		nodeURLs = append(nodeURLs, scheme+formatAddress(options.BasePort+index))
 	}
 	created, err := daemon.CreateCluster(daemon.ClusterOptions{
 		Directory:      c.Directory,
@@ -171,7 +175,7 @@ func (c *Cluster) updateGateway(configPath string, nodeConfig *config.Node) erro
 		return err
 	}
 	// LoadNode made the paths absolute; relative ones keep the directory movable.
-	for _, path := range []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory} {
+	for _, path := range []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory, &nodeConfig.TLS.CertificateFile, &nodeConfig.TLS.AuthorityFile} {
 		if relativePath, err := filepath.Rel(c.Directory, *path); err == nil && filepath.IsLocal(relativePath) {
 			*path = relativePath
 		}
@@ -196,6 +200,7 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 		c.Nodes = append(c.Nodes, node)
 		nodeConfigs = append(nodeConfigs, nodeConfig)
 	}
+	c.authorityPath = nodeConfigs[0].TLS.AuthorityFile
 	c.PartitionCount = nodeConfigs[0].Cluster.Placement.PartitionCount
 	return nodeConfigs, nil
 }

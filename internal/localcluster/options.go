@@ -44,6 +44,9 @@ type Options struct {
 	// DefaultBasePort replaces a zero BasePort in a new cluster. If it is zero too, free ports are reserved.
 	DefaultBasePort int
 
+	// UseTLS gives a new cluster https URLs and certificates.
+	UseTLS bool
+
 	// Gateway is how nodes call the stub. Its URLs are ignored.
 	Gateway config.Gateway
 	// ModuleDirectory is a module to build and deploy. If it is empty, the
@@ -83,6 +86,7 @@ func (o *Options) checkConflicts(existing *config.Cluster, basePort int) error {
 		checkConflict("replicas", o.ReplicaCount, len(existing.PartitionReplicas[0])),
 		checkConflict("dedup-retention", o.DedupRetention, time.Duration(existing.DedupRetention)),
 		checkConflict("base-port", o.BasePort, basePort),
+		checkConflict("tls", o.UseTLS, existing.Nodes[0].UsesTLS()),
 	)
 	if err != nil {
 		return fmt.Errorf("%s holds a cluster with other settings; omit these flags or use another directory:\n%w", o.Directory, err)

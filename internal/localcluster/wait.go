@@ -23,7 +23,7 @@ func (c *Cluster) WaitUntilServing(ctx context.Context) error {
 
 func (c *Cluster) checkServing(ctx context.Context) error {
 	if c.Gateway.IsRunning() {
-		if _, _, err := sendProbe(ctx, c.GetGatewayURL()+"/healthz"); err != nil {
+		if _, _, err := c.sendProbe(ctx, c.GetGatewayURL()+"/healthz"); err != nil {
 			return err
 		}
 	}
@@ -31,7 +31,7 @@ func (c *Cluster) checkServing(ctx context.Context) error {
 		if !node.IsRunning() {
 			continue
 		}
-		statusCode, body, err := sendProbe(ctx, node.URL+"/readyz")
+		statusCode, body, err := c.sendProbe(ctx, node.URL+"/readyz")
 		if err != nil {
 			return err
 		}
@@ -76,14 +76,18 @@ func (c *Cluster) waitUntil(ctx context.Context, condition string, check func(co
 	}
 }
 
-func sendProbe(ctx context.Context, url string) (statusCode int, body []byte, err error) {
+func (c *Cluster) sendProbe(ctx context.Context, url string) (statusCode int, body []byte, err error) {
 	const maxBodyBytes = 512
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, nil, err
 	}
 	request.Close = true
-	response, err := http.DefaultClient.Do(request)
+	httpClient, err := c.GetClusterFile().NewHTTPClient()
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}
