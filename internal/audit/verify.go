@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/transparency-dev/merkle/proof"
-	"github.com/transparency-dev/merkle/rfc6962"
-
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -23,6 +20,7 @@ func VerifyProof(inclusion *wire.Proof, receipt *wire.Receipt) error {
 	}{
 		{"leaf_index", inclusion.LeafIndex == receipt.LeafIndex},
 		{"tree_size", inclusion.TreeSize == receipt.TreeSize},
+		{"audit_root", bytes.Equal(inclusion.AuditRoot, receipt.AuditRoot)},
 		{"command_id", bytes.Equal(leaf.CommandID[:], receipt.CommandId)},
 		{"partition", uint32(leaf.Partition) == receipt.Partition},
 		{"epoch", leaf.Epoch == receipt.Epoch},
@@ -33,10 +31,5 @@ func VerifyProof(inclusion *wire.Proof, receipt *wire.Receipt) error {
 			return fmt.Errorf("proof and receipt differ in %s", field.name)
 		}
 	}
-	hasher := rfc6962.DefaultHasher
-	err = proof.VerifyInclusion(hasher, receipt.LeafIndex, receipt.TreeSize, hasher.HashLeaf(inclusion.Leaf), inclusion.InclusionPath, receipt.AuditRoot)
-	if err != nil {
-		return fmt.Errorf("inclusion_path does not lead to audit_root: %w", err)
-	}
-	return nil
+	return verifyInclusion(inclusion, receipt.AuditRoot)
 }

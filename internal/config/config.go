@@ -37,6 +37,8 @@ type Cluster struct {
 	ControlReplicas   []group.NodeID   `json:"control_replicas,omitempty"`
 	DedupRetention    Duration         `json:"dedup_retention"`
 	Gateways          []Gateway        `json:"gateways"`
+	// AuditMemberships holds each partition's founding membership, signed by the audit authority.
+	AuditMemberships []string `json:"audit_memberships"`
 	// ProtocolVersion is the version at creation; 0 means version.First. The control group records upgrades.
 	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.

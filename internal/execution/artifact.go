@@ -2,7 +2,6 @@ package execution
 
 import (
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"sync"
 
@@ -22,13 +21,7 @@ type CodeHash [sha256.Size]byte
 
 // ComputeCodeHash hashes every field of artifact.
 func ComputeCodeHash(artifact *wire.Artifact) CodeHash {
-	wasmHash, manifestHash := sha256.Sum256(artifact.Wasm), sha256.Sum256(artifact.Manifest)
-	input := []byte("quorate code v1\x00")
-	input = append(append(input, wasmHash[:]...), manifestHash[:]...)
-	input = binary.BigEndian.AppendUint64(input, artifact.FuelLimit)
-	input = binary.BigEndian.AppendUint32(input, artifact.MemoryLimitPages)
-	input = binary.BigEndian.AppendUint32(input, artifact.SandboxVersion)
-	return sha256.Sum256(input)
+	return sha256.Sum256(DescribeCode(artifact).Preimage)
 }
 
 // The constructors fail only on invalid options.

@@ -127,6 +127,7 @@ type Request struct {
 	//	*Request_StageModule
 	//	*Request_ActivateModule
 	//	*Request_Deploy
+	//	*Request_FindReceipt
 	//	*Request_Administration
 	//	*Request_ChangeNode
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
@@ -289,6 +290,15 @@ func (x *Request) GetDeploy() *DeployRequest {
 	return nil
 }
 
+func (x *Request) GetFindReceipt() *ReceiptRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_FindReceipt); ok {
+			return x.FindReceipt
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAdministration() *AdministrationRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Administration); ok {
@@ -354,6 +364,10 @@ type Request_Deploy struct {
 	Deploy *DeployRequest `protobuf:"bytes,19,opt,name=deploy,proto3,oneof"`
 }
 
+type Request_FindReceipt struct {
+	FindReceipt *ReceiptRequest `protobuf:"bytes,25,opt,name=find_receipt,json=findReceipt,proto3,oneof"`
+}
+
 type Request_Administration struct {
 	Administration *AdministrationRequest `protobuf:"bytes,40,opt,name=administration,proto3,oneof"`
 }
@@ -381,6 +395,8 @@ func (*Request_StageModule) isRequest_Operation() {}
 func (*Request_ActivateModule) isRequest_Operation() {}
 
 func (*Request_Deploy) isRequest_Operation() {}
+
+func (*Request_FindReceipt) isRequest_Operation() {}
 
 func (*Request_Administration) isRequest_Operation() {}
 
@@ -613,6 +629,60 @@ func (x *ProofRequest) GetTreeSize() uint64 {
 	return 0
 }
 
+// ReceiptRequest finds a receipt without running its command.
+type ReceiptRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CommandId []byte                 `protobuf:"bytes,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	// The home entity, "type:id".
+	Home          string `protobuf:"bytes,2,opt,name=home,proto3" json:"home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReceiptRequest) Reset() {
+	*x = ReceiptRequest{}
+	mi := &file_internal_wire_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReceiptRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReceiptRequest) ProtoMessage() {}
+
+func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
+func (*ReceiptRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReceiptRequest) GetCommandId() []byte {
+	if x != nil {
+		return x.CommandId
+	}
+	return nil
+}
+
+func (x *ReceiptRequest) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
 type RootRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects the current size.
@@ -623,7 +693,7 @@ type RootRequest struct {
 
 func (x *RootRequest) Reset() {
 	*x = RootRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[4]
+	mi := &file_internal_wire_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +705,7 @@ func (x *RootRequest) String() string {
 func (*RootRequest) ProtoMessage() {}
 
 func (x *RootRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[4]
+	mi := &file_internal_wire_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +718,7 @@ func (x *RootRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootRequest.ProtoReflect.Descriptor instead.
 func (*RootRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RootRequest) GetTreeSize() uint64 {
@@ -668,7 +738,7 @@ type PartitionStatusRequest struct {
 
 func (x *PartitionStatusRequest) Reset() {
 	*x = PartitionStatusRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[5]
+	mi := &file_internal_wire_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -680,7 +750,7 @@ func (x *PartitionStatusRequest) String() string {
 func (*PartitionStatusRequest) ProtoMessage() {}
 
 func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[5]
+	mi := &file_internal_wire_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -693,7 +763,7 @@ func (x *PartitionStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatusRequest.ProtoReflect.Descriptor instead.
 func (*PartitionStatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionStatusRequest) GetLocal() bool {
@@ -715,7 +785,7 @@ type StageModule struct {
 
 func (x *StageModule) Reset() {
 	*x = StageModule{}
-	mi := &file_internal_wire_api_proto_msgTypes[6]
+	mi := &file_internal_wire_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +797,7 @@ func (x *StageModule) String() string {
 func (*StageModule) ProtoMessage() {}
 
 func (x *StageModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[6]
+	mi := &file_internal_wire_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +810,7 @@ func (x *StageModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageModule.ProtoReflect.Descriptor instead.
 func (*StageModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StageModule) GetCompressedArtifact() []byte {
@@ -770,7 +840,7 @@ type ActivateModule struct {
 
 func (x *ActivateModule) Reset() {
 	*x = ActivateModule{}
-	mi := &file_internal_wire_api_proto_msgTypes[7]
+	mi := &file_internal_wire_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +852,7 @@ func (x *ActivateModule) String() string {
 func (*ActivateModule) ProtoMessage() {}
 
 func (x *ActivateModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[7]
+	mi := &file_internal_wire_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +865,7 @@ func (x *ActivateModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivateModule.ProtoReflect.Descriptor instead.
 func (*ActivateModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ActivateModule) GetCodeHash() []byte {
@@ -833,7 +903,7 @@ type DeployRequest struct {
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[8]
+	mi := &file_internal_wire_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +915,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[8]
+	mi := &file_internal_wire_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +928,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DeployRequest) GetOperationId() []byte {
@@ -911,7 +981,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_wire_api_proto_msgTypes[9]
+	mi := &file_internal_wire_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +993,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[9]
+	mi := &file_internal_wire_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1006,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -1105,7 +1175,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_internal_wire_api_proto_msgTypes[10]
+	mi := &file_internal_wire_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1187,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[10]
+	mi := &file_internal_wire_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1200,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rejection) GetCode() string {
@@ -1163,7 +1233,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_wire_api_proto_msgTypes[11]
+	mi := &file_internal_wire_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1245,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[11]
+	mi := &file_internal_wire_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1258,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetCommandId() []byte {
@@ -1257,13 +1327,20 @@ type Proof struct {
 	// RFC 6962, leaf upward.
 	InclusionPath [][]byte `protobuf:"bytes,6,rep,name=inclusion_path,json=inclusionPath,proto3" json:"inclusion_path,omitempty"`
 	AuditRoot     []byte   `protobuf:"bytes,7,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
+	// RFC 6962, from audit_root to the root of checkpoint.
+	ConsistencyPath [][]byte `protobuf:"bytes,8,rep,name=consistency_path,json=consistencyPath,proto3" json:"consistency_path,omitempty"`
+	// Signed notes. The chain begins with a founding membership, and its last has signed checkpoint.
+	Checkpoint      string   `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	MembershipChain []string `protobuf:"bytes,10,rep,name=membership_chain,json=membershipChain,proto3" json:"membership_chain,omitempty"`
+	// Unset if the leaf names no code.
+	Code          *CodeDescription `protobuf:"bytes,11,opt,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Proof) Reset() {
 	*x = Proof{}
-	mi := &file_internal_wire_api_proto_msgTypes[12]
+	mi := &file_internal_wire_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1352,7 @@ func (x *Proof) String() string {
 func (*Proof) ProtoMessage() {}
 
 func (x *Proof) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[12]
+	mi := &file_internal_wire_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1365,7 @@ func (x *Proof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Proof.ProtoReflect.Descriptor instead.
 func (*Proof) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Proof) GetPartition() uint32 {
@@ -1340,6 +1417,88 @@ func (x *Proof) GetAuditRoot() []byte {
 	return nil
 }
 
+func (x *Proof) GetConsistencyPath() [][]byte {
+	if x != nil {
+		return x.ConsistencyPath
+	}
+	return nil
+}
+
+func (x *Proof) GetCheckpoint() string {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return ""
+}
+
+func (x *Proof) GetMembershipChain() []string {
+	if x != nil {
+		return x.MembershipChain
+	}
+	return nil
+}
+
+func (x *Proof) GetCode() *CodeDescription {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+// CodeDescription ties a manifest to a code hash.
+type CodeDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its SHA-256 is the code hash.
+	Preimage      []byte `protobuf:"bytes,1,opt,name=preimage,proto3" json:"preimage,omitempty"`
+	Manifest      []byte `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CodeDescription) Reset() {
+	*x = CodeDescription{}
+	mi := &file_internal_wire_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodeDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodeDescription) ProtoMessage() {}
+
+func (x *CodeDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodeDescription.ProtoReflect.Descriptor instead.
+func (*CodeDescription) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CodeDescription) GetPreimage() []byte {
+	if x != nil {
+		return x.Preimage
+	}
+	return nil
+}
+
+func (x *CodeDescription) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
 type Root struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TreeSize      uint64                 `protobuf:"varint,1,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
@@ -1350,7 +1509,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_wire_api_proto_msgTypes[13]
+	mi := &file_internal_wire_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1521,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[13]
+	mi := &file_internal_wire_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1534,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Root) GetTreeSize() uint64 {
@@ -1423,7 +1582,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1594,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1448,7 +1607,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -1597,7 +1756,7 @@ type SendQueueState struct {
 
 func (x *SendQueueState) Reset() {
 	*x = SendQueueState{}
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1768,7 @@ func (x *SendQueueState) String() string {
 func (*SendQueueState) ProtoMessage() {}
 
 func (x *SendQueueState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1781,7 @@ func (x *SendQueueState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueueState.ProtoReflect.Descriptor instead.
 func (*SendQueueState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SendQueueState) GetQueuedCount() uint64 {
@@ -1676,7 +1835,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_wire_api_proto_msgTypes[16]
+	mi := &file_internal_wire_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1847,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[16]
+	mi := &file_internal_wire_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1860,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1724,7 +1883,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_wire_api_proto_msgTypes[17]
+	mi := &file_internal_wire_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1895,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[17]
+	mi := &file_internal_wire_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1908,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1774,7 +1933,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[18]
+	mi := &file_internal_wire_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1945,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[18]
+	mi := &file_internal_wire_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1958,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
 }
 
 // ClusterDescription lets a client convert requests and send them to leaders.
@@ -1819,7 +1978,7 @@ type ClusterDescription struct {
 
 func (x *ClusterDescription) Reset() {
 	*x = ClusterDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[19]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1990,7 @@ func (x *ClusterDescription) String() string {
 func (*ClusterDescription) ProtoMessage() {}
 
 func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[19]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +2003,7 @@ func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterDescription.ProtoReflect.Descriptor instead.
 func (*ClusterDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClusterDescription) GetCatalog() *Catalog {
@@ -1906,7 +2065,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2077,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2090,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeDescription) GetId() uint32 {
@@ -1960,7 +2119,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[21]
+	mi := &file_internal_wire_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2131,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[21]
+	mi := &file_internal_wire_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2144,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GroupDescription) GetId() uint32 {
@@ -2014,7 +2173,7 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\xe9\x06\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\xaa\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -2030,7 +2189,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x10effect_operation\x18\x10 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x11 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
-	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12K\n" +
+	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12?\n" +
+	"\ffind_receipt\x18\x19 \x01(\v2\x1a.quorate.v1.ReceiptRequestH\x00R\vfindReceipt\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
 	"changeNodeB\v\n" +
@@ -2052,7 +2212,11 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\fProofRequest\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x01 \x01(\x04R\tleafIndex\x12\x1b\n" +
-	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"*\n" +
+	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\"C\n" +
+	"\x0eReceiptRequest\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\tR\x04home\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\".\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
@@ -2101,7 +2265,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\ttree_size\x18\x06 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
 	"audit_root\x18\a \x01(\fR\tauditRoot\x12\x1b\n" +
-	"\tcode_hash\x18\b \x01(\fR\bcodeHash\"\xd8\x01\n" +
+	"\tcode_hash\x18\b \x01(\fR\bcodeHash\"\xff\x02\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n" +
 	"\n" +
@@ -2111,7 +2275,17 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\tcode_hash\x18\x05 \x01(\fR\bcodeHash\x12%\n" +
 	"\x0einclusion_path\x18\x06 \x03(\fR\rinclusionPath\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\a \x01(\fR\tauditRoot\"B\n" +
+	"audit_root\x18\a \x01(\fR\tauditRoot\x12)\n" +
+	"\x10consistency_path\x18\b \x03(\fR\x0fconsistencyPath\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\t \x01(\tR\n" +
+	"checkpoint\x12)\n" +
+	"\x10membership_chain\x18\n" +
+	" \x03(\tR\x0fmembershipChain\x12/\n" +
+	"\x04code\x18\v \x01(\v2\x1b.quorate.v1.CodeDescriptionR\x04code\"I\n" +
+	"\x0fCodeDescription\x12\x1a\n" +
+	"\bpreimage\x18\x01 \x01(\fR\bpreimage\x12\x1a\n" +
+	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"B\n" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
@@ -2209,82 +2383,86 @@ func file_internal_wire_api_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
 	(*Command)(nil),                // 2: quorate.v1.Command
 	(*Query)(nil),                  // 3: quorate.v1.Query
 	(*ProofRequest)(nil),           // 4: quorate.v1.ProofRequest
-	(*RootRequest)(nil),            // 5: quorate.v1.RootRequest
-	(*PartitionStatusRequest)(nil), // 6: quorate.v1.PartitionStatusRequest
-	(*StageModule)(nil),            // 7: quorate.v1.StageModule
-	(*ActivateModule)(nil),         // 8: quorate.v1.ActivateModule
-	(*DeployRequest)(nil),          // 9: quorate.v1.DeployRequest
-	(*Response)(nil),               // 10: quorate.v1.Response
-	(*Rejection)(nil),              // 11: quorate.v1.Rejection
-	(*Receipt)(nil),                // 12: quorate.v1.Receipt
-	(*Proof)(nil),                  // 13: quorate.v1.Proof
-	(*Root)(nil),                   // 14: quorate.v1.Root
-	(*PartitionStatus)(nil),        // 15: quorate.v1.PartitionStatus
-	(*SendQueueState)(nil),         // 16: quorate.v1.SendQueueState
-	(*RequestBatch)(nil),           // 17: quorate.v1.RequestBatch
-	(*ResponseBatch)(nil),          // 18: quorate.v1.ResponseBatch
-	(*DescribeRequest)(nil),        // 19: quorate.v1.DescribeRequest
-	(*ClusterDescription)(nil),     // 20: quorate.v1.ClusterDescription
-	(*NodeDescription)(nil),        // 21: quorate.v1.NodeDescription
-	(*GroupDescription)(nil),       // 22: quorate.v1.GroupDescription
-	nil,                            // 23: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	nil,                            // 24: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 25: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 26: quorate.v1.EffectOperation
-	(*AdministrationRequest)(nil),  // 27: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 28: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 29: quorate.v1.EffectList
-	(*OperatorActionList)(nil),     // 30: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 31: quorate.v1.OutboxState
-	(*Catalog)(nil),                // 32: quorate.v1.Catalog
+	(*ReceiptRequest)(nil),         // 5: quorate.v1.ReceiptRequest
+	(*RootRequest)(nil),            // 6: quorate.v1.RootRequest
+	(*PartitionStatusRequest)(nil), // 7: quorate.v1.PartitionStatusRequest
+	(*StageModule)(nil),            // 8: quorate.v1.StageModule
+	(*ActivateModule)(nil),         // 9: quorate.v1.ActivateModule
+	(*DeployRequest)(nil),          // 10: quorate.v1.DeployRequest
+	(*Response)(nil),               // 11: quorate.v1.Response
+	(*Rejection)(nil),              // 12: quorate.v1.Rejection
+	(*Receipt)(nil),                // 13: quorate.v1.Receipt
+	(*Proof)(nil),                  // 14: quorate.v1.Proof
+	(*CodeDescription)(nil),        // 15: quorate.v1.CodeDescription
+	(*Root)(nil),                   // 16: quorate.v1.Root
+	(*PartitionStatus)(nil),        // 17: quorate.v1.PartitionStatus
+	(*SendQueueState)(nil),         // 18: quorate.v1.SendQueueState
+	(*RequestBatch)(nil),           // 19: quorate.v1.RequestBatch
+	(*ResponseBatch)(nil),          // 20: quorate.v1.ResponseBatch
+	(*DescribeRequest)(nil),        // 21: quorate.v1.DescribeRequest
+	(*ClusterDescription)(nil),     // 22: quorate.v1.ClusterDescription
+	(*NodeDescription)(nil),        // 23: quorate.v1.NodeDescription
+	(*GroupDescription)(nil),       // 24: quorate.v1.GroupDescription
+	nil,                            // 25: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	nil,                            // 26: quorate.v1.ClusterDescription.PlacementGroupsEntry
+	(*ListEffectsRequest)(nil),     // 27: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 28: quorate.v1.EffectOperation
+	(*AdministrationRequest)(nil),  // 29: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 30: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 31: quorate.v1.EffectList
+	(*OperatorActionList)(nil),     // 32: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 33: quorate.v1.OutboxState
+	(*Catalog)(nil),                // 34: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
 	3,  // 1: quorate.v1.Request.query:type_name -> quorate.v1.Query
 	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
-	5,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
-	6,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	25, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	26, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
-	7,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
-	8,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
-	9,  // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
-	27, // 10: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	28, // 11: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	0,  // 12: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	11, // 13: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	12, // 14: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	13, // 15: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	14, // 16: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	15, // 17: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	29, // 18: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	30, // 19: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	31, // 20: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	23, // 21: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	16, // 22: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	1,  // 23: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	10, // 24: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	32, // 25: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	24, // 26: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	21, // 27: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	22, // 28: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	22, // 29: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	19, // 30: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	17, // 31: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	20, // 32: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	18, // 33: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	32, // [32:34] is the sub-list for method output_type
-	30, // [30:32] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
+	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
+	27, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	28, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
+	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
+	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
+	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
+	29, // 11: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	30, // 12: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	0,  // 13: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 14: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 15: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 16: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	16, // 17: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	17, // 18: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	31, // 19: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	32, // 20: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	15, // 21: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	33, // 22: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	25, // 23: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	18, // 24: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	1,  // 25: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 26: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	34, // 27: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	26, // 28: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	23, // 29: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	24, // 30: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	24, // 31: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	21, // 32: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	19, // 33: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	22, // 34: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	20, // 35: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	34, // [34:36] is the sub-list for method output_type
+	32, // [32:34] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2307,10 +2485,11 @@ func file_internal_wire_api_proto_init() {
 		(*Request_StageModule)(nil),
 		(*Request_ActivateModule)(nil),
 		(*Request_Deploy)(nil),
+		(*Request_FindReceipt)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
 	}
-	file_internal_wire_api_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_wire_api_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Proof)(nil),
 		(*Response_Root)(nil),
 		(*Response_PartitionStatus)(nil),
@@ -2323,7 +2502,7 @@ func file_internal_wire_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_api_proto_rawDesc), len(file_internal_wire_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
