@@ -90,12 +90,12 @@ func LoadNode(path string) (*Node, error) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}
 	}
+	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
+		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
+	}
 	node.Archive.ResolvePaths(filepath.Dir(path))
 	if err := node.checkArchivePaths(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
-	}
-	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
-		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
 	}
 	return node, nil
 }
