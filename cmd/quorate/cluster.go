@@ -47,10 +47,6 @@ func (c *clusterCreateCommand) Run() error {
 		}
 		gateways = append(gateways, localcluster.CompleteGateway(options.Gateway))
 	}
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
 	created, err := daemon.CreateCluster(daemon.ClusterOptions{
 		Directory:      c.Directory,
 		NodeURLs:       c.NodeURL,
@@ -62,7 +58,16 @@ func (c *clusterCreateCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	file := client.ClusterFile{Token: created.Token, TrustRoot: created.TrustRootPath, Gateway: client.ClusterGateway{URL: c.GatewayURL}}
+	return writeClusterFile(c.Directory, created, c.GatewayURL)
+}
+
+// writeClusterFile writes cluster.json, and prints the nodes' commands.
+func writeClusterFile(directory string, created *daemon.CreatedCluster, gatewayURL string) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	file := client.ClusterFile{Token: created.Token, TrustRoot: created.TrustRootPath, Gateway: client.ClusterGateway{URL: gatewayURL}}
 	if created.AuthorityPath != "" {
 		// A relative path stays valid when the directory is copied to another machine.
 		file.CertificateAuthority = filepath.Join(daemon.CertificateDirectoryName, filepath.Base(created.AuthorityPath))
@@ -72,7 +77,7 @@ func (c *clusterCreateCommand) Run() error {
 			ID: node.ID.String(), URL: node.URL, DataDirectory: node.DataDirectory, Command: []string{executable, "node", "--config", node.ConfigPath},
 		})
 	}
-	path := filepath.Join(c.Directory, localcluster.ClusterFileName)
+	path := filepath.Join(directory, localcluster.ClusterFileName)
 	if err := localcluster.WriteJSONFile(path, file); err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 }
 
 func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutOptions) error {
-	restore := control.RestoreOptions{Store: g.state, UnixNanos: options.Manifest.CutUnixNanos}
+	restore := control.RestoreOptions{Store: g.state, UnixNanos: options.Manifest.CutUnixNanos, KeepTokens: options.KeepTokens}
 	for _, entry := range g.entries {
 		restore.Entries = append(restore.Entries, convertEntry(entry))
 	}

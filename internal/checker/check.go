@@ -124,9 +124,10 @@ func Check(history *History) Report {
 		{CheckMinority, "writes to a minority", x.checkMinorityWrites},
 		{CheckModel, "attempts", x.checkErrorCodes},
 		{CheckSends, "sent commands", x.checkSends},
+		{CheckRestore, "restores", x.checkRestores},
 		{CheckRecovery, "faults", x.checkCompletion},
 	} {
-		if check.name == CheckSends && !history.Header.HasSends {
+		if check.name == CheckSends && !history.Header.HasSends || check.name == CheckRestore && !x.hasRestore() {
 			continue
 		}
 		result := &CheckResult{Name: check.name, Subject: check.subject}

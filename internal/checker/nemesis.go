@@ -63,7 +63,7 @@ func GetFaultNames() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return names
+	return append(names, faultRestore)
 }
 
 // injection is one occurrence of a fault.
@@ -103,13 +103,19 @@ func (i *injection) injectFault(ctx context.Context, kind faultKind) error {
 	if err == nil && !kind.isBackground {
 		err = i.waitForRecovery(ctx)
 	}
-	fault.Detail, fault.End = strings.Join(i.details, "; "), i.recorder.getElapsed()
-	appendRecord(i.recorder, &i.recorder.history.Faults, fault)
-	i.printLine("%6.1f s to %5.1f s  %-16s  %s", fault.Start.Seconds(), fault.End.Seconds(), fault.Name, fault.Detail)
+	fault.Detail = strings.Join(i.details, "; ")
+	i.recordFault(fault)
 	if err != nil {
 		return fmt.Errorf("fault %s (%s): %w", fault.Name, fault.Detail, err)
 	}
 	return nil
+}
+
+// recordFault records a fault that has just ended.
+func (r *runner) recordFault(fault *Fault) {
+	fault.End = r.recorder.getElapsed()
+	appendRecord(r.recorder, &r.recorder.history.Faults, fault)
+	r.printLine("%6.1f s to %5.1f s  %-16s  %s", fault.Start.Seconds(), fault.End.Seconds(), fault.Name, fault.Detail)
 }
 
 func (r *runner) waitForRecovery(ctx context.Context) error {

@@ -124,6 +124,8 @@ func Run(ctx context.Context, options Options) (*History, error) {
 	r.cluster.KillAll()
 	if err = errors.Join(err, r.recordGatewayCalls()); err != nil {
 		r.addFinding(CheckRecovery, err.Error())
+	} else if slices.Contains(r.Faults, faultRestore) {
+		r.runRestores(ctx)
 	}
 	return r.recorder.copyHistory(), nil
 }

@@ -28,6 +28,8 @@ type RestoreOptions struct {
 	Partitions []RestoredPartition
 	// UnixNanos dates the versions that only the partitions know.
 	UnixNanos int64
+	// KeepTokens keeps the credentials, although one may have been revoked since.
+	KeepTokens bool
 }
 
 // RestoreState prepares a backed-up state for a new cluster, offline. The
@@ -57,6 +59,10 @@ func RestoreState(options RestoreOptions) error {
 	}
 	for _, module := range m.catalog.Modules {
 		m.resumeNewestActivation(module, options.Partitions)
+	}
+	// The first leader records the new nodes.
+	if m.catalog.Topology = nil; !options.KeepTokens {
+		m.catalog.Credentials = nil
 	}
 	m.state.Catalog = wire.Marshal(m.catalog)
 	m.store.Set(stateKey, wire.Marshal(m.state))

@@ -62,7 +62,13 @@ func (i *instance) reportFault(err error) {
 }
 
 func (i *instance) run(ctx context.Context) (err error) {
-	i.faults, i.runtime = make(chan error, 1), systemloop.New()
+	i.faults = make(chan error, 1)
+	stopWatching, err := i.watchForSuccessor(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopWatching()
+	i.runtime = systemloop.New()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{Limits: storage.Limits{LogBytes: i.config.LogBytes}, Disk: i.disk, Runtime: i.runtime, Logger: i.logger, OnFault: i.reportFault}); err != nil {
 		i.runtime.Stop()

@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+type backupRestoreCommand struct {
+	Directory string `arg:"" help:"New directory that receives the configs and data directories."`
+	backupLocationFlags
+	Name          string    `placeholder:"NAME" help:"The backup; by default the newest complete one."`
+	Archive       string    `required:"" placeholder:"URL" help:"The old cluster's archive, which the new one continues."`
+	ArchiveKeys   string    `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
+	Until         time.Time `xor:"end" placeholder:"TIME" help:"Roll forward only to this RFC 3339 time."`
+	NoRollForward bool      `xor:"end" help:"Restore the backup alone, and discard what the archive has after it."`
+	KeepTokens    bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
+
+	NodeURL       []string `xor:"target" placeholder:"URL" help:"URLs of the new nodes n1, n2 and so on."`
+	DevGatewayDir string   `xor:"target" placeholder:"DIR" help:"Write a directory for 'quorate dev' whose gateway stub continues the old stub's DIR."`
+	DryRun        bool     `xor:"target" help:"Verify the backup, roll it forward and print the report, but write no cluster."`
+	Replicas      *int     `placeholder:"${replicas}" help:"Replicas of each partition; by default at most the number of nodes."`
+	Nodes         int      `default:"${nodes}" help:"With --dev-gateway-dir, the number of nodes."`
+	BasePort      int      `default:"${base_port}" help:"With --dev-gateway-dir, the port of n1."`
+}
+
+func (c *backupRestoreCommand) Run(ctx context.Context) error {
+	if len(c.NodeURL) == 0 && c.DevGatewayDir == "" && !c.DryRun {
+		return newUsageError("expected one of --node-url, --dev-gateway-dir and --dry-run")
+	}
+	return c.useStore(ctx, func(store *blobstore.Store) error {
+		manifest, err := backup.ReadManifest(ctx, store, c.Name)
+		if err != nil {
+			return err
+		}
+		options := daemon.RestoreOptions{
+			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
+			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, Gateways: manifest.Cluster.Gateways},
+			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
+		}
+		err = c.restoreCluster(ctx, options)
+		if errors.Is(err, backup.ErrArchive) || errors.Is(err, backup.ErrNoConsistentCut) {
+			err = fmt.Errorf("%w; check --archive, or restore less history with --until or --no-roll-forward", err)
+		}
+		return err
+	})
+}
+
+func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemon.RestoreOptions) error {
+	dev := localcluster.Restoration{NodeCount: c.Nodes, BasePort: c.BasePort, GatewayDirectory: c.DevGatewayDir}
+	if c.DevGatewayDir != "" {
+		if err := dev.ConfigureCluster(&options.Cluster); err != nil {
+			return err
+		}
+	}
+	if err := copyPositive("replicas", c.Replicas, &options.Cluster.ReplicaCount); err != nil {
+		return err
+	}
+	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
+	created, report, err := daemon.RestoreCluster(ctx, options)
+	if err != nil {
+		return err
+	}
+	if err := printRestoreReport(report); err != nil || c.DryRun {
+		return err
+	}
+	reportPath := filepath.Join(c.Directory, backup.ReportFileName)
+	if err := localcluster.WriteJSONFile(reportPath, report); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote %s. Effects are under reconciliation until 'quorate effects end-reconciliation'.\n", reportPath)
+	if c.DevGatewayDir == "" {
+		return writeClusterFile(c.Directory, created, "")
+	}
+	fmt.Printf("Start the cluster with: quorate dev --data-dir %s\n", c.Directory)
+	return dev.WriteFiles(c.Directory, created.Token)
+}
+
+func printRestoreReport(report *backup.Report) error {
+	fmt.Printf("Backup %s of cluster %s\n", report.Backup, report.ClusterID)
+	rows := newTable("PARTITION", "EPOCH", "LAST INDEX", "TREE SIZE", "ROLLED FORWARD", "DISCARDED", "IN FLIGHT", "LOST AFTER")
+	for _, kept := range report.Partitions {
+		rows.addRow(kept.Partition, kept.Epoch, kept.LogIndex, kept.TreeSize, kept.RolledForwardLeafCount, kept.DiscardedLeafCount,
+			kept.PendingAttemptCount, kept.LostAfter.Format(time.RFC3339Nano))
+	}
+	err := rows.Flush()
+	fmt.Printf("Receipts with a log_index above their partition's last index are void. None was issued before %s.\n", report.LostAfter.Format(time.RFC3339Nano))
+	return err
+}

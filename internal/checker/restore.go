@@ -1,0 +1,254 @@
+package checker
+
+// A restore discards acknowledged commands, which every other check forbids. It
+// therefore runs last, on a cluster of its own, and through the command line.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+const (
+	faultRestore = "restore"
+	// CheckRestore is the check of faultRestore.
+	CheckRestore = "restore"
+
+	restoreKeyRetention = 4 * time.Second
+)
+
+// restoreRun holds a cluster through a series of restores. The gateway stub outlives them.
+type restoreRun struct {
+	*runner
+	directory string
+	// original owns the stub and the first nodes.
+	original *localcluster.Cluster
+	archive  config.Archive
+	ports    []*localcluster.PortReservation
+
+	// These describe the current cluster.
+	clusterFilePath string
+	nodes           []*localcluster.Process
+	client          *client.Client
+
+	claims restoreClaims
+}
+
+func (x *index) hasRestore() bool {
+	return slices.ContainsFunc(x.Faults, func(fault *Fault) bool { return fault.Name == faultRestore }) ||
+		slices.ContainsFunc(x.Findings, func(finding *Violation) bool { return finding.Check == CheckRestore })
+}
+
+// checkRestores only counts. The violations of a restore are findings of the live run.
+func (x *index) checkRestores(result *CheckResult) {
+	for _, fault := range x.Faults {
+		if fault.Name == faultRestore {
+			result.SubjectCount++
+		}
+	}
+}
+
+// runRestores loses the cluster twice: it restores a backup alone, and then one with the archive.
+func (r *runner) runRestores(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, finalStateTimeout)
+	defer cancel()
+	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultRestore)}
+	defer run.close()
+	err := run.setUp(ctx)
+	for round := 0; err == nil && round < 2; round++ {
+		fault := &Fault{Name: faultRestore, Start: r.recorder.getElapsed()}
+		fault.Detail, err = run.loseAndRestore(ctx, round)
+		r.recordFault(fault)
+	}
+	if err != nil {
+		r.addFinding(CheckRestore, err.Error())
+	}
+}
+
+func (r *restoreRun) getPath(name string) string { return filepath.Join(r.directory, name) }
+
+func (r *restoreRun) setUp(ctx context.Context) (err error) {
+	r.original, err = localcluster.Start(ctx, localcluster.Options{
+		Directory: r.getPath("original"), Executable: r.Executable,
+		Gateway: config.Gateway{KeyRetention: config.Duration(restoreKeyRetention), RequestTimeout: config.Duration(time.Second)},
+	})
+	if err != nil {
+		return err
+	}
+	nodeConfig, err := config.LoadNode(r.original.Nodes[0].ConfigPath)
+	if err != nil {
+		return err
+	}
+	r.archive, r.clusterFilePath, r.client = nodeConfig.Archive, r.original.GetClusterFilePath(), r.original.Client
+	for _, node := range r.original.Nodes {
+		r.nodes = append(r.nodes, node.Process)
+	}
+	if _, err := blobstore.AddKey(r.getPath("backup-keys")); err != nil {
+		return err
+	}
+	return errors.Join(r.createEntities(ctx), r.original.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": restoreKeyRetention.Milliseconds()}))
+}
+
+func (r *restoreRun) killNodes() {
+	for _, node := range r.nodes {
+		_ = node.Pause() // All stop at one moment. It fails only for a node that has ended.
+	}
+	for _, node := range r.nodes {
+		node.Kill()
+	}
+}
+
+func (r *restoreRun) close() {
+	if r.original == nil {
+		return
+	}
+	r.killNodes()
+	if r.client != nil {
+		r.client.Close()
+	}
+	r.original.KillAll()
+	_ = r.original.Close() // It only removes cluster.json.
+	for _, ports := range r.ports {
+		ports.Release()
+	}
+}
+
+func (r *restoreRun) runCommand(ctx context.Context, arguments ...string) error {
+	arguments = append(arguments, "--url", r.getPath("backups"), "--key-file", r.getPath("backup-keys"))
+	if output, err := exec.CommandContext(ctx, r.nodes[0].Command[0], arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("quorate %s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return nil
+}
+
+func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail string, err error) {
+	backupTime, err := r.backUpAndLoseCluster(ctx)
+	if err != nil {
+		return "", err
+	}
+	keyExpiry, oldNode, rollsForward := time.Now().Add(restoreKeyRetention), r.nodes[0], round > 0
+	report, err := r.restoreCluster(ctx, r.getPath(fmt.Sprintf("restored-%d", round)), rollsForward)
+	if err != nil {
+		return "", err
+	}
+	sleepFor(ctx, time.Until(keyExpiry))
+	if err := r.startNodes(ctx); err != nil {
+		return "", err
+	}
+	lostCount, err := r.verifyRetries(ctx, report, backupTime)
+	detail = fmt.Sprintf("rolled forward: %t; %d of %d claims lost their receipt", rollsForward, lostCount, len(r.claims.list))
+	if err == nil && lostCount == 0 && !rollsForward {
+		err = errors.New("the backup alone lost no receipt, so the run has not tested a loss")
+	}
+	for _, verify := range []func(context.Context) error{r.resubmitClaims, r.verifyPayouts} {
+		if err == nil {
+			err = verify(ctx)
+		}
+	}
+	if err == nil {
+		err = verifySuperseded(ctx, oldNode)
+	}
+	return detail, err
+}
+
+// backUpAndLoseCluster takes the backup while the gateway is down, and kills every node under load once its outbox is being paid.
+func (r *restoreRun) backUpAndLoseCluster(ctx context.Context) (backupTime time.Time, err error) {
+	if err := r.original.UpdateGatewaySettings(ctx, map[string]any{"down": true}); err != nil {
+		return backupTime, err
+	}
+	firstIndex := len(r.claims.list)
+	stopLoad := r.startLoad(ctx)
+	defer stopLoad()
+	defer r.killNodes()
+	sleepFor(ctx, r.FaultDuration/2)
+	backupTime = time.Now()
+	if err := r.runCommand(ctx, "backup", "create", "--cluster", r.clusterFilePath); err != nil {
+		return backupTime, err
+	}
+	if err := r.original.UpdateGatewaySettings(ctx, map[string]any{"down": false}); err != nil {
+		return backupTime, err
+	}
+	laterIndex := r.claims.getCount()
+	err = retryUntilRecovered(ctx, func() error { return r.checkPaidAround(firstIndex, laterIndex) })
+	sleepFor(ctx, r.FaultDuration)
+	return backupTime, err
+}
+
+func (r *restoreRun) restoreCluster(ctx context.Context, directory string, rollsForward bool) (*backup.Report, error) {
+	ports, err := localcluster.ReservePorts(len(r.nodes))
+	if err != nil {
+		return nil, err
+	}
+	r.ports = append(r.ports, ports)
+	arguments := []string{"backup", "restore", directory, "--archive", r.archive.URL, "--archive-keys", r.archive.KeyFile}
+	for index := range r.nodes {
+		arguments = append(arguments, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", ports.BasePort+index))
+	}
+	if !rollsForward {
+		arguments = append(arguments, "--no-roll-forward")
+	}
+	if err := r.runCommand(ctx, arguments...); err != nil {
+		return nil, err
+	}
+	r.clusterFilePath = filepath.Join(directory, localcluster.ClusterFileName)
+	return backup.ReadReport(directory)
+}
+
+func (r *restoreRun) startNodes(ctx context.Context) error {
+	file, err := client.LoadClusterFile(r.clusterFilePath)
+	if err != nil {
+		return err
+	}
+	r.client.Close()
+	if r.client, err = client.New(file.GetConfig()); err != nil {
+		return err
+	}
+	r.nodes = nil
+	for _, node := range file.Nodes {
+		process := &localcluster.Process{Name: node.ID, Command: node.Command, LogPath: node.DataDirectory + ".log"}
+		if r.nodes = append(r.nodes, process); err == nil {
+			err = process.Start()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return retryUntilRecovered(ctx, func() error {
+		status, err := r.client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, partition := range status.Partitions {
+			if !partition.Serving {
+				return fmt.Errorf("restored partition %d does not serve: %s%s", partition.ID, partition.Error, partition.HaltReason)
+			}
+		}
+		return nil
+	})
+}
+
+// verifySuperseded starts a node of the lost cluster, with its old disk, and expects it to stop.
+func verifySuperseded(ctx context.Context, oldNode *localcluster.Process) error {
+	if err := oldNode.Start(); err != nil {
+		return err
+	}
+	defer oldNode.Kill()
+	return retryUntilRecovered(ctx, func() error {
+		if oldNode.IsRunning() || !strings.Contains(oldNode.ReadLogTail(), daemon.ErrSuperseded.Error()) {
+			return fmt.Errorf("node %s of the old cluster has not stopped as superseded: %s", oldNode.Name, oldNode.ReadLogTail())
+		}
+		return nil
+	})
+}
