@@ -78,6 +78,7 @@ func (r *Replica) tickMember() {
 func (r *Replica) tickFollower(m *member) {
 	e := &m.election
 	r.tickDownload(m)
+	r.armFastTimeout(m)
 	e.silentTicks++
 	e.retryTicks--
 	leaseTicks := leaderLeaseTicks
@@ -119,12 +120,17 @@ func (r *Replica) suspectNode(node group.NodeID) {
 		return
 	}
 	stepSuspectLeader.Record()
-	m.election.suspectedTicks = suspicionTicks
-	m.election.silentTicks = max(m.election.silentTicks, leaderLeaseTicks)
-	r.forgetLeader(m)
+	r.expireLease(m)
 	if r.isFitToLead() {
 		r.scheduleCampaign(m)
 	}
+}
+
+// expireLease makes this follower grant votes before leaderLeaseTicks have passed.
+func (r *Replica) expireLease(m *member) {
+	m.election.suspectedTicks = suspicionTicks
+	m.election.silentTicks = max(m.election.silentTicks, leaderLeaseTicks)
+	r.forgetLeader(m)
 }
 
 // announceResignation spares the followers their timeout when a leader that can

@@ -127,10 +127,10 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		if isCurrent && !r.verifyPrefix(m, message.GetIndex(), message.GetLogTerm()) {
 			return
 		}
-		m.election.recordContact(isCurrent)
+		r.recordLeaderContact(m, isCurrent)
 	case raftpb.MsgHeartbeat:
 		m.lastAckIndex = 0
-		m.election.recordContact(isCurrent)
+		r.recordLeaderContact(m, isCurrent)
 	case raftpb.MsgVote:
 		m.election.recordVoteRequest(message.GetTerm() > m.term)
 	case raftpb.MsgTimeoutNow:

@@ -122,6 +122,7 @@ type Replica struct {
 	proposal   *proposal
 	writes     []*pendingWrite
 	fitness    fitness
+	detector   detector
 	applyProbe applyProbe
 	queueReady func()
 }
@@ -238,6 +239,7 @@ func (r *Replica) fail(err error) {
 
 func (r *Replica) handleTick() {
 	now := r.config.RaftLoop.GetElapsed()
+	r.detector.recordInterval(r.lastTickTime, now)
 	isLate := now-r.lastTickTime > 2*tickPeriod
 	// After a stall, the peers' messages may still be in the socket buffers.
 	skip := isLate && !r.wasTickLate
