@@ -98,6 +98,7 @@ func (c *call) handleResponse(response *wire.Response) {
 	c.history.attemptCount++
 	attemptCount, isLast := c.history.attemptCount, c.markFinished()
 	c.mutex.Unlock()
+	c.getBudget().recordSuccess(attemptCount)
 	c.observeAttempt(attemptCount, "")
 	if isLast {
 		c.done(newResult(c.client, c.handler, response), nil)
@@ -118,13 +119,22 @@ func (c *call) failAttempt(failure *Error) {
 	if isLast {
 		c.done(nil, history.getFinalError(cause))
 	} else if shouldRetry {
-		var avoided *node
-		if failure.Code == CodeUnavailable || failure.Code == CodeOutcomeUnknown {
-			avoided = c.target
-		}
-		time.AfterFunc(getBackoff(history.attemptCount, failure.Code), func() { c.startAttempt(avoided) })
+		time.AfterFunc(getBackoff(history.attemptCount, failure.Code), func() { c.startRetry(failure.Code) })
 	}
 }
+
+func (c *call) startRetry(previousCode Code) {
+	switch previousCode {
+	case CodeOverloaded:
+		c.getBudget().startRetry(c)
+	case CodeUnavailable, CodeOutcomeUnknown:
+		c.startAttempt(c.target)
+	default:
+		c.startAttempt(nil)
+	}
+}
+
+func (c *call) getBudget() *retryBudget { return &c.client.topology.Load().budgets[c.partition] }
 
 func (c *call) cancel(cause error) {
 	c.mutex.Lock()

@@ -28,7 +28,7 @@ const (
 	maxResponseBytes = 128 << 20
 )
 
-// topology is the cluster's description. Only leaders changes after it is published.
+// topology is the cluster's description. Only leaders and budgets change after it is published.
 type topology struct {
 	catalog   *catalog.Catalog
 	placement placement.Table
@@ -37,6 +37,8 @@ type topology struct {
 	nodesByID map[uint32]*node
 	// leaders holds each partition's leader; 0 if unknown.
 	leaders []atomic.Uint32
+	// budgets is indexed by partition, and shared with earlier topologies.
+	budgets []retryBudget
 }
 
 // refresh is one reload of the topology, shared by the callers that asked before it began.
@@ -173,7 +175,10 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 		leaders:   make([]atomic.Uint32, description.PartitionCount),
 	}
 	if previous := c.topology.Load(); previous != nil {
-		next.catalog = previous.catalog
+		next.catalog, next.budgets = previous.catalog, previous.budgets
+	}
+	if len(next.budgets) < len(next.leaders) {
+		next.budgets = make([]retryBudget, len(next.leaders))
 	}
 	if next.catalog.IsNewer(description.Catalog) {
 		var err error
