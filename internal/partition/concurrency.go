@@ -29,6 +29,13 @@ const (
 	// maxBaseline keeps a commit that was delayed by a fault from disabling the limit.
 	maxBaseline = 250 * time.Millisecond
 
+	// Requests that spend less than 1/loopDelayDivisor of their latency waiting for the
+	// apply loop are slowed by disks or the network. A limit below pipelineCapacity would
+	// then cost throughput and gain no latency, so the load counts as at most ioBoundLoad.
+	loopDelayDivisor = 64
+	pipelineCapacity = maxProposalsInFlight * maxItemsPerEntry
+	ioBoundLoad      = 0.7
+
 	minNormalLimit = 16
 	minBatchLimit  = 2
 )
@@ -62,13 +69,7 @@ func (l *concurrencyLimit) acquireSlot() bool {
 
 // getLoad returns the period's mean latency over target.
 func (l *concurrencyLimit) getLoad(target time.Duration) float64 {
-	switch {
-	case l.resultCount > 0:
-		return float64(l.totalLatency+1) / float64(l.resultCount) / float64(target)
-	case l.pendingCount.Load() > 0:
-		return math.Inf(1)
-	}
-	return 0
+	return float64(l.totalLatency) / float64(max(l.resultCount, 1)) / float64(target)
 }
 
 // endPeriod moves the limit toward the concurrency at which load would be 1.
@@ -78,9 +79,15 @@ func (l *concurrencyLimit) endPeriod(duration time.Duration, load float64, minLi
 	if load > 0 {
 		idealCount = int64(math.Ceil(float64(l.totalLatency) / float64(duration) / load))
 	}
+	// Without any result there is no throughput to measure, so the limit is what is pending.
+	pendingCount := l.pendingCount.Load()
+	isStalled := l.resultCount == 0 && pendingCount > 0
+	if isStalled {
+		idealCount = max(maxCount, pendingCount)
+	}
 	l.resultCount, l.totalLatency = 0, 0
 	l.transitionCount++
-	if isOverloaded := load > 1 || hasRefused; isOverloaded == (maxCount > 0) {
+	if isOverloaded := load > 1 || hasRefused || isStalled; isOverloaded == (maxCount > 0) {
 		l.transitionCount = 0
 	}
 	switch {
@@ -105,6 +112,8 @@ func (l *concurrencyLimit) removeLimit() {
 type concurrencyLimits struct {
 	normal, batch concurrencyLimit
 	periodStart   time.Duration
+	// totalLoopDelay sums, over the period, the time from each request's arrival to its dispatch.
+	totalLoopDelay time.Duration
 	// minCommitTimes covers the current and the previous baselinePeriod; 0 if it had no commit.
 	minCommitTimes [2]time.Duration
 	baselineStart  time.Duration
@@ -141,12 +150,17 @@ func (l *concurrencyLimits) updateLimits(now time.Duration) {
 		baseline = min(baseline, previous)
 	}
 	target := 2*baseline + targetQueueDelay
-	batchLoad := l.batch.getLoad(target)
+	normalLoad, batchLoad := l.normal.getLoad(target), l.batch.getLoad(target)
 	if batchLoad > 0 && l.normal.resultCount > 0 {
 		batchLoad = max(batchLoad, l.normal.getLoad(2*baseline+batchQueueDelay))
 	}
+	totalLatency := l.normal.totalLatency + l.batch.totalLatency
+	if l.totalLoopDelay < totalLatency/loopDelayDivisor && totalLatency < pipelineCapacity*duration {
+		normalLoad, batchLoad = min(normalLoad, ioBoundLoad), min(batchLoad, ioBoundLoad)
+	}
+	l.totalLoopDelay = 0
 	l.batch.endPeriod(duration, batchLoad, minBatchLimit)
-	l.normal.endPeriod(duration, l.normal.getLoad(target), minNormalLimit)
+	l.normal.endPeriod(duration, normalLoad, minNormalLimit)
 }
 
 func (l *concurrencyLimits) removeLimits() {

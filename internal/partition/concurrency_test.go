@@ -47,11 +47,20 @@ func TestSustainedOverloadIsRefusedBeforeTheApplyLoop(t *testing.T) {
 	c.requireResult(fmt.Sprint(totalCount), c.call(newQuery("get:a/1:a", "a/1")))
 }
 
+func TestSlowerCommitsCauseNoLimitBelowThePipelineCapacity(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	c.offerCommands(1, 100*time.Millisecond)
+	c.groups[0].commitInterval = 32 * time.Millisecond
+	_, immediateCount, _ := c.offerCommands(2, 2*time.Second)
+	require.Zero(t, immediateCount)
+}
+
 func TestLongCommitTimeAloneBeginsNoLimit(t *testing.T) {
 	var limits concurrencyLimits
 	limits.recordCommit(80*time.Millisecond, 0)
 	for period := range time.Duration(limitPeriodCount) {
 		limits.normal.resultCount, limits.normal.totalLatency = 1000, 1000*120*time.Millisecond
+		limits.totalLoopDelay = 1000 * 5 * time.Millisecond
 		limits.updateLimits((period + 1) * limitPeriod)
 	}
 	require.Zero(t, limits.normal.maxCount.Load())
@@ -62,6 +71,7 @@ func TestBatchPriorityIsLimitedWhenItDelaysOtherRequests(t *testing.T) {
 	limits.recordCommit(time.Millisecond, 0)
 	for period := range time.Duration(limitPeriodCount) {
 		limits.normal.resultCount, limits.normal.totalLatency = 100, 100*20*time.Millisecond
+		limits.totalLoopDelay = 1100 * 5 * time.Millisecond
 		limits.batch.resultCount, limits.batch.totalLatency = 1000, 1000*20*time.Millisecond
 		limits.updateLimits((period + 1) * limitPeriod)
 	}

@@ -82,7 +82,9 @@ func (p *Partition) drainInbox() {
 	arrived := p.inbox.arrived
 	p.inbox.arrived = nil
 	p.inbox.mutex.Unlock()
+	now := p.loop.GetElapsed()
 	for _, accepted := range arrived {
+		p.limits.totalLoopDelay += now - accepted.arrival
 		p.unanswered = append(p.unanswered, accepted)
 		p.dispatchRequest(accepted)
 	}
