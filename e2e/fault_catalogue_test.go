@@ -51,6 +51,10 @@ func TestFaultCatalogue(t *testing.T) {
 		{name: "PowerLoss", faults: []string{"power-loss"}},
 		{name: "OldDiskWithLaggingPeers", faults: []string{"rollback-lagging"}},
 		{name: "ImpairedDisks", faults: []string{"slow-disk", "stuck-disk", "stuck-state", "full-disk"}},
+		{
+			name: "DeploymentsSendsAndTimers", faults: []string{"deploy", "kill", "pause", "kill-all"}, dedupRetention: 4 * time.Second,
+			requireEvidence: func(t *testing.T, history *checker.History) { require.Positive(t, history.Header.SentCommandCount) },
+		},
 		{name: "Snapshots", faults: []string{"snapshot", "rollback-state"}},
 		{name: "RestartsDuringRecovery", faults: []string{"restart-rejoin", "restart-cold-start"}},
 		{name: "DedupExpiryAndClocks", faults: []string{"clock", "clock-all", "kill"}, dedupRetention: 4 * time.Second, requireEvidence: requireExpiredRetry},

@@ -171,6 +171,8 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 		return nil, host.Delete(entity, table, key)
 	case "emit":
 		return nil, host.Emit(entity, []byte("payout"), key, nil)
+	case "send", "timer", "cancel":
+		return runSendStep(host.(execution.SendHost), step)
 	case "fail":
 		return nil, errRejected
 	case "version":
