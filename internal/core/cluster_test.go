@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -107,7 +108,7 @@ func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []Result {
 	c.advanceTime(time.Microsecond)
 	partition := c.partitions[id]
 	entry := &corepb.Entry{
-		Version: Version, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
+		Version: version.Supported.Newest, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
 		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items,
 	}
 	partition.elapsed = 0

@@ -17,11 +17,9 @@ import (
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
-
-// Version is the version of the entry semantics and of the stored state.
-const Version = 1
 
 // Config is fixed for the life of a partition.
 type Config struct {
@@ -113,13 +111,13 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 		config:       config,
 		store:        config.Store,
 		appliedIndex: appliedIndex,
-		metadata:     &corepb.Metadata{Version: Version, Archive: &wire.ArchiveState{}},
+		metadata:     &corepb.Metadata{Archive: &wire.ArchiveState{}},
 		channels:     map[group.ID]*corepb.Channel{},
 		entry:        entryState{records: map[string]*corepb.DedupRecord{}},
 	}
 	m.readRecord([]byte{metadataKey}, m.metadata)
-	if m.metadata.Version != Version {
-		return nil, fmt.Errorf("partition state has version %d, expected %d", m.metadata.Version, Version)
+	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
+		return nil, fmt.Errorf("partition state: %w", err)
 	}
 	var positionsErr, treeErr error
 	m.positions, positionsErr = session.Decode(m.store.Get([]byte{positionsKey}))
@@ -171,8 +169,10 @@ func (m *Machine) applyItems(data []byte) {
 		m.recordFault(fmt.Errorf("decode entry %d: %w", m.appliedIndex, err))
 		return
 	}
-	if entry.Version != Version {
-		m.recordFault(fmt.Errorf("entry %d has version %d, expected %d", m.appliedIndex, entry.Version, Version))
+	// The version never falls, even under a leader that has not heard of an upgrade.
+	m.metadata.Version = max(m.metadata.Version, entry.Version)
+	if err := version.CheckSupported(m.metadata.Version); err != nil {
+		m.recordFault(fmt.Errorf("entry %d: %w", m.appliedIndex, err))
 		return
 	}
 	m.recordEntry(ledgerItemsSuffix, data)

@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/topology"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 const (
@@ -131,7 +132,9 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		Placement:      placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}},
 		DedupRetention: config.Duration(options.DedupRetention),
 		Gateways:       options.Gateways,
-		ReplaceAfter:   config.Duration(options.ReplaceAfter),
+
+		ProtocolVersion: version.Supported.Newest,
+		ReplaceAfter:    config.Duration(options.ReplaceAfter),
 	}
 	for index, url := range options.NodeURLs {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})

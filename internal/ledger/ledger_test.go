@@ -21,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/replay"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (p *testPartition) beginEpoch(id uint64) {
 func (p *testPartition) applyItems(items ...*corepb.Item) *core.Applied {
 	p.unixNanos += int64(time.Millisecond)
 	return p.applyEntry(group.Entry{Data: wire.Marshal(&corepb.Entry{
-		Version: core.Version, UnixNanos: p.unixNanos, ElapsedNanos: int64(time.Millisecond), DedupRetentionNanos: int64(time.Second),
+		Version: version.First, UnixNanos: p.unixNanos, ElapsedNanos: int64(time.Millisecond), DedupRetentionNanos: int64(time.Second),
 		Seed: fmt.Append(nil, rand.Uint64()), Items: items,
 	})})
 }

@@ -116,7 +116,7 @@ func (l *leader) proposeEntry() bool {
 	}
 	now, seed := l.loop.GetElapsed(), l.generateSeed()
 	entry := &corepb.Entry{
-		Version:             core.Version,
+		Version:             l.getProtocolVersion(),
 		UnixNanos:           unixNanos,
 		DedupRetentionNanos: int64(l.config.Cluster.DedupRetention),
 		Seed:                seed[:],

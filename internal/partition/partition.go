@@ -46,8 +46,10 @@ type Config struct {
 	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
-	GetLeader   func(group.ID) group.NodeID
-	NewExecutor func(loop.Loop, executor.Outbox) *executor.Executor
+	// GetProtocolVersion returns the cluster's version. If it is nil, that is version.First.
+	GetProtocolVersion func() uint32
+	GetLeader          func(group.ID) group.NodeID
+	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
 	Pacer *Pacer
 	// Archive may be nil; the ledger then stays in Store.
