@@ -81,9 +81,7 @@ func (c *call) markSent() *wire.Request {
 }
 
 func (c *call) handleResponse(response *wire.Response) {
-	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
-		c.client.topology.Load().setLeader(c.partition, response.LeaderNode)
-	}
+	c.client.topology.Load().learnLeader(c.partition, c.target, response)
 	if response.Code != wire.Code_CODE_OK {
 		c.failAttempt(&Error{Code: Code(protocol.FormatCode(response.Code)), Message: response.Message})
 		return

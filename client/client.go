@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // Defaults of Config.
@@ -81,6 +83,8 @@ type Client struct {
 	mutex sync.Mutex
 	// nodes is indexed by URL.
 	nodes map[string]*node
+	// notices holds the newest leader notice of each partition.
+	notices map[int]*wire.LeaderNotice
 	// nextRefresh is the refresh that new callers join; it has not begun.
 	nextRefresh *refresh
 	// refreshMutex is held while a refresh runs.
@@ -106,6 +110,7 @@ func New(config Config) (*Client, error) {
 		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		nodes:      map[string]*node{},
+		notices:    map[int]*wire.LeaderNotice{},
 	}
 	for index, nodeURL := range config.URLs {
 		if err := validateNodeURL(nodeURL); err != nil {

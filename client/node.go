@@ -204,6 +204,7 @@ func (n *node) receiveBatch(stream *batchStream) error {
 		return err
 	}
 	n.client.clock.addSample(n, batch.ServerUnixNanos)
+	defer n.client.handleLeaderNotices(batch.LeaderNotices)
 	protocol.RestoreSessionTokens(batch.Responses)
 	calls := make([]*call, len(batch.Responses))
 	n.mutex.Lock()
@@ -246,11 +247,16 @@ func (n *node) checkSilence() {
 }
 
 func (n *node) expireAttempts() {
-	var expired []*call
 	cutoff := time.Now().Add(-attemptTimeout)
+	n.abandonAttempts("did not answer within "+attemptTimeout.String(), func(pending *call) bool { return pending.attemptStart.Before(cutoff) })
+}
+
+// abandonAttempts ends the sent attempts that shouldAbandon selects, with an unknown outcome.
+func (n *node) abandonAttempts(reason string, shouldAbandon func(*call) bool) {
+	var expired []*call
 	n.mutex.Lock()
 	maps.DeleteFunc(n.sent, func(_ uint64, pending *call) bool {
-		isExpired := pending.attemptStart.Before(cutoff)
+		isExpired := shouldAbandon(pending)
 		if isExpired {
 			expired = append(expired, pending)
 		}
@@ -258,6 +264,6 @@ func (n *node) expireAttempts() {
 	})
 	n.mutex.Unlock()
 	for _, pending := range expired {
-		pending.failAttempt(newError(CodeOutcomeUnknown, "node %s did not answer within %v", n.url, attemptTimeout))
+		pending.failAttempt(newError(CodeOutcomeUnknown, "node %s %s", n.url, reason))
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/clockguard"
@@ -16,17 +17,22 @@ const (
 	gossipInterval = 100 * time.Millisecond
 	// gossipFanOut is how many peers, in turn, get a heartbeat in each interval.
 	gossipFanOut = 8
+	// minorityTimeout is how long past its turn a peer's heartbeat may be missing before the peer counts as unreachable.
+	minorityTimeout = 400 * time.Millisecond
 )
 
 // getGossipLifetime returns how long a peer's heartbeat or clock reading counts.
-func getGossipLifetime(peerCount int) time.Duration {
-	intervalsPerCycle := (peerCount + gossipFanOut - 1) / gossipFanOut
-	return time.Second + 3*time.Duration(intervalsPerCycle)*gossipInterval
+func getGossipLifetime(peerCount int) time.Duration { return time.Second + 3*getGossipCycle(peerCount) }
+
+// getGossipCycle returns the time between two heartbeats to one peer.
+func getGossipCycle(peerCount int) time.Duration {
+	return time.Duration((peerCount+gossipFanOut-1)/gossipFanOut) * gossipInterval
 }
 
 // gossiper exchanges heartbeats with all peers. From them it learns the leaders
 // of other groups, the peers' clocks and the newest catalog. It runs on its loop.
 type gossiper struct {
+	nodeID    group.NodeID
 	loop      loop.Loop
 	network   network.Network
 	directory directory
@@ -36,6 +42,8 @@ type gossiper struct {
 	// onLeaderChange and onTick must not block.
 	onLeaderChange func()
 	onTick         func()
+	// Any goroutine may read leaderTable.
+	leaderTable atomic.Pointer[wire.LeaderTable]
 
 	peers         []*peerState
 	nextPeerIndex int
@@ -75,6 +83,7 @@ func (g *gossiper) sendHeartbeats(peerCount int) {
 			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{Group: uint32(entry.id), Term: status.Term})
 		}
 	}
+	g.publishClaims(g.nodeID, heartbeat.Claims)
 	message := encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_Heartbeat{Heartbeat: heartbeat}})
 	for range peerCount {
 		g.network.Send(g.peers[g.nextPeerIndex].id, network.LaneUrgent, message)
@@ -159,6 +168,7 @@ func (g *gossiper) setHeartbeat(peer *peerState, heartbeat *nodepb.Heartbeat) {
 			entry.claimedLeader.Store(uint32(g.findClaimedLeader(entry)))
 		}
 	}
+	g.publishClaims(peer.id, heartbeat.GetClaims())
 	g.onLeaderChange()
 }
 

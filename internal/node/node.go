@@ -121,9 +121,14 @@ func (n *Node) createGossiper() {
 		},
 	}
 	n.gossiper = &gossiper{
-		loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
-		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onTick: n.updateLeaderEligibility, peers: peers,
+		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
+		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, peers: peers,
 	}
+	n.gossiper.onTick = func() {
+		n.updateLeaderEligibility()
+		n.router.isInMinority.Store(n.gossiper.isInMinority())
+	}
+	n.gossiper.leaderTable.Store(wire.NewLeaderTable(len(n.directory.getPartitions())))
 	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(peers)) })
 }
 

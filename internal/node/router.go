@@ -50,6 +50,8 @@ type router struct {
 	isScanScheduled atomic.Bool
 	heldCount       atomic.Int64
 	heldBytes       atomic.Int64
+	// isInMinority is true while the node hears from too few peers to wait for an election.
+	isInMinority atomic.Bool
 
 	calls []*call
 	// attempts holds the forwarded attempts without a result, by tag. Tags begin
@@ -206,6 +208,8 @@ func (r *router) advance(c *call, now time.Duration) {
 	case now >= c.deadline || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
 		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s did not answer node %s in time", describeGroup(c.group.id), r.nodeID))
+	case leader == 0 && !c.isLocalOnly && c.request.GetDeploy() == nil && r.isInMinority.Load():
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s reaches no majority of the cluster, and no leader of %s", r.nodeID, describeGroup(c.group.id)))
 	case c.isLocalOnly || leader == 0:
 	case !c.isLastAttemptOutstanding:
 		if isNewLeader || now >= c.nextAttemptTime {

@@ -28,6 +28,7 @@ type Backend interface {
 	// Handle calls respond once, from any goroutine, with a Response that the server may modify.
 	Handle(request *wire.Request, respond func(*wire.Response))
 	Describe() *wire.ClusterDescription
+	GetLeaderTable() *wire.LeaderTable
 	// GetCatalog returns nil until the node has a catalog.
 	GetCatalog() *catalog.Catalog
 	// RefreshCatalog asks the control group for its catalog, and calls done on an answer or a timeout.

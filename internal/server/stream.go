@@ -66,6 +66,8 @@ type stream struct {
 	tokenHash []byte
 	// wakeup tells the sender that queue or stopReason has changed.
 	wakeup chan struct{}
+	// sentLeaders is the last table whose notices the sender has sent.
+	sentLeaders *wire.LeaderTable
 
 	mutex sync.Mutex
 	// drained is signalled when queue is emptied.
@@ -221,6 +223,8 @@ func (s *stream) sendBatches(ctx context.Context) error {
 		select {
 		case <-s.wakeup:
 			isHeartbeat = false
+		case <-s.sentLeaders.Replaced:
+			isHeartbeat = true
 		case <-heartbeat.C:
 			isHeartbeat = true
 		case <-ctx.Done():
@@ -240,6 +244,8 @@ func (s *stream) sendResponses(responses []*wire.Response) error {
 			size += estimateSize(responses[count])
 		}
 		batch := &wire.ResponseBatch{Responses: responses[:count], ServerUnixNanos: s.server.backend.GetUnixNanos()}
+		leaders := s.server.backend.GetLeaderTable()
+		batch.LeaderNotices, s.sentLeaders = leaders.ListChanges(s.sentLeaders), leaders
 		protocol.ElideSessionTokens(batch.Responses)
 		if err := s.batches.Send(batch); err != nil || count == len(responses) {
 			return err

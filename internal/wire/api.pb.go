@@ -1877,8 +1877,10 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The node's clock, which clients follow when they stamp command IDs.
 	ServerUnixNanos int64 `protobuf:"varint,2,opt,name=server_unix_nanos,json=serverUnixNanos,proto3" json:"server_unix_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The elections that the node has heard of since its last batch; in the first batch, the newest of each partition.
+	LeaderNotices []*LeaderNotice `protobuf:"bytes,3,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -1925,6 +1927,74 @@ func (x *ResponseBatch) GetServerUnixNanos() int64 {
 	return 0
 }
 
+func (x *ResponseBatch) GetLeaderNotices() []*LeaderNotice {
+	if x != nil {
+		return x.LeaderNotices
+	}
+	return nil
+}
+
+// LeaderNotice replaces any notice of its partition with a lower term.
+type LeaderNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	LeaderNode    uint32                 `protobuf:"varint,2,opt,name=leader_node,json=leaderNode,proto3" json:"leader_node,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderNotice) Reset() {
+	*x = LeaderNotice{}
+	mi := &file_internal_wire_api_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderNotice) ProtoMessage() {}
+
+func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
+func (*LeaderNotice) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *LeaderNotice) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *LeaderNotice) GetLeaderNode() uint32 {
+	if x != nil {
+		return x.LeaderNode
+	}
+	return 0
+}
+
+func (x *LeaderNotice) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1933,7 +2003,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2015,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2028,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
 }
 
 // ClusterDescription lets a client convert requests and send them to leaders.
@@ -1978,7 +2048,7 @@ type ClusterDescription struct {
 
 func (x *ClusterDescription) Reset() {
 	*x = ClusterDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[21]
+	mi := &file_internal_wire_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2060,7 @@ func (x *ClusterDescription) String() string {
 func (*ClusterDescription) ProtoMessage() {}
 
 func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[21]
+	mi := &file_internal_wire_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2073,7 @@ func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterDescription.ProtoReflect.Descriptor instead.
 func (*ClusterDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClusterDescription) GetCatalog() *Catalog {
@@ -2065,7 +2135,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[22]
+	mi := &file_internal_wire_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2147,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[22]
+	mi := &file_internal_wire_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2160,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeDescription) GetId() uint32 {
@@ -2119,7 +2189,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[23]
+	mi := &file_internal_wire_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2201,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[23]
+	mi := &file_internal_wire_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2214,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GroupDescription) GetId() uint32 {
@@ -2324,10 +2394,16 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x0erejected_count\x18\x05 \x01(\x04R\rrejectedCount\x12-\n" +
 	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\"?\n" +
 	"\fRequestBatch\x12/\n" +
-	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"o\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\xb0\x01\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.quorate.v1.ResponseR\tresponses\x12*\n" +
-	"\x11server_unix_nanos\x18\x02 \x01(\x03R\x0fserverUnixNanos\"\x11\n" +
+	"\x11server_unix_nanos\x18\x02 \x01(\x03R\x0fserverUnixNanos\x12?\n" +
+	"\x0eleader_notices\x18\x03 \x03(\v2\x18.quorate.v1.LeaderNoticeR\rleaderNotices\"a\n" +
+	"\fLeaderNotice\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1f\n" +
+	"\vleader_node\x18\x02 \x01(\rR\n" +
+	"leaderNode\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x11\n" +
 	"\x0fDescribeRequest\"\xe5\x03\n" +
 	"\x12ClusterDescription\x12-\n" +
 	"\acatalog\x18\x01 \x01(\v2\x13.quorate.v1.CatalogR\acatalog\x12'\n" +
@@ -2383,7 +2459,7 @@ func file_internal_wire_api_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
@@ -2406,20 +2482,21 @@ var file_internal_wire_api_proto_goTypes = []any{
 	(*SendQueueState)(nil),         // 18: quorate.v1.SendQueueState
 	(*RequestBatch)(nil),           // 19: quorate.v1.RequestBatch
 	(*ResponseBatch)(nil),          // 20: quorate.v1.ResponseBatch
-	(*DescribeRequest)(nil),        // 21: quorate.v1.DescribeRequest
-	(*ClusterDescription)(nil),     // 22: quorate.v1.ClusterDescription
-	(*NodeDescription)(nil),        // 23: quorate.v1.NodeDescription
-	(*GroupDescription)(nil),       // 24: quorate.v1.GroupDescription
-	nil,                            // 25: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	nil,                            // 26: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 27: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 28: quorate.v1.EffectOperation
-	(*AdministrationRequest)(nil),  // 29: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 30: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 31: quorate.v1.EffectList
-	(*OperatorActionList)(nil),     // 32: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 33: quorate.v1.OutboxState
-	(*Catalog)(nil),                // 34: quorate.v1.Catalog
+	(*LeaderNotice)(nil),           // 21: quorate.v1.LeaderNotice
+	(*DescribeRequest)(nil),        // 22: quorate.v1.DescribeRequest
+	(*ClusterDescription)(nil),     // 23: quorate.v1.ClusterDescription
+	(*NodeDescription)(nil),        // 24: quorate.v1.NodeDescription
+	(*GroupDescription)(nil),       // 25: quorate.v1.GroupDescription
+	nil,                            // 26: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	nil,                            // 27: quorate.v1.ClusterDescription.PlacementGroupsEntry
+	(*ListEffectsRequest)(nil),     // 28: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 29: quorate.v1.EffectOperation
+	(*AdministrationRequest)(nil),  // 30: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 31: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 32: quorate.v1.EffectList
+	(*OperatorActionList)(nil),     // 33: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 34: quorate.v1.OutboxState
+	(*Catalog)(nil),                // 35: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2427,42 +2504,43 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
 	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
 	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	27, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	28, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	28, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	29, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
 	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
 	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
 	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
-	29, // 11: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	30, // 12: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	30, // 11: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	31, // 12: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
 	0,  // 13: quorate.v1.Response.code:type_name -> quorate.v1.Code
 	12, // 14: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
 	13, // 15: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
 	14, // 16: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
 	16, // 17: quorate.v1.Response.root:type_name -> quorate.v1.Root
 	17, // 18: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	31, // 19: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	32, // 20: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	32, // 19: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	33, // 20: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
 	15, // 21: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	33, // 22: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	25, // 23: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	34, // 22: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	26, // 23: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
 	18, // 24: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
 	1,  // 25: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
 	11, // 26: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	34, // 27: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	26, // 28: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	23, // 29: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	24, // 30: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	24, // 31: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	21, // 32: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	19, // 33: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	22, // 34: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	20, // 35: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	34, // [34:36] is the sub-list for method output_type
-	32, // [32:34] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	21, // 27: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	35, // 28: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	27, // 29: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	24, // 30: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	25, // 31: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	25, // 32: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	22, // 33: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	19, // 34: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	23, // 35: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	20, // 36: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	35, // [35:37] is the sub-list for method output_type
+	33, // [33:35] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2502,7 +2580,7 @@ func file_internal_wire_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_api_proto_rawDesc), len(file_internal_wire_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

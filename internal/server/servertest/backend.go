@@ -45,6 +45,7 @@ type Node struct {
 	process
 	cluster     *Cluster
 	interceptor atomic.Pointer[Interceptor]
+	leaderTable atomic.Pointer[wire.LeaderTable]
 }
 
 // Intercept passes later requests to interceptor; nil restores Execute.
@@ -85,6 +86,16 @@ func (n *Node) Describe() *wire.ClusterDescription {
 			&wire.GroupDescription{Id: partition, LeaderNode: n.cluster.Leaders[partition].Load(), ReplicaNodes: replicas})
 	}
 	return description
+}
+
+// GetLeaderTable implements server.Backend.
+func (n *Node) GetLeaderTable() *wire.LeaderTable { return n.leaderTable.Load() }
+
+// AnnounceLeader makes this node alone send notice.
+func (n *Node) AnnounceLeader(notice *wire.LeaderNotice) {
+	next := n.GetLeaderTable().CloneTable()
+	next.Notices[notice.Partition] = notice
+	close(n.leaderTable.Swap(next).Replaced)
 }
 
 // GetCatalog implements server.Backend.

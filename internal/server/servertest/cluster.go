@@ -57,6 +57,7 @@ func StartCluster(t testing.TB, nodeCount int) *Cluster {
 		require.NoError(t, err)
 		node := &Node{URL: "http://" + listener.Addr().String(), cluster: cluster}
 		node.Catalog.Store(cluster.Catalog.Load())
+		node.leaderTable.Store(wire.NewLeaderTable(PartitionCount))
 		tokenHash := sha256.Sum256([]byte(Token))
 		node.Credentials = access.NewRegistry(tokenHash[:])
 		node.Credentials.Merge(nil)

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// deposedAttemptTimeout is how long a former leader may take to forward an attempt and answer it.
+const deposedAttemptTimeout = 100 * time.Millisecond
+
+// handleLeaderNotices routes to newly elected leaders. Any node sends the notices,
+// so they arrive even if the former leader is paused or does not know its successor.
+func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
+	if len(notices) == 0 {
+		return
+	}
+	current := c.topology.Load()
+	deposedPartitions := map[*node]map[int]bool{}
+	c.mutex.Lock()
+	for _, notice := range notices {
+		partition := int(notice.Partition)
+		if partition >= len(current.leaders) || notice.Term <= c.notices[partition].GetTerm() {
+			continue
+		}
+		// A response may have changed the route already, so the last notice also names a former leader.
+		for _, formerID := range []uint32{current.leaders[partition].Load(), c.notices[partition].GetLeaderNode()} {
+			if former := current.nodesByID[formerID]; former != nil && formerID != notice.LeaderNode {
+				if deposedPartitions[former] == nil {
+					deposedPartitions[former] = map[int]bool{}
+				}
+				deposedPartitions[former][partition] = true
+			}
+		}
+		c.notices[partition] = notice
+		current.setLeader(partition, notice.LeaderNode)
+	}
+	c.mutex.Unlock()
+	// Without retries, a late answer is better than an unknown outcome. Without direct routing, the node forwards.
+	if c.config.DisableRetries || c.config.DisableDirectRouting {
+		return
+	}
+	noticeTime := time.Now()
+	for former, partitions := range deposedPartitions {
+		abandonAttempts := func(cutoff time.Time) {
+			former.abandonAttempts("no longer leads the partition", func(pending *call) bool {
+				return partitions[pending.partition] && pending.attemptStart.Before(cutoff)
+			})
+		}
+		abandonAttempts(noticeTime.Add(-deposedAttemptTimeout))
+		time.AfterFunc(deposedAttemptTimeout, func() { abandonAttempts(noticeTime) })
+	}
+}
+
+// learnLeader follows the leader that responder names. It ignores a failure
+// from a node other than the known leader, since a deposed one still names itself.
+func (t *topology) learnLeader(partition int, responder *node, response *wire.Response) {
+	if partition >= len(t.leaders) {
+		return
+	}
+	if response.Code != wire.Code_CODE_OK {
+		if known := t.nodesByID[t.leaders[partition].Load()]; known != nil && known != responder && !known.isDown() {
+			return
+		}
+	}
+	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
+		t.setLeader(partition, response.LeaderNode)
+	}
+}
