@@ -46,11 +46,13 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",deployment,failover,overload,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run deployment, failover, overload, outage, stranded or dedup. --rate then defaults to 25000."`
-	Faults         []string      `enum:"kill,pause,cut" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause or cut."`
+	Scenario       string        `enum:",deployment,failover,overload,interference,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run deployment, failover, overload, interference, outage, stranded or dedup. --rate then defaults to 25000."`
+	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
 	OverloadFactor int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
+	LargeClaims    int           `default:"100" help:"interference: claims of 999 lines a second."`
+	DropPercent    float64       `default:"10" help:"outage: share of the gateway's replies that are lost."`
 	QueuedPayouts  int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
 	GatewayRate    int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
 	GatewayLatency time.Duration `default:"200ms" help:"outage: duration of a gateway call."`
@@ -67,9 +69,12 @@ func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) erro
 		return bench.Failover{Rate: rate, Faults: f.Faults, FaultDuration: f.FaultDuration}.Configure(options)
 	case "overload":
 		return bench.Overload{Capacity: rate, Factor: f.OverloadFactor}.Configure(options)
+	case "interference":
+		return bench.Interference{Rate: rate, LargeClaimRate: f.LargeClaims}.Configure(options)
 	case "outage":
 		return bench.Outage{
 			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency, KillInterval: f.KillInterval,
+			DropPercent: f.DropPercent,
 		}.Configure(options)
 	case "stranded":
 		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)

@@ -114,9 +114,28 @@ func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
 	}
 	result.Trials, result.Summary = h.trials, h.summary
 	h.options.ReportProgress("Checking every answer")
-	result.Checks, err = h.run.Verify(ctx, workload.VerifyOptions{CallLogPath: h.ClusterFile.Gateway.CallLog, PayoutsPaused: h.options.PayoutsPaused})
+	result.Checks, err = h.run.Verify(ctx, h.getVerifyOptions())
 	result.ChecksPassed = err == nil
 	return result, err
+}
+
+func (h *Harness) getVerifyOptions() workload.VerifyOptions {
+	return workload.VerifyOptions{CallLogPath: h.ClusterFile.Gateway.CallLog, PayoutsPaused: h.options.PayoutsPaused}
+}
+
+// openBackend returns a Backend with a client of its own.
+func (h *Harness) openBackend(ctx context.Context, disableRetries bool) (backend workload.Backend, closeClient func(), err error) {
+	clientConfig := h.ClusterFile.GetConfig()
+	clientConfig.MaxInFlight, clientConfig.DisableRetries = maxInFlight, disableRetries
+	opened, err := client.New(clientConfig)
+	if err != nil {
+		return nil, nil, err
+	}
+	if backend, err = workload.NewClusterBackend(ctx, opened); err != nil {
+		opened.Close()
+		return nil, nil, err
+	}
+	return backend, opened.Close, nil
 }
 
 func (h *Harness) setUpWorkload(ctx context.Context) (err error) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -15,13 +16,19 @@ import (
 // Each fault has a trial of three periods: normal, the fault, and the node's return.
 type Failover struct {
 	Rate int
-	// Faults are "kill", "pause" or "cut". With "cut", all traffic between nodes passes through proxies in this process.
+	// Faults are "kill", "pause", "cut", "restart" or "slow". With "cut", all traffic between nodes passes through proxies in this process.
 	Faults        []string
 	FaultDuration time.Duration
 }
 
 // hotPartition holds the provider with the most claims.
 const hotPartition = 0
+
+// A slow node runs for slowRunDuration after each slowPauseDuration, which is too short to cause an election.
+const (
+	slowPauseDuration = 80 * time.Millisecond
+	slowRunDuration   = 20 * time.Millisecond
+)
 
 type failoverSummary struct {
 	OfferedRate int              `json:"offered_per_second"`
@@ -36,6 +43,8 @@ type failoverResult struct {
 	Normal     failoverPeriod `json:"normal"`
 	Failed     failoverPeriod `json:"failed"`
 	Returned   failoverPeriod `json:"returned"`
+	// FailedAttemptCounts counts the attempts that the client repeated, by code.
+	FailedAttemptCounts map[client.Code]int `json:"failed_attempts"`
 }
 
 type failoverPeriod struct {
@@ -98,6 +107,7 @@ func (s Failover) runFault(ctx context.Context, h *Harness, result *failoverResu
 	if err != nil {
 		return nil, err
 	}
+	result.FailedAttemptCounts = trial.FailedAttemptCounts
 	summarizePeriod := func(period interval) failoverPeriod {
 		return failoverPeriod{convertToMilliseconds(events.findLongestGap(period, result.Partitions)), events.summarizeUnaffected(period, result.Partitions)}
 	}
@@ -128,6 +138,11 @@ func (h *Harness) startFault(node *localcluster.Node, fault string) (endFault fu
 	case "kill":
 		node.Kill()
 		return node.Start, nil
+	case "restart":
+		node.Stop()
+		return node.Start, nil
+	case "slow":
+		return slowDownNode(node), nil
 	case "pause":
 		return node.Resume, node.Pause()
 	case "cut":
@@ -139,15 +154,33 @@ func (h *Harness) startFault(node *localcluster.Node, fault string) (endFault fu
 		}
 		return func() error { return setLinks(localcluster.LinkOpen) }, setLinks(localcluster.LinkStalled)
 	}
-	return nil, fmt.Errorf("fault is %q, expected kill, pause or cut", fault)
+	return nil, fmt.Errorf("fault is %q, expected kill, pause, cut, restart or slow", fault)
+}
+
+func slowDownNode(node *localcluster.Node) (endFault func() error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() {
+		var err error
+		for ; err == nil && ctx.Err() == nil; time.Sleep(slowRunDuration) {
+			err = node.Pause()
+			time.Sleep(slowPauseDuration)
+			err = errors.Join(err, node.Resume())
+		}
+		ended <- err
+	}()
+	return func() error {
+		cancel()
+		return <-ended
+	}
 }
 
 func (s *failoverSummary) writeRows(writeRow rowWriter) {
 	writeRow("Failover", "%d/s offered; each triple is normal / during the fault / after the node's return", s.OfferedRate)
 	for _, result := range s.Faults {
 		normal, failed, returned := result.Normal, result.Failed, result.Returned
-		writeRow(result.Fault, "%s led %d partitions: their longest gap %.0f / %.0f / %.0f ms",
-			result.Node, len(result.Partitions), normal.LongestGap, failed.LongestGap, returned.LongestGap)
+		writeRow(result.Fault, "%s led %d partitions: their longest gap %.0f / %.0f / %.0f ms; failed attempts %s",
+			result.Node, len(result.Partitions), normal.LongestGap, failed.LongestGap, returned.LongestGap, formatCodeCounts(result.FailedAttemptCounts))
 		writeRow("", "p99 of commands that touch none of them %.1f / %.1f / %.1f ms (%.2fx during the fault)",
 			normal.Unaffected.P99, failed.Unaffected.P99, returned.Unaffected.P99, computeRatio(failed.Unaffected.P99, normal.Unaffected.P99))
 	}

@@ -12,12 +12,9 @@ import (
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
-const (
-	droppedResponsePercent = 10
-	// pauseIntervalCount is the length of the pause in kill intervals. By
-	// default it outlasts the timeout of the calls that the node has in flight.
-	pauseIntervalCount = 3
-)
+// pauseIntervalCount is the length of the pause in kill intervals. By
+// default it outlasts the timeout of the calls that the node has in flight.
+const pauseIntervalCount = 3
 
 // Outage queues payouts while the gateway is down, and then drains them while
 // replies are dropped, a leader is killed at each interval and one is paused.
@@ -27,6 +24,8 @@ type Outage struct {
 	GatewayRate    int
 	GatewayLatency time.Duration
 	KillInterval   time.Duration
+	// DropPercent is the share of the gateway's replies that are lost.
+	DropPercent float64
 }
 
 type outageSummary struct {
@@ -47,6 +46,9 @@ type outageSummary struct {
 func (s Outage) Configure(options *Options) error {
 	options.Scenario = s.runTrials
 	options.LocalCluster.Gateway.RequestsPerSecond = s.GatewayRate
+	if !(s.DropPercent >= 0 && s.DropPercent < 100) {
+		return fmt.Errorf("drop percent is %v, expected at least 0 and below 100", s.DropPercent)
+	}
 	if options.PayoutsPaused {
 		return errors.New("the scenario delivers payouts, so they cannot be paused")
 	}
@@ -58,7 +60,7 @@ func (s Outage) runTrials(ctx context.Context, h *Harness) (trial *Trial, err er
 	summary := &outageSummary{GatewayRate: s.GatewayRate, CallCounts: map[gatewaystub.Outcome]int{}}
 	h.summary = summary
 	if err := h.LocalCluster.UpdateGatewaySettings(ctx, map[string]any{
-		"down": true, "drop_response_percent": droppedResponsePercent,
+		"down": true, "drop_response_percent": s.DropPercent,
 		"latency_ms": convertToMilliseconds(s.GatewayLatency), "requests_per_second": s.GatewayRate,
 	}); err != nil {
 		return nil, err

@@ -147,16 +147,12 @@ func (s Overload) Configure(options *Options) error {
 }
 
 func (s Overload) runTrials(ctx context.Context, h *Harness, backend *deferringBackend) (*Trial, error) {
-	clientConfig := h.ClusterFile.GetConfig()
-	clientConfig.MaxInFlight, clientConfig.DisableRetries = maxInFlight, true
-	singleAttemptClient, err := client.New(clientConfig)
+	singleAttempt, closeClient, err := h.openBackend(ctx, true)
 	if err != nil {
 		return nil, err
 	}
-	defer singleAttemptClient.Close()
-	if backend.singleAttempt, err = workload.NewClusterBackend(ctx, singleAttemptClient); err != nil {
-		return nil, err
-	}
+	defer closeClient()
+	backend.singleAttempt = singleAttempt
 	summary := &overloadSummary{OfferedRate: s.Capacity * s.Factor}
 	if summary.Peak, err = h.RunTrial(ctx, TrialOptions{Rate: s.Capacity}); err != nil {
 		return nil, err

@@ -36,6 +36,8 @@ type TrialOptions struct {
 	Duration time.Duration
 	// ContinuesLoad starts at once: without a warmup, and without waiting for earlier payouts.
 	ContinuesLoad bool
+	// KeepsBacklog starts the warmup without waiting for earlier payouts.
+	KeepsBacklog bool
 	// Observe, if set, receives every completion, from any goroutine. It must not block.
 	Observe func(workload.Completion)
 	// RunConcurrently, if set, is called at the start of the measured period, or once ctx has ended.
@@ -86,8 +88,10 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 	warmup, duration := h.options.Warmup, cmp.Or(options.Duration, h.options.Duration)
 	if options.ContinuesLoad {
 		warmup = 0
-	} else if err := h.waitForPayouts(ctx); err != nil {
-		return nil, err
+	} else if !options.KeepsBacklog {
+		if err := h.waitForPayouts(ctx); err != nil {
+			return nil, err
+		}
 	}
 	h.takeFailedAttemptCounts()
 	trial := &Trial{OfferedRate: options.Rate, DurationSeconds: duration.Seconds()}

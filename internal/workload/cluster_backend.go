@@ -76,7 +76,16 @@ func (b *clusterBackend) Send(ctx context.Context, request Request, done func(An
 		b.client.QueryAsync(ctx, client.Query{Module: ModuleName, Name: request.Handler, Request: request.Body}, convertResult)
 		return
 	}
-	b.client.SubmitAsync(ctx, client.Command{ID: request.ID, Module: ModuleName, Name: request.Handler, Request: request.Body}, convertResult)
+	command := client.Command{ID: request.ID, Module: ModuleName, Name: request.Handler, Request: request.Body}
+	command.BatchPriority = ctx.Value(batchPriorityKey{}) != nil
+	b.client.SubmitAsync(ctx, command, convertResult)
+}
+
+type batchPriorityKey struct{}
+
+// WithBatchPriority returns a context under which a cluster's Backend sends commands with batch priority.
+func WithBatchPriority(ctx context.Context) context.Context {
+	return context.WithValue(ctx, batchPriorityKey{}, true)
 }
 
 // VerifyProof implements Backend.
