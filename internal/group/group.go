@@ -56,6 +56,8 @@ type Status struct {
 	HandingOver bool
 	// Voters are the machines that hold a vote, in ascending order.
 	Voters []NodeID
+	// ReplacingVoter is true while the machine that Voters no longer lists still counts toward a quorum.
+	ReplacingVoter bool
 	// CurrentNodes are the voters whose replica is running and current. Only the leader knows them.
 	CurrentNodes []NodeID
 }
@@ -72,6 +74,13 @@ type Application interface {
 	Apply(entry Entry) error
 	// UpdateStatus reports each change of Status, in order with Apply.
 	UpdateStatus(status Status)
+}
+
+// VoterGate is an Application that must prepare for each replacement of a machine.
+type VoterGate interface {
+	// MayChangeVoters reports whether the leader may make nextVoters, in ascending
+	// order, the voters. It is safe for concurrent use, and is asked until it agrees.
+	MayChangeVoters(nextVoters []NodeID) bool
 }
 
 // Replica is what an Application may ask of its replica, from the apply loop.

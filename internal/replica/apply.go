@@ -54,7 +54,7 @@ func (r *Replica) ConfirmRead(done func(confirmed bool)) {
 // Rebuild implements group.Replica. The data stays on disk until other replicas
 // have proved that they can replace it, so a group never deletes its last copy.
 func (r *Replica) Rebuild(reason string) {
-	if len(r.config.Nodes) == 1 {
+	if len(r.config.Nodes) == 1 || len(r.GetStatus().Voters) == 1 {
 		r.applier.fail(errors.New("the only replica cannot be rebuilt: " + reason))
 		return
 	}

@@ -47,9 +47,11 @@ func getRound(ballot uint64) uint64 { return ballot >> roundShift }
 
 func getEpochID(ballot uint64) uint64 { return ballot >> epochShift }
 
-// proposal is one attempt at a cold start. Its slices follow the order of Config.Nodes.
+// proposal is one attempt at a cold start. Its slices follow the order of Replica.nodes.
 type proposal struct {
 	ballot uint64
+	// configuration names the machines. One that knows a later configuration with other machines refuses.
+	configuration *replicapb.Configuration
 	// raftIDs holds each polled ID, replaced by the fresh one when it reports; 0 if the machine takes no part.
 	raftIDs     []uint64
 	polledIDs   []uint64
@@ -62,8 +64,8 @@ type proposal struct {
 }
 
 func (r *Replica) beginProposal() {
-	count := len(r.config.Nodes)
-	p := &proposal{polledIDs: make([]uint64, count), inventories: make([]*replicapb.Inventory, count)}
+	count := len(r.nodes)
+	p := &proposal{configuration: r.metadata.Configuration, polledIDs: make([]uint64, count), inventories: make([]*replicapb.Inventory, count)}
 	clockRound := r.config.RaftLoop.GetUnixNanos()/1e9 - roundOriginSeconds
 	round := uint64(min(max(clockRound, 1), maxClockRound))
 	for index, reply := range r.poll.replies {
@@ -86,7 +88,7 @@ func (r *Replica) sendProposal(p *proposal) {
 		switch {
 		case raftID == 0:
 		case p.isConfirmed == nil:
-			r.send(p.polledIDs[index], network.LaneUrgent, &replicapb.Envelope{Prepare: &replicapb.Prepare{Ballot: p.ballot, Nodes: r.getSortedNodes()}})
+			r.send(p.polledIDs[index], network.LaneUrgent, &replicapb.Envelope{Prepare: &replicapb.Prepare{Ballot: p.ballot, Known: p.configuration}})
 		default:
 			r.send(raftID, network.LaneUrgent, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
 		}
@@ -122,8 +124,8 @@ func (r *Replica) abortProposal(p *proposal) {
 }
 
 func (r *Replica) handleReport(from uint64, report *replicapb.Report) {
-	p, index := r.proposal, slices.Index(r.config.Nodes, getNodeID(from))
-	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil {
+	p, index := r.proposal, slices.Index(r.nodes, getNodeID(from))
+	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil || index < 0 {
 		return
 	}
 	p.raftIDs[index], p.inventories[index] = from, report.Inventory
@@ -170,21 +172,26 @@ func (r *Replica) handleConfirmation(from, ballot uint64) {
 	}
 }
 
-// decideEpoch chooses the most advanced log; among equals, the first of Config.Nodes.
+// decideEpoch chooses the most advanced log; among equals, the first of r.nodes. A replacement in progress continues.
 func (r *Replica) decideEpoch(p *proposal) *replicapb.Begin {
 	best := slices.MaxFunc(p.inventories, func(a, b *replicapb.Inventory) int {
 		return cmp.Or(cmp.Compare(a.GetLastTerm(), b.GetLastTerm()), cmp.Compare(a.GetLastIndex(), b.GetLastIndex()))
 	})
 	voters := slices.Clone(p.raftIDs)
-	for index, node := range r.config.Nodes {
+	for index, node := range r.nodes {
 		if voters[index] == 0 {
 			voters[index] = getPlaceholderID(node)
 		}
 	}
+	incoming, outgoing := listHalves(p.configuration)
+	configuration := &replicapb.Configuration{Term: p.ballot, Index: best.LastIndex + 1, Voters: selectMachines(voters, r.nodes, incoming)}
+	if !slices.Equal(incoming, outgoing) {
+		configuration.OutgoingVoters = selectMachines(voters, r.nodes, outgoing)
+	}
 	return &replicapb.Begin{
 		Ballot:        p.ballot,
 		Winner:        p.raftIDs[slices.Index(p.inventories, best)],
-		Configuration: &replicapb.Configuration{Index: best.LastIndex + 1, Voters: voters},
+		Configuration: configuration,
 		Epoch:         &replicapb.EpochRecord{Id: getEpochID(p.ballot), UnixNanos: getLatestClock(p.inventories), Genesis: isGenesis(p.inventories)},
 	}
 }

@@ -37,6 +37,10 @@ func (r *Replica) open(position storage.Position) {
 		r.fail(fmt.Errorf("log metadata has version %d, expected at most %d", r.metadata.Version, formatVersion))
 		return
 	}
+	if r.metadata.Configuration == nil {
+		r.metadata.Configuration = newGenesisConfiguration(r.config.Nodes)
+	}
+	r.updateNodes()
 	loop.PostEvery(r.config.RaftLoop, tickPeriod, func() { r.runGuarded(r.handleTick) })
 	if position.Index == 0 && r.config.Create && r.metadata.Version == 0 {
 		r.createState()

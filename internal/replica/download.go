@@ -115,6 +115,7 @@ func (r *Replica) installSnapshot(m *member, from uint64, position storage.Posit
 	install := d.install
 	d.install = nil
 	r.suspendNode()
+	r.learnConfiguration(d.configuration)
 	r.replaceState(position, func(done func()) { r.config.State.FinishInstall(install, position, done) }, func() {
 		r.logger.Info("installed snapshot", "index", position.Index)
 		if r.member != m {

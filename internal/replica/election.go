@@ -136,16 +136,16 @@ func (r *Replica) expireLease(m *member) {
 // announceResignation spares the followers their timeout when a leader that can
 // still send has stepped down because it receives nothing.
 func (r *Replica) announceResignation(m *member) {
-	for _, voter := range m.configuration.Voters {
+	for _, voter := range listVoters(m.configuration) {
 		r.send(voter, network.LaneUrgent, &replicapb.Envelope{Resignation: &replicapb.Resignation{Term: m.term}})
 	}
 }
 
-// scheduleCampaign campaigns after a delay that follows the order of Config.Nodes.
+// scheduleCampaign campaigns after a delay that follows the order of r.nodes.
 func (r *Replica) scheduleCampaign(m *member) {
 	e := &m.election
-	rank := slices.Index(r.config.Nodes, r.config.NodeID)
-	if slices.Contains(r.config.Nodes[:rank], e.lastLeader) {
+	rank := max(slices.Index(r.nodes, r.config.NodeID), 0)
+	if slices.Contains(r.nodes[:rank], e.lastLeader) {
 		rank--
 	}
 	delay := disconnectDelay + time.Duration(rank)*campaignStagger + r.getRandomDelay(campaignStagger/5)
@@ -172,6 +172,6 @@ func (r *Replica) campaign(m *member) {
 // canCampaign is false until the log holds the epoch's first entry: only that
 // entry shows that the log extends the one that the cold start chose.
 func (r *Replica) canCampaign(m *member) bool {
-	return !r.fitness.isStopping && m.node != nil && m.isPrefixVerified && isVoter(m.configuration, r.raftID) &&
+	return !r.fitness.isStopping && m.node != nil && m.isPrefixVerified && holdsVote(m.configuration, r.raftID) &&
 		getEpochID(r.config.Log.GetLastPosition().Term) >= m.epoch
 }

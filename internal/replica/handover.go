@@ -109,15 +109,18 @@ func (r *Replica) checkDisk() {
 // chooseSuccessor returns the peer that should lead instead of this replica, or nil.
 func (r *Replica) chooseSuccessor(m *member) *peer {
 	f, peers := &r.fitness, m.leadership.peers
-	if !r.isFitToLead() {
+	if isOutgoing := r.isOutgoing(m); isOutgoing || !r.isFitToLead() {
+		var lastResort *peer
 		for _, peer := range peers {
 			if peer.acceptsLeadership && m.isCurrent(peer) {
 				return peer
+			} else if isOutgoing && m.isCurrent(peer) {
+				lastResort = peer
 			}
 		}
-		return nil
+		return lastResort
 	}
-	if r.config.Nodes[0] == r.config.NodeID {
+	if len(r.target) == 0 || r.target[0] == r.config.NodeID {
 		return nil
 	}
 	preferred := peers[0]

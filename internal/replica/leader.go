@@ -25,7 +25,7 @@ type leadership struct {
 	// proposals have been accepted from the application, but not yet by Raft.
 	proposals []*raftpb.Entry
 	reads     readQueue
-	// peers has one element for each other machine, in the order of Config.Nodes.
+	// peers has one element for each other machine, sorted by sortByTarget.
 	peers        []*peer
 	currentNodes []group.NodeID
 	// configurationChangeIndex must be applied before the next change is proposed.
@@ -58,11 +58,7 @@ func (r *Replica) beginLeadership(m *member) {
 	m.leadership = &leadership{currentNodes: []group.NodeID{r.config.NodeID}}
 	m.election = election{generation: m.election.generation + 1}
 	r.abortDownload(m)
-	for _, node := range r.config.Nodes {
-		if node != r.config.NodeID {
-			m.leadership.peers = append(m.leadership.peers, &peer{node: node, silentTicks: currentTicks, laggingTicks: currentTicks})
-		}
-	}
+	r.updatePeers(m)
 }
 
 func (r *Replica) endLeadership() {

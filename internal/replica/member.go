@@ -35,8 +35,9 @@ type member struct {
 	// chosen. Everything that the machine acknowledged under older IDs precedes it.
 	admissionIndex uint64
 	// configuration entries at or below configuration.Index are ignored.
-	configuration *replicapb.Configuration
-	voterNodes    []group.NodeID
+	configuration    *replicapb.Configuration
+	voterNodes       []group.NodeID
+	isReplacingVoter bool
 	// isPrefixVerified is true once the applied entries are known to be a prefix of the leader's log.
 	isPrefixVerified bool
 	isCaughtUp       bool
@@ -61,6 +62,8 @@ func (r *Replica) becomeMember(epoch, term uint64, configuration *replicapb.Conf
 	r.phase, r.promise, r.isNew, r.leaderlessTicks = PhaseMember, nil, false, 0
 	r.member = &member{epoch: epoch, term: term, admissionIndex: configuration.Index}
 	r.member.setConfiguration(configuration)
+	// This supersedes even a later configuration, which can only be from a history that was rolled back.
+	r.recordConfiguration(configuration)
 	r.resetPoll()
 	switch {
 	case r.metadata.DiscardPending:
@@ -201,6 +204,7 @@ func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
 			write.responses = append(write.responses, request.Responses...)
 		}
 	default:
+		r.learnFromEntries(request.Entries)
 		update := storage.Update{Entries: request.Entries}
 		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
 			update.Metadata = r.encodeMetadata()

@@ -40,17 +40,25 @@ func isVoter(c *replicapb.Configuration, raftID uint64) bool {
 	return slices.Contains(c.Voters, raftID)
 }
 
+// holdsVote also accepts the ID of a machine that is being replaced, whose log a joint quorum may need.
+func holdsVote(c *replicapb.Configuration, raftID uint64) bool {
+	return isVoter(c, raftID) || slices.Contains(c.OutgoingVoters, raftID) && findMachine(c.Voters, getNodeID(raftID)) < 0
+}
+
+// listVoters returns the IDs for which holdsVote is true.
+func listVoters(c *replicapb.Configuration) []uint64 {
+	outgoing := slices.DeleteFunc(slices.Clone(c.OutgoingVoters), func(raftID uint64) bool { return findMachine(c.Voters, getNodeID(raftID)) >= 0 })
+	return slices.Concat(c.Voters, outgoing)
+}
+
 func isInConfiguration(c *replicapb.Configuration, raftID uint64) bool {
 	return isVoter(c, raftID) || slices.Contains(c.OutgoingVoters, raftID) || slices.Contains(c.Learners, raftID)
 }
 
 func (m *member) setConfiguration(c *replicapb.Configuration) {
 	m.configuration = c
-	m.voterNodes = make([]group.NodeID, len(c.Voters))
-	for index, raftID := range c.Voters {
-		m.voterNodes[index] = getNodeID(raftID)
-	}
-	slices.Sort(m.voterNodes)
+	incoming, outgoing := listHalves(c)
+	m.voterNodes, m.isReplacingVoter = incoming, !slices.Equal(incoming, outgoing)
 }
 
 // hasRejoined reports whether this ID alone holds the machine's vote, and has dispatched the entry that says so.
@@ -102,11 +110,11 @@ func (r *Replica) changeConfiguration(m *member) {
 	if r.applied.Term != m.term || r.applied.Index < l.configurationChangeIndex {
 		return
 	}
-	change, next := planChange(m)
+	change, next := r.planChange(m)
 	if change == nil {
 		return
 	}
-	next.Index = 0
+	next.Index, next.Term = 0, m.term
 	change.Context = encodeMessage(&replicapb.ConfigurationRecord{Version: formatVersion, Configuration: next})
 	if m.node.ProposeConfChange(change) == nil {
 		r.drainReady(m)
@@ -115,21 +123,32 @@ func (r *Replica) changeConfiguration(m *member) {
 }
 
 // planChange returns a change and the configuration that results, or nil.
-func planChange(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+func (r *Replica) planChange(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	if r.isOutgoing(m) {
+		return nil, nil
+	}
 	if len(m.configuration.OutgoingVoters) > 0 {
 		next := m.configuration.CloneVT()
 		next.OutgoingVoters = nil
 		return &raftpb.ConfChangeV2{}, next
 	}
+	isJoining := false
 	for _, peer := range m.leadership.peers {
-		if peer.joiningID != 0 {
-			return planAddition(m)
+		if peer.joiningID != 0 && !r.mayJoin(m, peer.node) {
+			peer.joiningID = 0
 		}
+		isJoining = isJoining || peer.joiningID != 0
 	}
-	if len(m.configuration.Learners) > 0 {
-		return planPromotion(m)
+	if isJoining {
+		return planAddition(m)
 	}
-	return nil, nil
+	if len(m.configuration.Learners) == 0 {
+		return nil, nil
+	}
+	if change, next := planPromotion(m); change != nil {
+		return change, next
+	}
+	return r.planReplacement(m)
 }
 
 // planAddition adds each joining ID as a learner, in place of its machine's older learner.
@@ -150,26 +169,36 @@ func planAddition(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
 	return enterJointIfSeveral(change, next), next
 }
 
+func (m *member) hasCaughtUp(learner uint64) bool {
+	return getMatchIndex(m.node, learner) >= max(m.configuration.Index, m.commitIndexAtLastTick)
+}
+
 // planPromotion swaps each learner that has caught up for its machine's voter.
 func planPromotion(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
-	requiredIndex := max(m.configuration.Index, m.commitIndexAtLastTick)
-	hasCaughtUp := func(learner uint64) bool { return getMatchIndex(m.node, learner) >= requiredIndex }
-	if !slices.ContainsFunc(m.configuration.Learners, hasCaughtUp) {
+	isPromotable := func(learner uint64) bool {
+		return slices.Contains(m.voterNodes, getNodeID(learner)) && m.hasCaughtUp(learner)
+	}
+	if !slices.ContainsFunc(m.configuration.Learners, isPromotable) {
 		return nil, nil
 	}
 	stepPromoteLearner.Record()
 	change, next := &raftpb.ConfChangeV2{}, m.configuration.CloneVT()
 	for _, learner := range m.configuration.Learners {
-		if index := findMachine(next.Voters, getNodeID(learner)); index >= 0 && hasCaughtUp(learner) {
-			addChange(change, raftpb.ConfChangeRemoveNode, next.Voters[index])
-			addChange(change, raftpb.ConfChangeAddNode, learner)
-			next.Voters[index] = learner
+		if isPromotable(learner) {
+			swapVoter(change, next, findMachine(next.Voters, getNodeID(learner)), learner)
 		}
 	}
-	next.Learners = slices.DeleteFunc(next.Learners, hasCaughtUp)
+	next.Learners = slices.DeleteFunc(next.Learners, isPromotable)
 	next.OutgoingVoters = m.configuration.Voters
-	change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	return change, next
+}
+
+// swapVoter gives learner the vote at index, by joint consensus.
+func swapVoter(change *raftpb.ConfChangeV2, next *replicapb.Configuration, index int, learner uint64) {
+	addChange(change, raftpb.ConfChangeRemoveNode, next.Voters[index])
+	addChange(change, raftpb.ConfChangeAddNode, learner)
+	change.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+	next.Voters[index] = learner
 }
 
 // enterJointIfSeveral follows the Raft library, which makes any change of several IDs joint.
@@ -211,6 +240,7 @@ func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
 		return
 	}
 	next := record.Configuration
+	r.learnConfiguration(next)
 	if !isInConfiguration(next, r.raftID) {
 		r.leaveObsoleteEpoch()
 		return
@@ -223,6 +253,7 @@ func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
 	if m.leadership == nil {
 		return
 	}
+	r.updatePeers(m)
 	for _, peer := range m.leadership.peers {
 		if isInConfiguration(next, peer.joiningID) {
 			r.sendJoinAnswer(m, peer.joiningID)

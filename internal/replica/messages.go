@@ -41,8 +41,7 @@ func (r *Replica) send(to uint64, lane network.Lane, envelope *replicapb.Envelop
 
 func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	envelope := &replicapb.Envelope{}
-	if r.raftID == 0 || envelope.UnmarshalVTUnsafe(payload) != nil ||
-		getNodeID(envelope.From) != from || !slices.Contains(r.config.Nodes, from) {
+	if r.raftID == 0 || envelope.UnmarshalVTUnsafe(payload) != nil || getNodeID(envelope.From) != from {
 		return
 	}
 	m := r.member
@@ -56,6 +55,8 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 		r.handleSnapshotAck(m, envelope.From, envelope.SnapshotAck)
 	case isForMember && envelope.Resignation.GetTerm() == m.term:
 		r.suspectNode(from)
+	case m == nil && envelope.Raft != nil:
+		r.contact = from
 	default:
 		r.handleRecoveryMessage(envelope)
 	}

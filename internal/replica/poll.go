@@ -1,12 +1,13 @@
 package replica
 
 // The poll decides whether a cold start is worth trying. It binds nobody, so
-// safety does not depend on anything in this file except hasQuorum.
+// safety does not depend on anything in this file except hasQuorum and isQuorum.
 
 import (
 	"cmp"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
@@ -28,7 +29,7 @@ const (
 	warningTicks = 300
 )
 
-// poll holds the latest reply of each machine, in the order of Config.Nodes.
+// poll holds the latest reply of each machine, in the order of Replica.nodes.
 type poll struct {
 	nonce   uint64
 	replies []*replicapb.Envelope
@@ -43,23 +44,26 @@ type poll struct {
 func (r *Replica) resetPoll() {
 	p := &r.poll
 	p.nonce, p.readyTicks = r.config.RaftLoop.GetRandom().Uint64(), 0
-	p.replies, p.replyTicks = make([]*replicapb.Envelope, len(r.config.Nodes)), make([]int, len(r.config.Nodes))
+	p.replies, p.replyTicks = make([]*replicapb.Envelope, len(r.nodes)), make([]int, len(r.nodes))
 }
 
 func (r *Replica) tickPoll() {
 	p := &r.poll
-	for index, node := range r.config.Nodes {
+	for index := range r.nodes {
 		if r.tickCount-p.replyTicks[index] > replyLifetimeTicks {
 			p.replies[index] = nil
 		}
-		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Nonce: p.nonce}})
 	}
+	for _, node := range r.listPollTargets() {
+		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Nonce: p.nonce, Known: r.metadata.Configuration}})
+	}
+	r.contact = 0
 	if p.readyTicks++; !r.isColdStartDue() {
 		p.readyTicks = 0
 	}
 	if r.leaderlessTicks%warningTicks == 0 && !slices.ContainsFunc(p.replies, hasLeader) {
 		r.logger.Warn("group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
-			"machine_count", len(r.config.Nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
+			"machine_count", len(r.nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
 	}
 }
 
@@ -70,17 +74,22 @@ func (r *Replica) handlePollReply(envelope *replicapb.Envelope) {
 	if reply.Nonce != p.nonce || reply.Inventory == nil || r.hasLeader() {
 		return
 	}
+	r.learnFromPeer(reply.Known)
 	if r.isObsolete(envelope) {
 		r.leaveObsoleteEpoch()
 		return
 	}
-	index := slices.Index(r.config.Nodes, getNodeID(envelope.From))
+	r.retireIfReplaced(reply)
+	index, rank := slices.Index(r.nodes, getNodeID(envelope.From)), slices.Index(r.nodes, r.config.NodeID)
+	if index < 0 {
+		return
+	}
 	p.replies[index], p.replyTicks[index] = envelope, r.tickCount
-	waitTicks := slices.Index(r.config.Nodes, r.config.NodeID) * proposerStaggerTicks
+	waitTicks := rank * proposerStaggerTicks
 	if slices.Contains(p.replies, nil) {
 		waitTicks += stragglerTicks
 	}
-	if p.readyTicks >= waitTicks && r.tickCount >= p.backoffUntilTick && r.proposal == nil && r.isColdStartDue() {
+	if rank >= 0 && p.readyTicks >= waitTicks && r.tickCount >= p.backoffUntilTick && r.proposal == nil && r.isColdStartDue() {
 		r.beginProposal()
 	}
 }
@@ -128,10 +137,24 @@ func countComplete(inventories []*replicapb.Inventory) (count int) {
 	return count
 }
 
-// hasQuorum reports whether inventories, one or nil for each machine, suffice
-// for a cold start. A committed entry was on a majority of machines, so it is
-// among them if the absent, silent and old machines together are a minority.
+// hasQuorum reports whether inventories, one or nil for each of r.nodes, suffice for a cold start.
 func (r *Replica) hasQuorum(inventories []*replicapb.Inventory) bool {
+	incoming, outgoing := listHalves(r.metadata.Configuration)
+	return r.isQuorum(selectMachines(inventories, r.nodes, incoming)) && r.isQuorum(selectMachines(inventories, r.nodes, outgoing))
+}
+
+// selectMachines returns the elements for selected of values, which has one for each of nodes.
+func selectMachines[T any](values []T, nodes, selected []group.NodeID) []T {
+	subset := make([]T, len(selected))
+	for index, node := range selected {
+		subset[index] = values[slices.Index(nodes, node)]
+	}
+	return subset
+}
+
+// isQuorum judges one half of a configuration. A committed entry was on a majority of its
+// machines, so it is among them if the absent, silent and old machines together are a minority.
+func (r *Replica) isQuorum(inventories []*replicapb.Inventory) bool {
 	majority := len(inventories)/2 + 1
 	completeCount := countComplete(inventories)
 	hasAll := !slices.Contains(inventories, nil)

@@ -5,7 +5,6 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -68,7 +67,7 @@ func (r *Replica) tickRecovery() {
 	}
 	r.tickProposal()
 	switch {
-	case r.isReplacingState || r.phase == PhaseFailed:
+	case r.isReplacingState || r.phase == PhaseFailed || r.isRetired() && r.contact == 0:
 	case r.phase == PhaseFrozen:
 		if r.promise.silentTicks++; r.promise.silentTicks > freezeTicks {
 			r.restartRecovery()
@@ -84,7 +83,10 @@ func (r *Replica) tickRecovery() {
 func (r *Replica) hasLeader() bool { return r.member != nil && r.member.leaderID != 0 }
 
 func (r *Replica) requestRejoin() {
-	for _, node := range r.config.Nodes {
+	if !r.isAssigned() {
+		return
+	}
+	for _, node := range r.listPollTargets() {
 		if node != r.config.NodeID {
 			r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{JoinRequest: &replicapb.JoinRequest{}})
 		}
@@ -98,6 +100,7 @@ func (r *Replica) handleRecoveryMessage(envelope *replicapb.Envelope) {
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:
 		r.handleJoinAnswer(envelope.Epoch, envelope.JoinAnswer)
 	case envelope.Poll != nil && !r.isReplacingState:
+		r.learnFromPeer(envelope.Poll.Known)
 		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{PollReply: r.buildPollReply(envelope.Poll.Nonce)})
 	case envelope.PollReply != nil:
 		r.handlePollReply(envelope)
@@ -122,7 +125,7 @@ func (r *Replica) isFrozenUnder(ballot uint64) bool {
 }
 
 func (r *Replica) getHighestBallot() uint64 {
-	ballot := max(r.metadata.PromisedBallot, r.config.Log.GetLastPosition().Term)
+	ballot := max(r.metadata.PromisedBallot, r.config.Log.GetLastPosition().Term, r.metadata.Configuration.GetTerm())
 	if r.member != nil {
 		ballot = max(ballot, r.member.term)
 	}
@@ -148,22 +151,13 @@ func (r *Replica) buildPollReply(nonce uint64) *replicapb.PollReply {
 		IsFrozen:      r.phase == PhaseFrozen,
 		Inventory:     r.buildInventory(),
 		HighestBallot: r.getHighestBallot(),
+		Known:         r.metadata.Configuration,
 	}
 	if m := r.member; m != nil {
 		reply.Configuration, reply.CanCampaign = m.configuration, r.canCampaign(m)
 		reply.LeaderlessTicks = uint32(r.leaderlessTicks)
 	}
 	return reply
-}
-
-// getSortedNodes returns the group's machines as Prepare lists them.
-func (r *Replica) getSortedNodes() []uint32 {
-	nodes := make([]uint32, len(r.config.Nodes))
-	for index, node := range r.config.Nodes {
-		nodes[index] = uint32(node)
-	}
-	slices.Sort(nodes)
-	return nodes
 }
 
 // handlePrepare freezes the replica and reports its log once the promise is durable.
@@ -174,8 +168,9 @@ func (r *Replica) handlePrepare(envelope *replicapb.Envelope) {
 		r.sendReport(p)
 		return
 	}
+	r.learnFromPeer(envelope.Prepare.Known)
 	if envelope.To != r.raftID || r.hasLeader() || r.isReplacingState ||
-		getRound(ballot) <= getRound(r.getHighestBallot()) || !slices.Equal(envelope.Prepare.Nodes, r.getSortedNodes()) {
+		getRound(ballot) <= getRound(r.getHighestBallot()) || !hasSameMachines(envelope.Prepare.Known, r.metadata.Configuration) {
 		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{Report: &replicapb.Report{Ballot: ballot}})
 		return
 	}
@@ -199,7 +194,7 @@ func (r *Replica) sendReport(p *promise) {
 // handleBegin enters the new epoch. The winner appends its first entry and
 // campaigns; ordinary replication then installs the winner's log on the others.
 func (r *Replica) handleBegin(begin *replicapb.Begin) {
-	if begin.Configuration == nil || begin.Epoch == nil || !isVoter(begin.Configuration, r.raftID) {
+	if begin.Configuration == nil || begin.Epoch == nil || !holdsVote(begin.Configuration, r.raftID) {
 		r.restartRecovery()
 		return
 	}
@@ -209,7 +204,7 @@ func (r *Replica) handleBegin(begin *replicapb.Begin) {
 	}
 	record := &replicapb.ConfigurationRecord{
 		Version: formatVersion, Epoch: begin.Epoch,
-		Configuration: &replicapb.Configuration{Voters: begin.Configuration.Voters},
+		Configuration: &replicapb.Configuration{Term: begin.Ballot, Voters: begin.Configuration.Voters, OutgoingVoters: begin.Configuration.OutgoingVoters},
 	}
 	data, err := proto.Marshal(&raftpb.ConfChangeV2{Context: encodeMessage(record)})
 	if err != nil {
@@ -219,6 +214,7 @@ func (r *Replica) handleBegin(begin *replicapb.Begin) {
 	stepBeginEpoch.Record()
 	r.logger.Info("beginning epoch", "epoch", begin.Epoch.Id, "index", begin.Configuration.Index, "genesis", begin.Epoch.Genesis)
 	entry := &raftpb.Entry{Index: new(begin.Configuration.Index), Term: new(begin.Ballot), Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
+	r.learnConfiguration(begin.Configuration)
 	r.metadata.Incomplete = false
 	r.writeLog(storage.Update{Entries: []*raftpb.Entry{entry}, Metadata: r.encodeMetadata()}, nil)
 	r.becomeMember(begin.Epoch.Id, begin.Ballot, begin.Configuration)
@@ -232,7 +228,7 @@ func (r *Replica) handleBegin(begin *replicapb.Begin) {
 }
 
 func (r *Replica) broadcastBegin(begin *replicapb.Begin) {
-	for _, voter := range begin.Configuration.Voters {
+	for _, voter := range listVoters(begin.Configuration) {
 		r.send(voter, network.LaneUrgent, &replicapb.Envelope{Begin: begin})
 	}
 }

@@ -35,8 +35,10 @@ const (
 type Config struct {
 	Group  group.ID
 	NodeID group.NodeID
-	// Nodes are the group's machines. The first is the preferred leader.
+	// Nodes are the machines with which the group was created; empty if this node does not know them.
 	Nodes []group.NodeID
+	// Target is the initial argument of SetTarget; nil selects Nodes.
+	Target []group.NodeID
 	// Create makes an empty replica a founding member of a new group. It must be
 	// true only until OnCreated is called for the first time in the node's life.
 	Create bool
@@ -76,6 +78,8 @@ const (
 	PhaseFrozen Phase = "frozen"
 	// PhaseMember takes part in Raft.
 	PhaseMember Phase = "member"
+	// PhaseRetired is not assigned to the group and has no data. It only answers polls.
+	PhaseRetired Phase = "retired"
 	// PhaseFailed has stopped after a fault.
 	PhaseFailed Phase = "failed"
 )
@@ -90,6 +94,8 @@ type Details struct {
 	AppliedIndex uint64
 	// Complete is false while the replica counts as absent in a cold start.
 	Complete bool
+	// Required is false if the replica is known to hold no vote.
+	Required bool
 }
 
 // Replica implements group.Replica. Its other exported methods are safe for concurrent use.
@@ -98,11 +104,18 @@ type Replica struct {
 	logger  *slog.Logger
 	applier applier
 	details atomic.Pointer[Details]
+	// voterGate is nil unless the application is one.
+	voterGate group.VoterGate
 
 	// The remaining fields belong to the raft loop.
 	phase    Phase
 	raftID   uint64
 	metadata *replicapb.Metadata
+	target   []group.NodeID
+	// nodes are the machines that vote in metadata.Configuration, sorted by sortByTarget.
+	nodes []group.NodeID
+	// contact has addressed this machine as a member since the last poll, or is 0.
+	contact group.NodeID
 	// isNew is true from the replica's creation by this process until it enters an epoch.
 	isNew bool
 	// isReplacingState is true while the apply loop creates, installs or wipes the state.
@@ -137,7 +150,10 @@ func New(config Config) *Replica {
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group), metadata: &replicapb.Metadata{}}
 	r.applier.initialize(r)
-	r.details.Store(&Details{Phase: PhaseRecovering})
+	if r.target = config.Target; r.target == nil {
+		r.target = config.Nodes
+	}
+	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})
 	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.runGuarded(r.processReady) })
 	return r
 }
@@ -145,6 +161,7 @@ func New(config Config) *Replica {
 // Start restores application and begins recovery. Call it once.
 func (r *Replica) Start(application group.Application) {
 	position := r.config.State.GetApplied()
+	r.voterGate, _ = application.(group.VoterGate)
 	r.config.ApplyLoop.Post(func() { r.applier.application = application })
 	r.post(func() { r.open(position) })
 }
@@ -263,7 +280,7 @@ func (r *Replica) handleTick() {
 func (r *Replica) publishStatus() {
 	var status group.Status
 	if m := r.member; m != nil {
-		status = group.Status{Leader: getNodeID(m.leaderID), Term: m.term, Voters: m.voterNodes}
+		status = group.Status{Leader: getNodeID(m.leaderID), Term: m.term, Voters: m.voterNodes, ReplacingVoter: m.isReplacingVoter}
 		if l := m.leadership; l != nil {
 			status.Leading = r.dispatched.Term == m.term
 			status.HandingOver = l.handover != nil
@@ -282,7 +299,7 @@ func (r *Replica) publishStatus() {
 
 func isStatusEqual(a, b group.Status) bool {
 	return a.Leader == b.Leader && a.Term == b.Term && a.Leading == b.Leading &&
-		a.CaughtUp == b.CaughtUp && a.HandingOver == b.HandingOver &&
+		a.CaughtUp == b.CaughtUp && a.HandingOver == b.HandingOver && a.ReplacingVoter == b.ReplacingVoter &&
 		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.CurrentNodes, b.CurrentNodes)
 }
 
@@ -293,6 +310,10 @@ func (r *Replica) publishDetails() {
 		CommitIndex:  r.dispatched.Index,
 		AppliedIndex: r.applied.Index,
 		Complete:     r.isComplete(),
+		Required:     r.isRequired(),
+	}
+	if r.isRetired() {
+		details.Phase = PhaseRetired
 	}
 	if m := r.member; m != nil {
 		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)

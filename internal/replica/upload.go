@@ -51,7 +51,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 		return
 	}
 	peer := l.getPeer(getNodeID(to))
-	if peer.upload != nil && peer.upload.raftID == to {
+	if peer == nil || peer.upload != nil && peer.upload.raftID == to {
 		return
 	}
 	r.finishUpload(m, peer, raft.SnapshotFailure)

@@ -430,8 +430,10 @@ type Configuration struct {
 	// Not empty while the configuration is joint.
 	OutgoingVoters []uint64 `protobuf:"fixed64,3,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	Learners       []uint64 `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The term of that entry; 0 for the machines with which the group was created.
+	Term          uint64 `protobuf:"fixed64,5,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -490,6 +492,13 @@ func (x *Configuration) GetLearners() []uint64 {
 		return x.Learners
 	}
 	return nil
+}
+
+func (x *Configuration) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // ConfigurationRecord is the context of each ConfChangeV2 log entry.
@@ -622,7 +631,9 @@ type Metadata struct {
 	// The state is known to be wrong. It is deleted once other replicas can replace it.
 	DiscardPending bool `protobuf:"varint,3,opt,name=discard_pending,json=discardPending,proto3" json:"discard_pending,omitempty"`
 	// The log may lack entries that this machine acknowledged before it lost its data.
-	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// The latest configuration that the replica knows. A cold start asks its machines.
+	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +694,13 @@ func (x *Metadata) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Metadata) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
 }
 
 // SnapshotChunk with sequence 0 has no data: it opens a transfer or asks for its progress.
@@ -970,8 +988,10 @@ func (x *JoinAnswer) GetConfiguration() *Configuration {
 }
 
 type Poll struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender's Metadata.configuration.
+	Known         *Configuration `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1013,6 +1033,13 @@ func (x *Poll) GetNonce() uint64 {
 	return 0
 }
 
+func (x *Poll) GetKnown() *Configuration {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
 type PollReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1021,6 +1048,8 @@ type PollReply struct {
 	Inventory *Inventory             `protobuf:"bytes,4,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	// The greatest ballot or term that the replica knows.
 	HighestBallot uint64 `protobuf:"fixed64,5,opt,name=highest_ballot,json=highestBallot,proto3" json:"highest_ballot,omitempty"`
+	// The sender's Metadata.configuration.
+	Known *Configuration `protobuf:"bytes,9,opt,name=known,proto3" json:"known,omitempty"`
 	// The remaining fields are set by a member of an epoch.
 	Configuration   *Configuration `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	CanCampaign     bool           `protobuf:"varint,7,opt,name=can_campaign,json=canCampaign,proto3" json:"can_campaign,omitempty"`
@@ -1092,6 +1121,13 @@ func (x *PollReply) GetHighestBallot() uint64 {
 		return x.HighestBallot
 	}
 	return 0
+}
+
+func (x *PollReply) GetKnown() *Configuration {
+	if x != nil {
+		return x.Known
+	}
+	return nil
 }
 
 func (x *PollReply) GetConfiguration() *Configuration {
@@ -1199,8 +1235,8 @@ func (x *Inventory) GetUnixNanos() int64 {
 type Prepare struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ballot uint64                 `protobuf:"fixed64,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
-	// The group's machines, in ascending order.
-	Nodes         []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// The proposer's Metadata.configuration.
+	Known         *Configuration `protobuf:"bytes,2,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,9 +1278,9 @@ func (x *Prepare) GetBallot() uint64 {
 	return 0
 }
 
-func (x *Prepare) GetNodes() []uint32 {
+func (x *Prepare) GetKnown() *Configuration {
 	if x != nil {
-		return x.Nodes
+		return x.Known
 	}
 	return nil
 }
@@ -1548,12 +1584,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"!\n" +
 	"\vResignation\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x06R\x04term\"\x82\x01\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\"\x96\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x06R\x06voters\x12'\n" +
 	"\x0foutgoing_voters\x18\x03 \x03(\x06R\x0eoutgoingVoters\x12\x1a\n" +
-	"\blearners\x18\x04 \x03(\x06R\blearners\"\xaf\x01\n" +
+	"\blearners\x18\x04 \x03(\x06R\blearners\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x06R\x04term\"\xaf\x01\n" +
 	"\x13ConfigurationRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x125\n" +
@@ -1562,14 +1599,15 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
-	"\agenesis\x18\x03 \x01(\bR\agenesis\"\x96\x01\n" +
+	"\agenesis\x18\x03 \x01(\bR\agenesis\"\xdf\x01\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x06R\x0epromisedBallot\x12'\n" +
 	"\x0fdiscard_pending\x18\x03 \x01(\bR\x0ediscardPending\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
-	"incomplete\"\xbd\x02\n" +
+	"incomplete\x12G\n" +
+	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\xbd\x02\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -1593,16 +1631,18 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"JoinAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12G\n" +
-	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\x1c\n" +
+	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"U\n" +
 	"\x04Poll\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xd8\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x127\n" +
+	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x91\x03\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
 	"has_leader\x18\x02 \x01(\bR\thasLeader\x12\x1b\n" +
 	"\tis_frozen\x18\x03 \x01(\bR\bisFrozen\x12;\n" +
 	"\tinventory\x18\x04 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\x12%\n" +
-	"\x0ehighest_ballot\x18\x05 \x01(\x06R\rhighestBallot\x12G\n" +
+	"\x0ehighest_ballot\x18\x05 \x01(\x06R\rhighestBallot\x127\n" +
+	"\x05known\x18\t \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\x12G\n" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12!\n" +
 	"\fcan_campaign\x18\a \x01(\bR\vcanCampaign\x12)\n" +
 	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\x9e\x01\n" +
@@ -1614,10 +1654,10 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"isComplete\x12\x15\n" +
 	"\x06is_new\x18\x04 \x01(\bR\x05isNew\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\"7\n" +
+	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\"Z\n" +
 	"\aPrepare\x12\x16\n" +
-	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\rR\x05nodes\"]\n" +
+	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x127\n" +
+	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"]\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x12;\n" +
 	"\tinventory\x18\x02 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\"!\n" +
@@ -1687,18 +1727,22 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 14: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
 	4,  // 15: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
 	6,  // 16: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
-	4,  // 17: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	4,  // 18: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	14, // 19: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	4,  // 20: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	14, // 21: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	4,  // 22: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 23: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	4,  // 17: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
+	4,  // 18: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
+	4,  // 19: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	4,  // 20: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	14, // 21: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	4,  // 22: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	4,  // 23: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	4,  // 24: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	14, // 25: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	4,  // 26: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 27: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }

@@ -1,0 +1,89 @@
+package replica
+
+// A leader replaces a machine like a restarted one: the new machine catches up as
+// a learner, and takes the old one's vote by joint consensus. The number of
+// current voters therefore never falls.
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+var stepReplaceMachine = probe.NewStep("replica.replace_machine")
+
+// mayJoin reports whether a leader admits a learner on node.
+func (r *Replica) mayJoin(m *member, node group.NodeID) bool {
+	return slices.Contains(m.voterNodes, node) || slices.Contains(r.target, node)
+}
+
+// updatePeers gives the leader a peer for each other machine of its configuration and of the target.
+func (r *Replica) updatePeers(m *member) {
+	l, c := m.leadership, m.configuration
+	nodes := listMachines(c.Voters, c.OutgoingVoters, c.Learners, newGenesisConfiguration(r.target).Voters)
+	var peers []*peer
+	for _, node := range r.sortByTarget(nodes) {
+		if existing := l.getPeer(node); existing != nil {
+			peers = append(peers, existing)
+		} else if node != r.config.NodeID {
+			peers = append(peers, &peer{node: node, silentTicks: currentTicks, laggingTicks: currentTicks})
+		}
+	}
+	for _, previous := range l.peers {
+		if !slices.Contains(peers, previous) {
+			previous.closeUpload()
+		}
+	}
+	l.peers = peers
+}
+
+// planReplacement removes a learner whose machine has left the target, or
+// gives one that has caught up the vote of a machine outside the target.
+func (r *Replica) planReplacement(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
+	for learnerIndex, learner := range m.configuration.Learners {
+		node := getNodeID(learner)
+		isObsolete := !r.mayJoin(m, node)
+		if !isObsolete && (slices.Contains(m.voterNodes, node) || !m.hasCaughtUp(learner)) {
+			continue
+		}
+		change, next := &raftpb.ConfChangeV2{}, m.configuration.CloneVT()
+		next.Learners = slices.Delete(next.Learners, learnerIndex, learnerIndex+1)
+		if isObsolete {
+			addChange(change, raftpb.ConfChangeRemoveNode, learner)
+			return change, next
+		}
+		index := r.chooseReplacedVoter(m)
+		if index < 0 {
+			continue
+		}
+		swapVoter(change, next, index, learner)
+		if r.voterGate != nil && !r.voterGate.MayChangeVoters(listMachines(next.Voters)) {
+			return nil, nil
+		}
+		stepReplaceMachine.Record()
+		r.logger.Info("replacing a replica", "from", getNodeID(m.configuration.Voters[index]).String(), "to", node.String())
+		next.OutgoingVoters = m.configuration.Voters
+		return change, next
+	}
+	return nil, nil
+}
+
+// chooseReplacedVoter returns the index of a voter outside the target, preferably one that is not current, or -1.
+func (r *Replica) chooseReplacedVoter(m *member) int {
+	chosen := -1
+	for index, voter := range m.configuration.Voters {
+		node := getNodeID(voter)
+		if !slices.Contains(r.target, node) && (chosen < 0 || !slices.Contains(m.leadership.currentNodes, node)) {
+			chosen = index
+		}
+	}
+	return chosen
+}
+
+// isOutgoing reports whether this replica leads a joint configuration that
+// replaces its machine. It hands over, and its successor leaves the joint configuration.
+func (r *Replica) isOutgoing(m *member) bool { return !isVoter(m.configuration, r.raftID) }
