@@ -157,7 +157,7 @@ func TestHealthyGroupIsNeverFrozen(t *testing.T) {
 	}
 	c.RunFor(10 * time.Second)
 	for _, m := range c.machines[:3] {
-		prepare := &replicapb.Prepare{Ballot: term + 1<<roundShift, Nodes: m.replica.getSortedNodes()}
+		prepare := &replicapb.Prepare{Ballot: term + 1<<roundShift, Known: m.replica.metadata.Configuration}
 		m.replica.Receive(5, encodeMessage(&replicapb.Envelope{From: c.machines[4].replica.raftID, To: m.replica.raftID, Prepare: prepare}))
 	}
 	c.waitForCommit()

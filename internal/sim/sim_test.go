@@ -31,7 +31,10 @@ const (
 
 // optionalSteps gives the reason why a step's count may be zero.
 var optionalSteps = map[string]string{
-	"replica.rebuild": "unreachable: no production code calls Replica.Rebuild yet",
+	"replica.replace_machine":          "no node sets a target yet",
+	"replica.retire":                   "no node sets a target yet",
+	"replica.learn_machines_from_peer": "no node sets a target yet",
+	"replica.rebuild":                  "unreachable: no production code calls Replica.Rebuild yet",
 }
 
 func TestSimulator(t *testing.T) {
