@@ -70,7 +70,7 @@ func (r *Replica) isFitToLead() bool {
 }
 
 func (r *Replica) acceptsLeadership(m *member) bool {
-	return r.isFitToLead() && m.isCaughtUp && m.isApplyCurrent
+	return r.isFitToLead() && m.isCaughtUp && m.isApplyCurrent && !r.isApplyLate()
 }
 
 // markCommittedWrites records the time at which unfinished writes were overtaken by commitIndex.

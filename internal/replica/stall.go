@@ -14,6 +14,9 @@ const (
 	applyProbeIntervalTicks = 5
 	// applyStallTicks without an answer make the replica unfit to lead.
 	applyStallTicks = 10
+	// applyLateTicks without an answer make it decline a transfer. Probes are not aligned across
+	// machines, so this must precede by a whole interval the stall of a leader that began at the same time.
+	applyLateTicks = applyStallTicks - applyProbeIntervalTicks - 2
 )
 
 var stepApplyStall = probe.NewStep("replica.apply_loop_stalled")
@@ -26,6 +29,10 @@ type applyProbe struct {
 
 func (r *Replica) isApplyStalled() bool {
 	return r.applyProbe.isPending && r.tickCount-r.applyProbe.sendTick >= applyStallTicks
+}
+
+func (r *Replica) isApplyLate() bool {
+	return r.applyProbe.isPending && r.tickCount-r.applyProbe.sendTick >= applyLateTicks
 }
 
 func (r *Replica) checkApplyLoop() {
