@@ -54,6 +54,9 @@ type Node struct {
 	// DiskFaultFile names a file that selects a fault of package faultdisk. It is empty
 	// by default; set it only in fault tests (journal/fault-catalogue.md).
 	DiskFaultFile string `json:"disk_fault_file,omitempty"`
+	// RowFaultDirectory holds files that make a replica corrupt its rows. It is empty
+	// by default; set it only in fault tests (journal/divergence.md).
+	RowFaultDirectory string `json:"row_fault_directory,omitempty"`
 	// LogBytes is the size above which the node's Raft log is compacted; 0 selects 512 MiB.
 	LogBytes int     `json:"log_bytes,omitempty"`
 	Cluster  Cluster `json:"cluster"`
@@ -85,7 +88,7 @@ func LoadNode(path string) (*Node, error) {
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
-	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile, &node.TLS.CertificateFile, &node.TLS.AuthorityFile} {
+	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile, &node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -10,8 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/mod/sumdb/note"
-
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
@@ -42,6 +42,8 @@ type ClusterOptions struct {
 	Archive config.Archive
 	// Original is set by RestoreCluster to the cluster that the new one continues.
 	Original *config.Cluster
+	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
+	AuditAuthorityKey string
 	// ConfigureNode, if set, edits each node's config before it is written.
 	ConfigureNode func(node *config.Node)
 }
@@ -50,7 +52,7 @@ type ClusterOptions struct {
 type CreatedCluster struct {
 	// Token is the clients' bearer token. Nodes store only its hash, so the caller must keep it.
 	Token string
-	// TrustRootPath names the file of the nodes' sumdb/note verifier keys, one a line.
+	// TrustRootPath names the file of the audit authority's public key.
 	TrustRootPath string
 	// AuthorityPath names the file of the TLS certificate authority; empty without TLS.
 	AuthorityPath string
@@ -86,7 +88,12 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 		return nil, fmt.Errorf("resolve cluster directory: %w", err)
 	}
 	created := &CreatedCluster{Token: rand.Text(), TrustRootPath: GetTrustRootPath(directory)}
-	nodes, trustRoot, err := buildNodes(cluster, created.Token, &options)
+	nodes, err := buildNodes(cluster, created.Token, &options)
+	if err != nil {
+		return nil, err
+	}
+	authorityKey := cmp.Or(options.AuditAuthorityKey, audit.GenerateAuthorityKey(cluster.ID))
+	trustRoot, err := CertifyNodes(authorityKey, cluster, nodes)
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +111,11 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 	}
 	if err := createArchiveKey(directory, nodes[0].Archive); err != nil {
 		return nil, err
+	}
+	if options.AuditAuthorityKey == "" {
+		if err := config.WriteFileAtomically(GetAuditAuthorityKeyPath(directory), []byte(authorityKey+"\n")); err != nil {
+			return nil, err
+		}
 	}
 	if cluster.Nodes[0].UsesTLS() {
 		created.AuthorityPath = filepath.Join(directory, CertificateDirectoryName, certificate.AuthorityFileName)
@@ -152,22 +164,16 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	return cluster, cluster.Validate()
 }
 
-func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) (nodes []*config.Node, trustRoot []byte, err error) {
+func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) (nodes []*config.Node, err error) {
 	secret := make([]byte, config.MinClusterSecretBytes)
 	_, _ = rand.Read(secret) // Never fails.
 	for _, peer := range cluster.Nodes {
-		signingKey, verifierKey, err := note.GenerateKey(rand.Reader, "quorate/"+cluster.ID+"/"+peer.ID.String())
-		if err != nil {
-			return nil, nil, fmt.Errorf("generate signing key of %s: %w", peer.ID, err)
-		}
-		trustRoot = append(trustRoot, verifierKey+"\n"...)
 		node := &config.Node{
 			FormatVersion: config.NodeFormatVersion,
 			ID:            peer.ID,
 			DataDirectory: peer.ID.String(),
 			TokenHash:     config.HashToken(token),
 			ClusterSecret: secret,
-			SigningKey:    signingKey,
 			Cluster:       *cluster,
 			Archive:       applyArchiveDefaults(options.Archive),
 		}
@@ -176,11 +182,11 @@ func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) 
 			options.ConfigureNode(node)
 		}
 		if err := node.Validate(); err != nil {
-			return nil, nil, fmt.Errorf("config of %s: %w", peer.ID, err)
+			return nil, fmt.Errorf("config of %s: %w", peer.ID, err)
 		}
 		nodes = append(nodes, node)
 	}
-	return nodes, trustRoot, nil
+	return nodes, nil
 }
 
 func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot []byte) error {

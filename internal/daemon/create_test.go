@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/mod/sumdb/note"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 )
@@ -26,11 +26,14 @@ func TestCreateClusterWritesPrivateConfigsAndTrustRoot(t *testing.T) {
 	options := newClusterOptions(t, 3, 8, 3)
 	created, err := CreateCluster(options)
 	require.NoError(t, err)
-	trustRoot, err := os.ReadFile(created.TrustRootPath)
+	content, err := os.ReadFile(created.TrustRootPath)
 	require.NoError(t, err)
-	verifierKeys := strings.Fields(string(trustRoot))
+	trustRoot, err := audit.ParseTrustRoot(string(content))
+	require.NoError(t, err)
+	var signers []*audit.Signer
+	var chain []string
 
-	for index, node := range created.Nodes {
+	for _, node := range created.Nodes {
 		info, err := os.Stat(node.ConfigPath)
 		require.NoError(t, err)
 		require.Equal(t, os.FileMode(0o600), info.Mode())
@@ -40,15 +43,14 @@ func TestCreateClusterWritesPrivateConfigsAndTrustRoot(t *testing.T) {
 		require.Equal(t, config.HashToken(created.Token), loaded.TokenHash)
 		require.Equal(t, group.ID(5), loaded.Cluster.Placement.GetPartition("member:r13/M1"))
 
-		signer, err := note.NewSigner(loaded.SigningKey)
+		signer, err := audit.NewSigner(loaded.SigningKey)
 		require.NoError(t, err)
-		verifier, err := note.NewVerifier(verifierKeys[index])
-		require.NoError(t, err)
-		signed, err := note.Sign(&note.Note{Text: "checkpoint\n"}, signer)
-		require.NoError(t, err)
-		_, err = note.Open(signed, note.VerifierList(verifier))
-		require.NoError(t, err)
+		signers, chain = append(signers, signer), loaded.Cluster.AuditMemberships[:1]
 	}
+	authority, _, _ := strings.Cut(string(content), "+")
+	text := (&audit.Checkpoint{Origin: audit.Origin{Authority: authority}}).Format()
+	_, err = trustRoot.VerifyCheckpoint(audit.JoinNote(text, signers[0].Sign(text), signers[2].Sign(text)), chain, 0)
+	require.NoError(t, err)
 
 	_, err = CreateCluster(options)
 	require.ErrorContains(t, err, "n1.json exists")

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
@@ -115,13 +116,21 @@ func (i *instance) startNode() error {
 	if err != nil {
 		return err
 	}
+	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.Placement.PartitionCount {
+		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.Placement.PartitionCount)
+	}
+	signer, err := audit.NewSigner(i.config.SigningKey)
+	if err != nil {
+		return fmt.Errorf("signing_key: %w", err)
+	}
 	created := make(chan struct{})
 	nodeConfig := node.Config{
 		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger,
-		Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
+		Signer: signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
 	}
 	i.configureClock(&nodeConfig)
+	i.configureRowFaults(&nodeConfig)
 	if i.node, err = node.New(nodeConfig); err != nil {
 		return err
 	}

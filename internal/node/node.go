@@ -11,12 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/clockguard"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition"
@@ -38,6 +40,7 @@ type Config struct {
 	Store          *storage.Store
 	Loader         execution.Loader
 	VerifyArtifact func(artifact *wire.Artifact) error
+	Signer         *audit.Signer
 	GatewayClient  executor.Client
 	Logger         *slog.Logger
 
@@ -57,7 +60,9 @@ type Config struct {
 	SavedClockBaseline int64
 	SaveClockBaseline  func(baseline int64)
 	SnapshotChunkBytes int
-	Archive            *partition.Archive
+	// WrapState lets a fault test intercept the store of each partition.
+	WrapState func(group.ID, kv.Store) kv.Store
+	Archive   *partition.Archive
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }
