@@ -82,6 +82,7 @@ func TestTokensOutliveControlGroupOutageAndOldDisks(t *testing.T) {
 		leafIndexes[action.LeafIndex] = true
 		survivor.requireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/v1/partitions/0/proofs/%d", action.LeafIndex), adminToken)
 	}
+	require.Len(t, leafIndexes, len(actions))
 }
 
 func TestNodeWithoutTokensAllowsOnlyMonitoring(t *testing.T) {

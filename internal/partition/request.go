@@ -188,10 +188,13 @@ func (p *Partition) answerResult(r *request, result core.Result) {
 	response := &wire.Response{Replayed: result.Replayed, SessionToken: p.makeSessionToken(r)}
 	if record := result.Record; record != nil {
 		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
-		if command := r.GetCommand(); command != nil {
-			stored := record.Receipt
+		if command := r.GetCommand(); command != nil || r.GetEffectOperation() != nil {
+			stored, commandID := record.Receipt, command.GetId()
+			if command == nil {
+				commandID = r.GetEffectOperation().OperationId
+			}
 			response.Receipt = &wire.Receipt{
-				CommandId: command.Id, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
+				CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
 				LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
 			}
 		}
