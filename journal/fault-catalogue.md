@@ -42,6 +42,14 @@ compacted. The fault now waits until the whole log has turned over.
   intent. A correct executor never repeats a result, so the simulator now repeats them for it.
 - `replica.leave_obsolete_epoch` needs a cold start without a running member. With a fault for that, 600 seeds reached it 193 times.
 
+Two failures were the checks' own:
+
+- A 4-minute run reported `unknown_member` for three session reads. They reached cut-off replicas, in a session that had
+  never seen the member, so they were right. Such a read now counts as one of the empty set, and has the same bounds as any other.
+- Seeds 20194 and 20209 gave one attempt number to two commands. I had assumed that a rollback leaves a prefix of the
+  history. It can also commit an old leader's tail that the lost history had replaced. The channels' hashes cover that, so the
+  check now applies to attempts that begin after the rollback.
+
 ## Planted bugs
 
 Each was enabled alone.

@@ -284,7 +284,7 @@ func (x *index) checkErrorCodes(result *CheckResult) {
 		if attempt.Code != "" && attempt.Code != codeNoAnswer && !isTooOld && !attempt.Code.IsRetryable() {
 			result.addViolation("%s at node %q got %s at %s: %s", attempt.Handler, attempt.Node, attempt.Code, attempt.End, attempt.Message)
 		}
-		if attempt.Register != 0 && attempt.Rejection != "" {
+		if attempt.Register != 0 && attempt.Rejection != "" && !attempt.isBeforeRegister() {
 			result.addViolation("%s on register %d at node %q was rejected with %s at %s", attempt.Handler, attempt.Register, attempt.Node, attempt.Rejection, attempt.End)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/nivara-health/quorate/internal/workload/model"
 )
 
 // linearizabilityTimeout bounds the search for one register; past it the check fails.
@@ -34,6 +36,12 @@ type registerValue struct {
 	PayableCents     uint64 `json:"payable_cents"`
 }
 
+// isBeforeRegister reports whether a session read found its register missing. Another client
+// creates the registers, so a lagging replica may answer that; it counts as a read of the empty set.
+func (a *Attempt) isBeforeRegister() bool {
+	return a.isRead() && a.Session != 0 && (a.Rejection == string(model.UnknownMember) || a.Rejection == string(model.UnknownProvider))
+}
+
 func (r *registerHistory) isInFinalState(write *command) bool {
 	return (r.finalBits[handlerReadMember]|r.finalBits[handlerReadLedger])&write.attempts[0].Bit != 0
 }
@@ -50,11 +58,11 @@ func (x *index) indexRegisters(attempts []*Attempt) {
 			register = &registerHistory{number: attempt.Register, finalBits: map[string]uint64{}}
 			registers[attempt.Register] = register
 		}
-		if !attempt.isRead() || attempt.Code != "" || attempt.Rejection != "" {
+		if !attempt.isRead() || attempt.Code != "" || attempt.Rejection != "" && !attempt.isBeforeRegister() {
 			continue
 		}
 		var value registerValue
-		if json.Unmarshal(attempt.Result, &value) != nil {
+		if !attempt.isBeforeRegister() && json.Unmarshal(attempt.Result, &value) != nil {
 			value.PayableCents = ^uint64(0) // No set of writes gives this value.
 		}
 		read := registerRead{attempt, value.OutOfPocketCents | value.PayableCents}
@@ -175,16 +183,26 @@ func (r *registerHistory) getWriteInterval(write *command) (start, end time.Dura
 	return start, max(start, end), start != never && end != never
 }
 
+type sessionHalf struct {
+	session int
+	handler string
+}
+
 // checkSessionReads checks that a session's read, of either half, shows every
 // claim that the session has read or written, and only claims that were committed.
 func (x *index) checkSessionReads(result *CheckResult) {
 	for _, register := range x.registers {
-		seenBits := map[int]uint64{}
+		seenBits, hasSeenHalf := map[int]uint64{}, map[sessionHalf]bool{}
 		for _, read := range register.reads {
 			if read.Session == 0 {
 				continue
 			}
 			result.SubjectCount++
+			half := sessionHalf{read.Session, read.Handler}
+			if read.isBeforeRegister() && hasSeenHalf[half] {
+				result.addViolation("session %d got %s from register %d at %s, after it had read it", read.Session, read.Rejection, register.number, read.End)
+			}
+			hasSeenHalf[half] = hasSeenHalf[half] || !read.isBeforeRegister()
 			requiredBits, possibleBits := register.getSessionBounds(read)
 			if requiredBits |= seenBits[read.Session]; read.bits&requiredBits != requiredBits || read.bits&^possibleBits != 0 {
 				result.addViolation("session %d read %#b from register %d with %s at %s at %s, expected at least %#b and at most %#b",

@@ -81,6 +81,13 @@ func TestRunPassesAndEachCheckFailsOnADoctoredHistory(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
 	require.NoError(t, history.WriteFile(path))
 
+	t.Run("MissingRegisterAfterTheSessionsWrite", func(t *testing.T) {
+		saved, err := ReadHistory(path)
+		require.NoError(t, err)
+		read := appendEmptyRead(saved)
+		read.Session, read.Result, read.Rejection = findWrite(saved).Session, nil, "unknown_provider"
+		require.Contains(t, Check(saved).GetFailedChecks(), CheckSessionReads)
+	})
 	for _, result := range report {
 		t.Run(result.Name, func(t *testing.T) {
 			require.Positive(t, result.SubjectCount)

@@ -15,16 +15,20 @@ type attemptKey struct {
 }
 
 // verifyAttemptNumbers requires that no home ever gives one number to two commands, also across a rollback.
+// The exception is an attempt from before the rollback: an old disk can hold an uncommitted log tail that the
+// lost history had replaced. The cold start commits it under the old numbers, and the channels' hashes then differ.
 func (s *simulation) verifyAttemptNumbers(payload []byte) {
 	peerMessage := &corepb.PeerMessage{}
 	s.require(peerMessage.UnmarshalVTUnsafe(payload) == nil, "a partition sent a malformed message")
 	for _, encoded := range peerMessage.ChannelBatch.GetMessages() {
 		message := &corepb.ChannelMessage{}
 		s.require(message.UnmarshalVTUnsafe(encoded) == nil, "a partition sent a malformed channel message")
-		if attempt := message.GetPrepare(); attempt != nil {
+		if attempt := message.GetPrepare(); attempt != nil && attempt.Route[0] == peerMessage.ChannelBatch.Sender {
 			key, command := attemptKey{attempt.Route[0], attempt.Number}, wire.Marshal(attempt.Command)
 			earlier, isUsed := s.attemptCommands[key]
-			s.require(!isUsed || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
+			restoreTime := s.nemesis.rollback.restoreTime
+			isBeforeRollback := restoreTime != 0 && attempt.UnixNanos <= s.GetUnixNanos()-int64(s.GetElapsed()-restoreTime-maxClockError)
+			s.require(!isUsed || isBeforeRollback || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
 			s.attemptCommands[key] = command
 		}
 	}
