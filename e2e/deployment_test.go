@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -251,12 +252,45 @@ func TestAdminOperationsRunOnceAfterALostReply(t *testing.T) {
 		require.Equal(t, actions[1] == client.EffectPause, status.Partitions[1].Outboxes[0].Paused)
 	}
 
+	listTokens := func() []client.Token {
+		tokens, err := admin.ListTokens(ctx)
+		require.NoError(t, err)
+		return slices.DeleteFunc(tokens, func(token client.Token) bool { return token.Name != "reader" })
+	}
+	var token client.Token
+	runWithLostReply(t, cluster, func(lossy *client.Client) (err error) {
+		_, token, err = lossy.CreateToken(ctx, client.TokenRequest{Name: "reader", Roles: []string{"read"}})
+		return err
+	}, restartControlLeader)
+	runWithLostReply(t, cluster, func(lossy *client.Client) error {
+		_, err := lossy.RevokeToken(ctx, "", token.ID)
+		return err
+	}, restartControlLeader)
+	require.Len(t, listTokens(), 1)
+	require.True(t, listTokens()[0].Revoked)
+
+	// A restart names its process, so its repeat leaves the next one alone.
+	stopped, err := admin.GetProcess(ctx, cluster.Nodes[0].URL)
+	require.NoError(t, err)
+	var started *client.Process
+	waitUntil(t, func() (err error) {
+		_ = admin.RestartProcess(ctx, cluster.Nodes[0].URL, stopped.ProcessID) // The reply counts as lost.
+		if started, err = admin.GetProcess(ctx, cluster.Nodes[0].URL); err != nil || started.ProcessID == stopped.ProcessID {
+			return errors.Join(err, errors.New("the node has not restarted"))
+		}
+		return cluster.WaitUntilServing(ctx)
+	})
+	require.NoError(t, admin.RestartProcess(ctx, cluster.Nodes[0].URL, stopped.ProcessID))
+
 	// These two have no operation ID: a repeat finds nothing to do.
 	epoch := l.listReceipts()[0].receipt.Epoch
 	for range 2 {
 		require.NoError(t, errors.Join(admin.ForceRecovery(ctx, cluster.Nodes[0].URL, "0"), admin.ConfirmClock(ctx, cluster.Nodes[0].URL)))
 		require.Equal(t, epoch, l.requireReceiptsOf(firstHash)[0].receipt.Epoch)
 	}
+	current, err := admin.GetProcess(ctx, cluster.Nodes[0].URL)
+	require.NoError(t, err)
+	require.Equal(t, started.ProcessID, current.ProcessID)
 	l.stopSending()
 	l.waitForStatus(isIdle)
 	require.Equal(t, l.countExecutedClaims(), l.countPaidClaims())

@@ -53,6 +53,7 @@ func TestTransferPaysEveryPayeeOrNone(t *testing.T) {
 
 	require.Empty(t, runTransfer(harness, "T1", Payment{"b", 60}, Payment{"c", 40}))
 	require.Equal(t, "already_exists", runTransfer(harness, "T1", Payment{"b", 1}))
+	require.Equal(t, "insufficient_funds", runTransfer(harness, "T2", Payment{"b", 1}))
 	requireAccount(t, harness, "a", 0, 0)
 	requireAccount(t, harness, "b", 160, 0)
 	var entries []Entry
@@ -77,6 +78,7 @@ func TestTransferToTheMostPayeesFitsTheLimits(t *testing.T) {
 func TestHoldExpires(t *testing.T) {
 	harness := newHarness(t)
 	placeHold(t, harness)
+	requireAccount(t, harness, "a", 100, 70)
 	require.Equal(t, "insufficient_funds", runTransfer(harness, "T1", Payment{"b", 31}))
 	require.Equal(t, "unknown_account", captureHold(harness, "d"), "the timer stays pending")
 	_, err := sdktest.Call[Hold](harness, "expire_hold", firstHold)

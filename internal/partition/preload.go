@@ -66,6 +66,7 @@ func (p *Partition) receivePreloadMessage(from group.NodeID, message *corepb.Pee
 		}
 	case len(message.PreloadReply) > 0 && p.leader != nil:
 		replies := p.leader.preloadReplies
-		p.leader.preloadReplies = append(replies[max(len(replies)-maxPreloadReplyCount, 0):], preloadReply{from, message.PreloadReply, p.loop.GetElapsed()})
+		replies = append(replies, preloadReply{from, message.PreloadReply, p.loop.GetElapsed()})
+		p.leader.preloadReplies = replies[max(len(replies)-maxPreloadReplyCount, 0):]
 	}
 }

@@ -26,5 +26,5 @@ const (
 	MaxWrittenBytes = 4 << 20
 )
 
-// MaxTimerDelayNanos, about 100 years, bounds how far ahead a timer may be set.
+// MaxTimerDelayNanos bounds how far ahead a timer may be set: about 100 years.
 const MaxTimerDelayNanos int64 = 100 * 365 * 24 * 3600 * 1e9

@@ -139,7 +139,7 @@ func (t *transaction) commitSends() {
 		_, isReplaced := t.writes[send.timer]
 		return isReplaced
 	})
-	t.harness.pendingSends = append(pending, t.sends...)
+	t.harness.pendingSends = slices.Concat(pending, t.sends)
 	slices.SortStableFunc(t.harness.pendingSends, func(a, b Send) int { return a.DueTime.Compare(b.DueTime) })
 }
 
