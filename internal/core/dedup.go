@@ -42,7 +42,7 @@ func makeDedupKey(id []byte, home string) string {
 }
 
 func (m *Machine) identifyCommand(command *wire.Command) requestIdentity {
-	requestHash := m.digester.AddString(command.Module).AddString(command.Handler).AddBytes(command.Payload).Sum()
+	requestHash := m.digester.HashCommand(command.Module, command.Handler, command.Payload)
 	return requestIdentity{command.Id, makeDedupKey(command.Id, command.Home), requestHash}
 }
 

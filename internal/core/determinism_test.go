@@ -163,8 +163,8 @@ func TestFormatIsPinned(t *testing.T) {
 		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.digester.Sum()))
 	}
 	require.Equal(t, []string{
-		"root 1a104f40d38300b6ca0f9a07 state 56701c8947463b63cda3fe23",
-		"root a737d505b45ec5cabf47c2e1 state c8d3cd299aaee28ac5846144",
-		"root f31bfdc9580db04ba0a44a4d state 1d1539b3ab0fb7bfb33a7aa2",
+		"root 1a104f40d38300b6ca0f9a07 state dc05d3a8c506d1e8b557bdaf",
+		"root a737d505b45ec5cabf47c2e1 state dc17ccd911d0cb2a25e338d2",
+		"root f31bfdc9580db04ba0a44a4d state d8b7c139e2ea1a43baf108e8",
 	}, digests)
 }

@@ -38,9 +38,8 @@ func (m *Machine) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	copy(leaf.Salt[:], salt[:])
 
 	outcome := input.outcome
-	leaf.RequestDigest = m.digester.AddBytes(leaf.Salt[:]).AddBytes(input.requestHash[:]).Sum()
-	leaf.ResultDigest = m.digester.AddBytes(leaf.Salt[:]).AddBytes(outcome.GetResult()).
-		AddString(outcome.GetRejection().GetCode()).AddString(outcome.GetRejection().GetMessage()).Sum()
+	leaf.RequestDigest = m.digester.DigestRequest(&leaf, &input.requestHash)
+	leaf.ResultDigest = m.digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
 	m.digester.AddBytes(input.seed[:]).AddUint64(uint64(len(outcome.GetWrites())))
 	for _, write := range outcome.GetWrites() {
 		m.digester.AddBytes(write.Key).AddBytes(write.Value)

@@ -153,6 +153,7 @@ func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0]}
 	switch {
 	case entry.Epoch != nil:
+		m.recordParentTree()
 		m.beginEpoch(entry.Epoch)
 	case len(entry.Data) > 0:
 		m.applyItems(entry.Data)
@@ -206,6 +207,8 @@ func (m *Machine) applyItem(item *corepb.Item) Result {
 	case *corepb.Item_Reservation:
 		outbox := m.changeOutbox(operation.Reservation.Gateway)
 		outbox.ReservedSequence = max(outbox.ReservedSequence, operation.Reservation.Sequence)
+	case *corepb.Item_SignedNote:
+		m.storeSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
 		return m.applyEffectOperation(operation.EffectOperation)
 	case *corepb.Item_StageModule:
@@ -234,6 +237,7 @@ func (m *Machine) finishEntry() {
 		m.store.Set([]byte{positionsKey}, m.positions.Encode())
 	}
 	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
+	m.advanceOutputDigest()
 	m.metadata.TreeSize = m.tree.GetSize()
 	m.writeRecord([]byte{metadataKey}, m.metadata)
 }

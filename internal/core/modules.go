@@ -89,6 +89,7 @@ func (m *Machine) stageModule(stage *wire.StageModule) Result {
 	}
 	m.store.Set(makeArtifactKey(codeHash[:]), stage.CompressedArtifact)
 	m.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
+	m.writeRecord(makeCodeDescriptionKey(codeHash[:]), execution.DescribeCode(artifact))
 	m.config.Loader.Preload(codeHash, artifact)
 	return Result{}
 }

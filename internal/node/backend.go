@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -17,6 +18,8 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Command:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Command.GetHome()))
+	case *wire.Request_FindReceipt:
+		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.FindReceipt.GetHome()))
 	case *wire.Request_Query:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Query.GetHome()))
 	case *wire.Request_Administration, *wire.Request_Deploy:
@@ -125,16 +128,21 @@ func (n *Node) ForceRecovery(id group.ID) error {
 
 // ReplicaReport describes one hosted replica.
 type ReplicaReport struct {
-	Group   group.ID
-	Status  group.Status
-	Details replica.Details
+	Group      group.ID
+	Status     group.Status
+	Details    replica.Details
+	Divergence partition.Divergence
 }
 
 // ListReplicas describes the hosted replicas, in order of group.
 func (n *Node) ListReplicas() []ReplicaReport {
 	var reports []ReplicaReport
 	for hosted := range n.listHosted {
-		reports = append(reports, ReplicaReport{hosted.entry.id, *hosted.entry.status.Load(), hosted.replica.GetDetails()})
+		report := ReplicaReport{Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails()}
+		if hosted.partition != nil {
+			report.Divergence = hosted.partition.GetDivergence()
+		}
+		reports = append(reports, report)
 	}
 	return reports
 }

@@ -59,10 +59,13 @@ func (n *Node) createGroup(entry *groupEntry) *hostedGroup {
 }
 
 func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state kv.Store, owner group.Replica) *partition.Partition {
+	if n.config.WrapState != nil {
+		state = n.config.WrapState(id, state)
+	}
 	return partition.New(partition.Config{
 		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
-		Pacer: &n.pacer, GetProtocolVersion: n.GetProtocolVersion, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
+		Pacer: &n.pacer, GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }
 

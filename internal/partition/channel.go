@@ -41,6 +41,8 @@ type peerChannel struct {
 	lastHeardNode group.NodeID
 	path          channelPath
 
+	// Messages up to confirmedSequence have been computed by a majority, and may be sent.
+	confirmedSequence uint64
 	// Messages up to sentSequence have been sent to node.
 	sentSequence uint64
 	// acknowledgement is the newest batch from the peer, without its messages.
@@ -112,7 +114,7 @@ func (l *leader) getSendLimit(channel *peerChannel) uint64 {
 		return 0
 	}
 	acknowledged := max(channel.getAcknowledgedSequence(), state.GetAcknowledged().GetSequence())
-	return min(state.GetSent().GetSequence(), acknowledged+maxUnacknowledgedMessages)
+	return min(channel.confirmedSequence, acknowledged+maxUnacknowledgedMessages)
 }
 
 func (l *leader) sendNewMessages(channel *peerChannel) {
@@ -126,7 +128,8 @@ func (l *leader) sendNewMessages(channel *peerChannel) {
 
 // sendBatch sends both cursors and the next messages, if there are any, to node.
 func (l *leader) sendBatch(channel *peerChannel, node group.NodeID, replyRequested bool) bool {
-	if node == 0 {
+	// The cursors of a leader that has diverged would halt the peer.
+	if node == 0 || l.confirmedTree.root == nil {
 		return false
 	}
 	acknowledged := channel.getAcknowledgedSequence()

@@ -2,11 +2,13 @@ package partition
 
 import (
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/audit/audittest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/executor"
@@ -29,11 +31,14 @@ type testCluster struct {
 	groups      []*testGroup
 	dispatchers []*executor.Dispatcher
 	gateway     *simgateway.Gateway
-	// getDelays returns the delay of each copy of a partition message that is delivered.
-	getDelays        func(from group.NodeID, to group.ID) []time.Duration
-	isLinkCut        func(from, to group.NodeID) bool
+	// getDelays returns the delay of each copy of a channel message that is delivered.
+	getDelays func(from group.NodeID, to group.ID) []time.Duration
+	isLinkCut func(from, to group.NodeID) bool
+	// getReplicaDelays does the same for digests and signatures.
+	getReplicaDelays func(from group.NodeID, to group.ID) []time.Duration
 	isClockUntrusted bool
 	faults           []error
+	keys             *audittest.Keys
 	lastSerial       uint64
 }
 
@@ -57,6 +62,9 @@ type testReplica struct {
 	appliedIndex int
 	// isIsolated keeps entries and status changes from the replica.
 	isIsolated bool
+	// mayRebuild permits one call of Rebuild, which isolates the replica and sets rebuildReason.
+	mayRebuild    bool
+	rebuildReason string
 }
 
 type testNetwork struct {
@@ -64,7 +72,7 @@ type testNetwork struct {
 	node    group.NodeID
 }
 
-func (n testNetwork) Send(to group.NodeID, _ network.Lane, message network.Message) bool {
+func (n testNetwork) Send(to group.NodeID, lane network.Lane, message network.Message) bool {
 	c := n.cluster
 	if message.Kind == network.KindGatewayBudget {
 		c.Schedule(transitDelay, func() { c.dispatchers[to-1].Receive(n.node, message.Payload) })
@@ -73,7 +81,11 @@ func (n testNetwork) Send(to group.NodeID, _ network.Lane, message network.Messa
 	if c.isLinkCut != nil && c.isLinkCut(n.node, to) {
 		return true
 	}
-	for _, delay := range c.getDelays(n.node, message.Group) {
+	getDelays := c.getDelays
+	if lane == network.LaneUrgent {
+		getDelays = c.getReplicaDelays
+	}
+	for _, delay := range getDelays(n.node, message.Group) {
 		c.Schedule(delay, func() { c.groups[message.Group].replicas[to-1].Receive(n.node, message.Payload) })
 	}
 	return true
@@ -83,7 +95,7 @@ func getDefaultDelays(group.NodeID, group.ID) []time.Duration { return []time.Du
 
 // newTestCluster returns a cluster in which node 1 leads every partition and the module is active.
 func newTestCluster(t *testing.T, seed uint64, partitionCount, nodeCount int) *testCluster {
-	c := &testCluster{Scheduler: simloop.NewScheduler(seed), t: t, getDelays: getDefaultDelays}
+	c := &testCluster{Scheduler: simloop.NewScheduler(seed), t: t, getDelays: getDefaultDelays, getReplicaDelays: getDefaultDelays}
 	c.gateway = simgateway.New(c.Scheduler)
 	c.config = &config.Cluster{
 		Placement:      coretest.NewPlacement(partitionCount, []group.ID{0, 1, 2}[:partitionCount]...),
@@ -101,6 +113,8 @@ func newTestCluster(t *testing.T, seed uint64, partitionCount, nodeCount int) *t
 	for range partitionCount {
 		c.groups = append(c.groups, &testGroup{cluster: c, status: group.Status{Voters: voters, CaughtUp: true}, commitInterval: time.Millisecond})
 	}
+	c.keys = audittest.NewKeys("test")
+	c.config.AuditMemberships = c.keys.Certify(slices.Repeat([][]group.NodeID{voters}, partitionCount))
 	for _, node := range voters {
 		c.startNode(node)
 	}
@@ -125,6 +139,7 @@ func (c *testCluster) startNode(node group.NodeID) {
 		replica := &testReplica{group: g, store: kvtest.NewStore()}
 		replica.Partition = New(Config{
 			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, Replica: replica,
+			Signer:  c.keys.GetSigner(node),
 			Network: testNetwork{c, node}, Loader: coretest.Loader{}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
 			ReadTrustedClock: func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },
 			GetLeader:        func(id group.ID) group.NodeID { return c.groups[id].status.Leader },
@@ -211,7 +226,8 @@ func (r *testReplica) ConfirmRead(done func(bool)) {
 
 // Rebuild implements group.Replica.
 func (r *testReplica) Rebuild(reason string) {
-	r.group.cluster.t.Fatalf("unexpected rebuild: %s", reason)
+	require.True(r.group.cluster.t, r.mayRebuild, "unexpected rebuild: %s", reason)
+	r.mayRebuild, r.isIsolated, r.rebuildReason = false, true, reason
 }
 
 // pendingCall has a Response once its request has been answered.

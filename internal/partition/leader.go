@@ -42,9 +42,12 @@ type leader struct {
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
 
-	channels channelTable
-	archiver archiver
-	roots    rootTable
+	channels      channelTable
+	archiver      archiver
+	confirmedTree confirmedTree
+	// unconfirmedCount counts the proposals that have been applied and not yet confirmed.
+	unconfirmedCount int
+	signing          signingState
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
 }
@@ -53,6 +56,8 @@ func newLeader(p *Partition) *leader {
 	l := &leader{Partition: p, term: p.status.Term}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
 	l.openChannels()
+	l.openSigning()
+	l.holdOutputs(l.channels.changed, false)
 	if !p.machine.IsHalted() {
 		l.executor = p.config.NewExecutor(p.loop, l)
 	}
@@ -64,6 +69,7 @@ func (l *leader) isStopped() bool { return l.leader != l }
 func (l *leader) stop() {
 	l.stopExecutor()
 	l.redirectQueued()
+	l.serveWaitingProofs()
 	l.limits.removeLimits()
 }
 
@@ -74,14 +80,10 @@ func (l *leader) stopExecutor() {
 	}
 }
 
-func (l *leader) notifyApplied(applied *core.Applied) {
-	for _, peer := range applied.ChangedChannels {
-		l.markChannelChanged(peer)
-	}
+func (l *leader) notifyApplied() {
 	if l.machine.IsHalted() {
 		l.stopExecutor()
 	}
-	l.confirmRoots()
 	l.triggerPropose()
 }
 
@@ -89,7 +91,8 @@ func (l *leader) notifyApplied(applied *core.Applied) {
 func (l *leader) runTick() bool {
 	l.shedQueuedRequests()
 	l.triggerPropose()
-	return l.tickChannels() || len(l.internalItems) > 0
+	isSigning := l.tickSigning()
+	return l.tickChannels() || isSigning || len(l.internalItems) > 0
 }
 
 func (l *leader) addInternalItem(item *corepb.Item) {
@@ -100,7 +103,7 @@ func (l *leader) addInternalItem(item *corepb.Item) {
 
 func (l *leader) proposeEntries() {
 	defer l.proposeDueSends()
-	for !l.isStopped() && len(l.proposals) < maxProposalsInFlight && !l.status.HandingOver {
+	for !l.isStopped() && l.hasProposalSlot() && !l.status.HandingOver {
 		l.shedQueuedRequests()
 		if len(l.internalItems) == 0 && l.admission.isEmpty() || l.waitForSlot() || !l.proposeEntry() {
 			return

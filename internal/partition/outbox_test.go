@@ -25,17 +25,6 @@ func TestIntentWaitsForAMajorityOfRoots(t *testing.T) {
 	c.requireResult("1", c.call(newQuery("get:a/1:applied", "a/1")))
 }
 
-func TestDivergedLeaderPaysNobody(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 3)
-	c.groups[0].getLeader().store.Set([]byte("raccount:a/1\x00rows\x00a"), []byte("\x0141"))
-	c.requireResult("42", c.call(c.newCommand("add:a/1:a emit:a/1:claim", "a/1")))
-	c.RunFor(2 * time.Second)
-	require.Empty(t, c.gateway.Log.Calls)
-	c.groups[0].elect(2, true)
-	c.RunFor(2 * time.Second)
-	c.requireResult("1 1", c.call(newQuery("get:a/1:a get:a/1:applied", "a/1")))
-}
-
 func TestSoleVoterConfirmsItsRootWithoutANewEntry(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))

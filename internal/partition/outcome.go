@@ -83,7 +83,8 @@ func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
 		}
 	}
 	if len(p.proposals) > 0 && p.proposals[0].term == entry.Term && len(entry.Data) > 0 {
-		p.limits.recordCommit(p.lastEntryTime-p.proposals[0].proposeTime, p.lastEntryTime)
+		now := p.loop.GetElapsed()
+		p.limits.recordCommit(now-p.proposals[0].proposeTime, now)
 		requests := p.popProposal().requests
 		for index, result := range applied.Results[len(applied.Results)-len(requests):] {
 			p.handleResult(requests[index], result)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -24,7 +25,7 @@ import (
 )
 
 const (
-	// busyTickInterval is the period of timeouts, resends and root reports while any is due.
+	// busyTickInterval is the period of timeouts, resends and digest polls while any is due.
 	busyTickInterval = 20 * time.Millisecond
 	// idleTickInterval is the period of the same work otherwise.
 	idleTickInterval = 500 * time.Millisecond
@@ -54,6 +55,8 @@ type Config struct {
 	Pacer *Pacer
 	// Archive may be nil; the ledger then stays in Store.
 	Archive *Archive
+	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
+	Signer *audit.Signer
 	// OnFault reports a fault of the host that occurred outside Apply.
 	OnFault func(error)
 	Logger  *slog.Logger
@@ -69,6 +72,8 @@ type Partition struct {
 	limits          concurrencyLimits
 	ready           atomic.Bool
 	queuedPeerBytes atomic.Int64
+	divergence      atomic.Pointer[Divergence]
+	certifiedVoters atomic.Pointer[[]group.NodeID]
 	archiveGauges   archiveGauges
 
 	// machine is nil before the first Restore and after a fault.
@@ -83,7 +88,7 @@ type Partition struct {
 
 	// unanswered holds every accepted request in order of arrival, and some answered ones.
 	unanswered []*request
-	// proposals are the entries that this replica has proposed and not yet applied.
+	// proposals are the entries that this replica has proposed and not yet answered.
 	// They outlive its leadership, because they may still commit.
 	proposals []*proposal
 	// attemptWaiters are the requests that wait for each undecided attempt.
@@ -92,7 +97,11 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
-	reportedTreeSize uint64
+	agreement     agreement
+	heldOutputs   []heldOutput
+	triggerReport func()
+	notary        notary
+
 	archiveReadCount int
 	busyTickArmed    bool
 }
@@ -101,6 +110,7 @@ type Partition struct {
 func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
+	p.triggerReport = loop.NewTrigger(p.loop, p.reportDigests)
 	loop.PostEvery(p.loop, idleTickInterval, p.runIdleTick)
 	return p
 }
@@ -122,6 +132,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 		return err
 	}
 	p.machine, p.lastEntryTime = machine, p.loop.GetElapsed()
+	p.agreement.own.extend(retainedDigestCount, appliedIndex, machine.GetOutputDigest())
 	machine.PreloadActiveVersions()
 	p.armBusyTick()
 	return machine.Err()
@@ -130,7 +141,9 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 // dropMachine forgets the state, and with it the fate of everything proposed.
 func (p *Partition) dropMachine() {
 	p.stopLeading()
-	p.machine, p.sessionToken, p.reportedTreeSize = nil, nil, 0
+	p.machine, p.sessionToken = nil, nil
+	p.agreement, p.heldOutputs, p.notary = agreement{}, nil, notary{}
+	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
 	for _, pending := range p.unanswered {
 		p.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
@@ -180,13 +193,15 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.leader != nil && entry.Term > p.leader.term {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
 	}
-	p.answerEntry(entry, applied)
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
 	if p.leader != nil {
-		p.leader.notifyApplied(applied)
+		p.leader.notifyApplied()
 	}
 	p.updateArchive()
+	if p.machine != nil {
+		p.recordEntry(entry, applied)
+	}
 	p.armBusyTick()
 	return nil
 }
@@ -197,7 +212,8 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.stopLeading()
 	}
 	if status.Leader != p.status.Leader || status.Term != p.status.Term {
-		p.reportedTreeSize = 0
+		p.agreement.reportedIndex = 0
+		p.triggerReport()
 	}
 	p.status = status
 	if !status.CaughtUp {
@@ -209,8 +225,11 @@ func (p *Partition) UpdateStatus(status group.Status) {
 	if p.leader != nil && status.HandingOver {
 		p.leader.redirectQueued()
 	}
-	if p.leader != nil {
-		p.leader.confirmRoots() // A sole voter gets no report, and an idle one applies no entry.
+	if p.machine != nil {
+		p.compareDigests() // The voters may have changed.
+	}
+	if p.leader == nil && len(p.heldOutputs) > 0 {
+		p.pollDigests()
 	}
 	p.armBusyTick()
 }
@@ -235,20 +254,29 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		if message.UnmarshalVTUnsafe(payload) != nil || p.relayMessage(message) {
 			return
 		}
-		if p.receivePreloadMessage(from, message); p.leader == nil {
+		if p.receivePreloadMessage(from, message); p.machine == nil {
 			return
 		}
 		switch {
-		case message.ChannelBatch != nil:
+		case message.ChannelBatch != nil && p.leader != nil:
 			p.leader.receiveChannelBatch(from, message)
-		case message.RootReport != nil:
-			p.leader.receiveRootReport(from, message.RootReport)
+		case message.DigestReport != nil:
+			p.receiveDigests(from, message.DigestReport, message.ReplyRequested)
+		case message.SignatureRequest != nil:
+			p.receiveSignatureRequest(from, message.SignatureRequest.Text)
+		case message.SignatureReply != nil:
+			p.receiveSignatureReply(from, message.SignatureReply)
 		}
 	})
 }
 
 func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
 	return p.config.Network.Send(node, network.LaneNormal, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
+}
+
+// sendReplicaMessage sends to another replica of this partition, on the lane of Raft's acknowledgements.
+func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
+	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
 }
 
 func (p *Partition) armBusyTick() {
@@ -266,14 +294,14 @@ func (p *Partition) runBusyTick() {
 		return
 	}
 	p.updateReadiness()
-	p.reportRoot()
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
+	awaitsAgreement := p.tickAgreement()
 	if !p.checkMachine() {
 		return
 	}
-	if leaderIsBusy || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
+	if leaderIsBusy || awaitsAgreement || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
 		p.armBusyTick()
 	}
 }
@@ -283,9 +311,9 @@ func (p *Partition) runIdleTick() {
 	if p.machine == nil {
 		return
 	}
-	p.reportedTreeSize = 0 // The last report may have been lost.
-	p.reportRoot()
+	p.notifyDifferingPeers()
 	if p.leader != nil {
+		p.leader.scheduleSigning()
 		p.leader.proposeHousekeeping()
 	}
 	p.updateArchive()

@@ -109,23 +109,6 @@ func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSiz
 	p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) { return read(treeSize) })
 }
 
-func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
-	serve := func() {
-		p.runAtTreeSize(r, operation.TreeSize, func(treeSize uint64) (*wire.Response, error) {
-			if operation.LeafIndex >= treeSize {
-				return wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", operation.LeafIndex, treeSize), nil
-			}
-			proof, err := p.machine.GetTree().Prove(operation.LeafIndex, treeSize)
-			return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
-		})
-	}
-	if operation.TreeSize != 0 && operation.TreeSize <= p.machine.GetTree().GetSize() {
-		serve()
-	} else {
-		p.runWhenCurrent(r, serve)
-	}
-}
-
 // serveRoot waits briefly for tree_size, since a follower applies an entry a moment after the leader.
 func (p *Partition) serveRoot(r *request, operation *wire.RootRequest) {
 	if r.isAnswered() {

@@ -112,6 +112,8 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.beginQuery(r)
 	case *wire.Request_Proof:
 		p.serveProof(r, operation.Proof)
+	case *wire.Request_FindReceipt:
+		p.serveReceipt(r, operation.FindReceipt)
 	case *wire.Request_Root:
 		p.serveRoot(r, operation.Root)
 	case *wire.Request_PartitionStatus:

@@ -19,7 +19,7 @@ func TestCommandGetsAProvableReceipt(t *testing.T) {
 	follower := c.groups[0].replicas[1]
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(command).Code)
 	receipt := c.call(command).Receipt
-	proof := follower.call(&wire.Request{Operation: &wire.Request_Proof{Proof: &wire.ProofRequest{LeafIndex: receipt.LeafIndex, TreeSize: receipt.TreeSize}}})
+	proof := c.groups[0].getLeader().call(&wire.Request{Operation: &wire.Request_Proof{Proof: &wire.ProofRequest{LeafIndex: receipt.LeafIndex, TreeSize: receipt.TreeSize}}})
 	require.NoError(t, audit.VerifyProof(proof.GetProof(), receipt))
 	root := follower.call(&wire.Request{Operation: &wire.Request_Root{Root: &wire.RootRequest{TreeSize: receipt.TreeSize}}})
 	require.Equal(t, receipt.AuditRoot, root.GetRoot().AuditRoot)

@@ -34,6 +34,7 @@ var faults = []fault{
 	{"old_disk_with_lagging_peers", (*simulation).rollBackDiskWithLaggingPeers},
 	{"corruption_at_rest", (*simulation).corruptStoppedDisk},
 	{"corruption_at_run_time", (*simulation).corruptRunningDisk},
+	{"divergence", (*simulation).divergeReplica},
 	{"slow_disk", (*simulation).slowDownDisk},
 	{"stuck_disk", (*simulation).blockDisk},
 	{"full_disk", (*simulation).fillDisk},

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit/audittest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv/faultstore"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/placement"
@@ -58,9 +60,10 @@ type machine struct {
 	process *simloop.Process
 	node    *node.Node
 	// heldInputs are the messages and requests that have arrived during a pause.
-	heldInputs []func()
-	isPaused   bool
-	pauseCount int
+	heldInputs  []func()
+	isPaused    bool
+	pauseCount  int
+	faultStores map[group.ID]*faultstore.Store
 }
 
 // createCluster draws a topology, and returns once all nodes are ready.
@@ -88,6 +91,7 @@ func (s *simulation) createCluster() {
 		s.cluster.PartitionReplicas = append(s.cluster.PartitionReplicas, drawReplicas())
 	}
 	s.placeEntities()
+	s.keys = audittest.NewKeys(s.cluster.ID)
 	s.createArchive()
 	syncDelay := drawElement(s, simdisk.DefaultSyncDelay, 2*time.Millisecond, 8*time.Millisecond)
 	for index := range nodeCount {
@@ -96,6 +100,7 @@ func (s *simulation) createCluster() {
 		s.machines, s.cluster.Nodes = append(s.machines, m), append(s.cluster.Nodes, config.Peer{ID: m.id})
 	}
 	s.logger.Info("cluster", "mode", s.mode, "config", fmt.Sprintf("%+v", *s.cluster), "sync_delay", syncDelay)
+	s.cluster.AuditMemberships = s.keys.Certify(s.cluster.PartitionReplicas)
 	for _, m := range s.machines {
 		m.startProcess()
 	}
@@ -145,7 +150,7 @@ func (m *machine) startProcess() {
 	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: process, Logger: logger, OnFault: reportFault, Limits: storage.GetSmallLimits()})
 	if err == nil {
 		m.node, err = node.New(node.Config{
-			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, Logger: logger,
+			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, WrapState: m.wrapState, Signer: s.keys.GetSigner(m.id), Logger: logger,
 			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil }, GatewayClient: s.gateway,
 			Create: !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },

@@ -15,6 +15,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit/audittest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
@@ -74,6 +75,7 @@ type simulation struct {
 	eventCount int
 
 	cluster   *config.Cluster
+	keys      *audittest.Keys
 	machines  []*machine
 	links     linkState
 	gateway   *simgateway.Gateway

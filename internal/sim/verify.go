@@ -12,6 +12,9 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+// signatureCheckInterval selects the claims whose signatures are verified. A partition's proofs share one checkpoint.
+const signatureCheckInterval = 16
+
 // verifyPromises requires that all faults have been repaired and the clients have stopped.
 func (s *simulation) verifyPromises() {
 	isHalted := s.waitForRecovery()
@@ -135,6 +138,9 @@ func (s *simulation) verifyClaim(c *claim, isHalted bool) {
 	proof := s.fetchProof(c.receipt.Partition, c.receipt.LeafIndex, c.receipt.TreeSize)
 	s.require(proof != nil, "P6: claim %d has no proof", c.index)
 	err := audit.VerifyProof(proof, c.receipt)
+	if err == nil && c.index%signatureCheckInterval == 0 {
+		_, err = s.keys.TrustRoot.Verify(proof)
+	}
 	s.require(err == nil, "P6: the proof of claim %d: %v", c.index, err)
 }
 

@@ -239,6 +239,7 @@ type Item struct {
 	//	*Item_StageModule
 	//	*Item_ActivateModule
 	//	*Item_Reservation
+	//	*Item_SignedNote
 	//	*Item_ArchiveMark
 	Operation     isItem_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -354,6 +355,15 @@ func (x *Item) GetReservation() *Reservation {
 	return nil
 }
 
+func (x *Item) GetSignedNote() *SignedNote {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_SignedNote); ok {
+			return x.SignedNote
+		}
+	}
+	return nil
+}
+
 func (x *Item) GetArchiveMark() *ArchiveMark {
 	if x != nil {
 		if x, ok := x.Operation.(*Item_ArchiveMark); ok {
@@ -400,6 +410,10 @@ type Item_Reservation struct {
 	Reservation *Reservation `protobuf:"bytes,8,opt,name=reservation,proto3,oneof"`
 }
 
+type Item_SignedNote struct {
+	SignedNote *SignedNote `protobuf:"bytes,15,opt,name=signed_note,json=signedNote,proto3,oneof"`
+}
+
 type Item_ArchiveMark struct {
 	ArchiveMark *ArchiveMark `protobuf:"bytes,40,opt,name=archive_mark,json=archiveMark,proto3,oneof"`
 }
@@ -419,6 +433,8 @@ func (*Item_StageModule) isItem_Operation() {}
 func (*Item_ActivateModule) isItem_Operation() {}
 
 func (*Item_Reservation) isItem_Operation() {}
+
+func (*Item_SignedNote) isItem_Operation() {}
 
 func (*Item_ArchiveMark) isItem_Operation() {}
 
@@ -518,6 +534,68 @@ func (x *ArchiveMark) GetLocalLeafCount() uint64 {
 	return 0
 }
 
+// SignedNote is a checkpoint or a membership that a majority has signed.
+type SignedNote struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Note         string                 `protobuf:"bytes,1,opt,name=note,proto3" json:"note,omitempty"`
+	IsMembership bool                   `protobuf:"varint,2,opt,name=is_membership,json=isMembership,proto3" json:"is_membership,omitempty"`
+	// For a checkpoint: the membership that has signed it.
+	MembershipHash []byte `protobuf:"bytes,3,opt,name=membership_hash,json=membershipHash,proto3" json:"membership_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SignedNote) Reset() {
+	*x = SignedNote{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedNote) ProtoMessage() {}
+
+func (x *SignedNote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedNote.ProtoReflect.Descriptor instead.
+func (*SignedNote) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SignedNote) GetNote() string {
+	if x != nil {
+		return x.Note
+	}
+	return ""
+}
+
+func (x *SignedNote) GetIsMembership() bool {
+	if x != nil {
+		return x.IsMembership
+	}
+	return false
+}
+
+func (x *SignedNote) GetMembershipHash() []byte {
+	if x != nil {
+		return x.MembershipHash
+	}
+	return nil
+}
+
 // Reservation raises an outbox's reserved_sequence.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -529,7 +607,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +619,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[3]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +632,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reservation) GetGateway() string {
@@ -582,7 +660,7 @@ type ChannelCursor struct {
 
 func (x *ChannelCursor) Reset() {
 	*x = ChannelCursor{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +672,7 @@ func (x *ChannelCursor) String() string {
 func (*ChannelCursor) ProtoMessage() {}
 
 func (x *ChannelCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[4]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +685,7 @@ func (x *ChannelCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelCursor.ProtoReflect.Descriptor instead.
 func (*ChannelCursor) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChannelCursor) GetSequence() uint64 {
@@ -653,7 +731,7 @@ type ChannelBatch struct {
 
 func (x *ChannelBatch) Reset() {
 	*x = ChannelBatch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +743,7 @@ func (x *ChannelBatch) String() string {
 func (*ChannelBatch) ProtoMessage() {}
 
 func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[5]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +756,7 @@ func (x *ChannelBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelBatch.ProtoReflect.Descriptor instead.
 func (*ChannelBatch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChannelBatch) GetSender() uint32 {
@@ -772,7 +850,7 @@ type ChannelMessage struct {
 
 func (x *ChannelMessage) Reset() {
 	*x = ChannelMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +862,7 @@ func (x *ChannelMessage) String() string {
 func (*ChannelMessage) ProtoMessage() {}
 
 func (x *ChannelMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[6]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +875,7 @@ func (x *ChannelMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelMessage.ProtoReflect.Descriptor instead.
 func (*ChannelMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChannelMessage) GetBody() isChannelMessage_Body {
@@ -876,7 +954,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +966,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[7]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +979,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Send) GetDueUnixNanos() int64 {
@@ -971,7 +1049,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1061,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1074,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -1073,7 +1151,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1163,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1176,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -1128,7 +1206,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1218,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1231,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1195,7 +1273,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1285,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1298,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1262,7 +1340,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1352,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1365,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -1403,13 +1481,18 @@ type Metadata struct {
 	ReconcileSinceUnixNanos int64                `protobuf:"varint,9,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
 	Sends                   *wire.SendQueueState `protobuf:"bytes,30,opt,name=sends,proto3" json:"sends,omitempty"`
 	Archive                 *wire.ArchiveState   `protobuf:"bytes,40,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	OutputDigest            uint64               `protobuf:"fixed64,41,opt,name=output_digest,json=outputDigest,proto3" json:"output_digest,omitempty"`
+	MembershipCount         uint64               `protobuf:"varint,42,opt,name=membership_count,json=membershipCount,proto3" json:"membership_count,omitempty"`
+	// The tree that the current epoch inherited.
+	ParentTreeSize uint64 `protobuf:"varint,43,opt,name=parent_tree_size,json=parentTreeSize,proto3" json:"parent_tree_size,omitempty"`
+	ParentRoot     []byte `protobuf:"bytes,44,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1504,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1517,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -1514,6 +1597,87 @@ func (x *Metadata) GetArchive() *wire.ArchiveState {
 	return nil
 }
 
+func (x *Metadata) GetOutputDigest() uint64 {
+	if x != nil {
+		return x.OutputDigest
+	}
+	return 0
+}
+
+func (x *Metadata) GetMembershipCount() uint64 {
+	if x != nil {
+		return x.MembershipCount
+	}
+	return 0
+}
+
+func (x *Metadata) GetParentTreeSize() uint64 {
+	if x != nil {
+		return x.ParentTreeSize
+	}
+	return 0
+}
+
+func (x *Metadata) GetParentRoot() []byte {
+	if x != nil {
+		return x.ParentRoot
+	}
+	return nil
+}
+
+// ScrubProgress holds the next key of each scrubbed range; empty at its beginning.
+type ScrubProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StepCount     uint64                 `protobuf:"varint,1,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
+	Cursors       [][]byte               `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubProgress) Reset() {
+	*x = ScrubProgress{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubProgress) ProtoMessage() {}
+
+func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
+func (*ScrubProgress) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ScrubProgress) GetStepCount() uint64 {
+	if x != nil {
+		return x.StepCount
+	}
+	return 0
+}
+
+func (x *ScrubProgress) GetCursors() [][]byte {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
 type Epoch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1529,7 +1693,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1705,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1718,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -1613,7 +1777,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1789,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1802,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -1681,7 +1845,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1857,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1870,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1743,7 +1907,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1919,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1932,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -1838,7 +2002,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +2014,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +2027,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -1889,18 +2053,20 @@ type PeerMessage struct {
 	ReplyRequested bool   `protobuf:"varint,3,opt,name=reply_requested,json=replyRequested,proto3" json:"reply_requested,omitempty"`
 	Hop            Hop    `protobuf:"varint,10,opt,name=hop,proto3,enum=quorate.core.v1.Hop" json:"hop,omitempty"`
 	// The receiver of channel_batch, for HOP_TO_RELAY.
-	RelayPartition uint32      `protobuf:"varint,11,opt,name=relay_partition,json=relayPartition,proto3" json:"relay_partition,omitempty"`
-	RootReport     *RootReport `protobuf:"bytes,4,opt,name=root_report,json=rootReport,proto3" json:"root_report,omitempty"`
+	RelayPartition uint32        `protobuf:"varint,11,opt,name=relay_partition,json=relayPartition,proto3" json:"relay_partition,omitempty"`
+	DigestReport   *DigestReport `protobuf:"bytes,4,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
 	// The code hash of a version that a follower should compile, and of one that it has compiled.
-	PreloadRequest []byte `protobuf:"bytes,30,opt,name=preload_request,json=preloadRequest,proto3" json:"preload_request,omitempty"`
-	PreloadReply   []byte `protobuf:"bytes,31,opt,name=preload_reply,json=preloadReply,proto3" json:"preload_reply,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	PreloadRequest   []byte            `protobuf:"bytes,30,opt,name=preload_request,json=preloadRequest,proto3" json:"preload_request,omitempty"`
+	PreloadReply     []byte            `protobuf:"bytes,31,opt,name=preload_reply,json=preloadReply,proto3" json:"preload_reply,omitempty"`
+	SignatureRequest *SignatureRequest `protobuf:"bytes,32,opt,name=signature_request,json=signatureRequest,proto3" json:"signature_request,omitempty"`
+	SignatureReply   *SignatureReply   `protobuf:"bytes,33,opt,name=signature_reply,json=signatureReply,proto3" json:"signature_reply,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +2078,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +2091,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -1963,9 +2129,9 @@ func (x *PeerMessage) GetRelayPartition() uint32 {
 	return 0
 }
 
-func (x *PeerMessage) GetRootReport() *RootReport {
+func (x *PeerMessage) GetDigestReport() *DigestReport {
 	if x != nil {
-		return x.RootReport
+		return x.DigestReport
 	}
 	return nil
 }
@@ -1984,31 +2150,43 @@ func (x *PeerMessage) GetPreloadReply() []byte {
 	return nil
 }
 
-// RootReport tells the leader which root a replica has computed.
-type RootReport struct {
+func (x *PeerMessage) GetSignatureRequest() *SignatureRequest {
+	if x != nil {
+		return x.SignatureRequest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSignatureReply() *SignatureReply {
+	if x != nil {
+		return x.SignatureReply
+	}
+	return nil
+}
+
+// SignatureRequest asks a replica for its key and, if it agrees with text, for its signature.
+type SignatureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	TreeSize      uint64                 `protobuf:"varint,2,opt,name=tree_size,json=treeSize,proto3" json:"tree_size,omitempty"`
-	AuditRoot     []byte                 `protobuf:"bytes,3,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
+	Text          string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RootReport) Reset() {
-	*x = RootReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+func (x *SignatureRequest) Reset() {
+	*x = SignatureRequest{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RootReport) String() string {
+func (x *SignatureRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RootReport) ProtoMessage() {}
+func (*SignatureRequest) ProtoMessage() {}
 
-func (x *RootReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,28 +2197,136 @@ func (x *RootReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RootReport.ProtoReflect.Descriptor instead.
-func (*RootReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+// Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
+func (*SignatureRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *RootReport) GetEpoch() uint64 {
+func (x *SignatureRequest) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+type SignatureReply struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	VerifierKey string                 `protobuf:"bytes,1,opt,name=verifier_key,json=verifierKey,proto3" json:"verifier_key,omitempty"`
+	// Both are empty if the replica does not sign.
+	Text          string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	SignatureLine string `protobuf:"bytes,3,opt,name=signature_line,json=signatureLine,proto3" json:"signature_line,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignatureReply) Reset() {
+	*x = SignatureReply{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignatureReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignatureReply) ProtoMessage() {}
+
+func (x *SignatureReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
+func (*SignatureReply) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *SignatureReply) GetVerifierKey() string {
+	if x != nil {
+		return x.VerifierKey
+	}
+	return ""
+}
+
+func (x *SignatureReply) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *SignatureReply) GetSignatureLine() string {
+	if x != nil {
+		return x.SignatureLine
+	}
+	return ""
+}
+
+// DigestReport holds a replica's output digests after consecutive entries.
+type DigestReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	Digests       []uint64               `protobuf:"fixed64,3,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestReport) Reset() {
+	*x = DigestReport{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestReport) ProtoMessage() {}
+
+func (x *DigestReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
+func (*DigestReport) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *DigestReport) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *RootReport) GetTreeSize() uint64 {
+func (x *DigestReport) GetFirstIndex() uint64 {
 	if x != nil {
-		return x.TreeSize
+		return x.FirstIndex
 	}
 	return 0
 }
 
-func (x *RootReport) GetAuditRoot() []byte {
+func (x *DigestReport) GetDigests() []uint64 {
 	if x != nil {
-		return x.AuditRoot
+		return x.Digests
 	}
 	return nil
 }
@@ -2057,7 +2343,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xca\x04\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\x8a\x05\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -2066,7 +2352,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10effect_operation\x18\x05 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x06 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\a \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x12@\n" +
-	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservation\x12A\n" +
+	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservation\x12>\n" +
+	"\vsigned_note\x18\x0f \x01(\v2\x1b.quorate.core.v1.SignedNoteH\x00R\n" +
+	"signedNote\x12A\n" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMarkB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
@@ -2080,7 +2368,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0flast_unix_nanos\x18\x05 \x01(\x03R\rlastUnixNanos\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x06 \x01(\x04R\tbyteCount\x12(\n" +
-	"\x10local_leaf_count\x18\a \x01(\x04R\x0elocalLeafCount\"C\n" +
+	"\x10local_leaf_count\x18\a \x01(\x04R\x0elocalLeafCount\"n\n" +
+	"\n" +
+	"SignedNote\x12\x12\n" +
+	"\x04note\x18\x01 \x01(\tR\x04note\x12#\n" +
+	"\ris_membership\x18\x02 \x01(\bR\fisMembership\x12'\n" +
+	"\x0fmembership_hash\x18\x03 \x01(\fR\x0emembershipHash\"C\n" +
 	"\vReservation\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"?\n" +
@@ -2153,7 +2446,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
-	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\xee\x03\n" +
+	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\x89\x05\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -2165,7 +2458,16 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x13last_attempt_number\x18\b \x01(\x04R\x11lastAttemptNumber\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\t \x01(\x03R\x17reconcileSinceUnixNanos\x120\n" +
 	"\x05sends\x18\x1e \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x122\n" +
-	"\aarchive\x18( \x01(\v2\x18.quorate.v1.ArchiveStateR\aarchive\"\xc6\x01\n" +
+	"\aarchive\x18( \x01(\v2\x18.quorate.v1.ArchiveStateR\aarchive\x12#\n" +
+	"\routput_digest\x18) \x01(\x06R\foutputDigest\x12)\n" +
+	"\x10membership_count\x18* \x01(\x04R\x0fmembershipCount\x12(\n" +
+	"\x10parent_tree_size\x18+ \x01(\x04R\x0eparentTreeSize\x12\x1f\n" +
+	"\vparent_root\x18, \x01(\fR\n" +
+	"parentRoot\"H\n" +
+	"\rScrubProgress\x12\x1d\n" +
+	"\n" +
+	"step_count\x18\x01 \x01(\x04R\tstepCount\x12\x18\n" +
+	"\acursors\x18\x02 \x03(\fR\acursors\"\xc6\x01\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2195,24 +2497,30 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xfe\x02\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\x9e\x04\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
 	"\x0freply_requested\x18\x03 \x01(\bR\x0ereplyRequested\x12&\n" +
 	"\x03hop\x18\n" +
 	" \x01(\x0e2\x14.quorate.core.v1.HopR\x03hop\x12'\n" +
-	"\x0frelay_partition\x18\v \x01(\rR\x0erelayPartition\x12<\n" +
-	"\vroot_report\x18\x04 \x01(\v2\x1b.quorate.core.v1.RootReportR\n" +
-	"rootReport\x12'\n" +
+	"\x0frelay_partition\x18\v \x01(\rR\x0erelayPartition\x12B\n" +
+	"\rdigest_report\x18\x04 \x01(\v2\x1d.quorate.core.v1.DigestReportR\fdigestReport\x12'\n" +
 	"\x0fpreload_request\x18\x1e \x01(\fR\x0epreloadRequest\x12#\n" +
-	"\rpreload_reply\x18\x1f \x01(\fR\fpreloadReply\"^\n" +
-	"\n" +
-	"RootReport\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\ttree_size\x18\x02 \x01(\x04R\btreeSize\x12\x1d\n" +
-	"\n" +
-	"audit_root\x18\x03 \x01(\fR\tauditRoot*\xa7\x01\n" +
+	"\rpreload_reply\x18\x1f \x01(\fR\fpreloadReply\x12N\n" +
+	"\x11signature_request\x18  \x01(\v2!.quorate.core.v1.SignatureRequestR\x10signatureRequest\x12H\n" +
+	"\x0fsignature_reply\x18! \x01(\v2\x1f.quorate.core.v1.SignatureReplyR\x0esignatureReply\"&\n" +
+	"\x10SignatureRequest\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"n\n" +
+	"\x0eSignatureReply\x12!\n" +
+	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12%\n" +
+	"\x0esignature_line\x18\x03 \x01(\tR\rsignatureLine\"_\n" +
+	"\fDigestReport\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x18\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests*\xa7\x01\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
@@ -2239,88 +2547,95 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(Hop)(0),                     // 1: quorate.core.v1.Hop
 	(*Entry)(nil),                // 2: quorate.core.v1.Entry
 	(*Item)(nil),                 // 3: quorate.core.v1.Item
 	(*ArchiveMark)(nil),          // 4: quorate.core.v1.ArchiveMark
-	(*Reservation)(nil),          // 5: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),        // 6: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 7: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 8: quorate.core.v1.ChannelMessage
-	(*Send)(nil),                 // 9: quorate.core.v1.Send
-	(*Attempt)(nil),              // 10: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 11: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 12: quorate.core.v1.Read
-	(*Row)(nil),                  // 13: quorate.core.v1.Row
-	(*Outcome)(nil),              // 14: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 15: quorate.core.v1.Metadata
-	(*Epoch)(nil),                // 16: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 17: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 18: quorate.core.v1.Hold
-	(*Channel)(nil),              // 19: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 20: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 21: quorate.core.v1.PeerMessage
-	(*RootReport)(nil),           // 22: quorate.core.v1.RootReport
-	(*wire.Command)(nil),         // 23: quorate.v1.Command
-	(*wire.Query)(nil),           // 24: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 25: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 26: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 27: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 28: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 29: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 30: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 31: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 32: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 33: quorate.v1.Receipt
+	(*SignedNote)(nil),           // 5: quorate.core.v1.SignedNote
+	(*Reservation)(nil),          // 6: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),        // 7: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),         // 8: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),       // 9: quorate.core.v1.ChannelMessage
+	(*Send)(nil),                 // 10: quorate.core.v1.Send
+	(*Attempt)(nil),              // 11: quorate.core.v1.Attempt
+	(*RunInputs)(nil),            // 12: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 13: quorate.core.v1.Read
+	(*Row)(nil),                  // 14: quorate.core.v1.Row
+	(*Outcome)(nil),              // 15: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 16: quorate.core.v1.Metadata
+	(*ScrubProgress)(nil),        // 17: quorate.core.v1.ScrubProgress
+	(*Epoch)(nil),                // 18: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 19: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 20: quorate.core.v1.Hold
+	(*Channel)(nil),              // 21: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 22: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 23: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 24: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 25: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 26: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 27: quorate.v1.Command
+	(*wire.Query)(nil),           // 28: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 29: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 30: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 31: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 32: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 33: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 34: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 35: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 36: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 37: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	23, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	24, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	7,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	25, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	26, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	27, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	28, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	5,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	4,  // 9: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	6,  // 10: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	6,  // 11: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	10, // 12: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	14, // 13: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	9,  // 14: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	23, // 15: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	23, // 16: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	12, // 17: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	12, // 18: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	11, // 19: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	13, // 20: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 21: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	12, // 22: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	29, // 23: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	13, // 24: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	30, // 25: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	11, // 26: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	9,  // 27: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	31, // 28: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	32, // 29: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	33, // 30: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	29, // 31: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	10, // 32: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	6,  // 33: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	6,  // 34: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	6,  // 35: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 36: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 37: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	22, // 38: quorate.core.v1.PeerMessage.root_report:type_name -> quorate.core.v1.RootReport
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	27, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	28, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	8,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	29, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	30, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	31, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	32, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	5,  // 9: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	4,  // 10: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	7,  // 11: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 12: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	11, // 13: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	15, // 14: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	10, // 15: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	27, // 16: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	27, // 17: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	13, // 18: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	13, // 19: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	12, // 20: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	14, // 21: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 22: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	13, // 23: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	33, // 24: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	14, // 25: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	34, // 26: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	12, // 27: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	10, // 28: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	35, // 29: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	36, // 30: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	37, // 31: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	33, // 32: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 33: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 34: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 35: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 36: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 37: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 38: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	26, // 39: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	24, // 40: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	25, // 41: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2337,9 +2652,10 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_StageModule)(nil),
 		(*Item_ActivateModule)(nil),
 		(*Item_Reservation)(nil),
+		(*Item_SignedNote)(nil),
 		(*Item_ArchiveMark)(nil),
 	}
-	file_internal_core_corepb_core_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
 		(*ChannelMessage_Outcome)(nil),
 		(*ChannelMessage_Send)(nil),
@@ -2350,7 +2666,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,48 @@
+package core
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// GetOutputDigest returns a running hash of everything that the applied entries
+// let a leader release: audit roots, answers and channel messages. Replicas that
+// have equal digests at one index have had equal outputs up to it. It detects
+// faults, not attacks, so it is not cryptographic.
+func (m *Machine) GetOutputDigest() uint64 { return m.metadata.OutputDigest }
+
+// advanceOutputDigest requires that the entry's root has been computed and its receipts are complete.
+func (m *Machine) advanceOutputDigest() {
+	applied := &m.entry.applied
+	input := binary.LittleEndian.AppendUint64(m.keyBuffer[:0], m.metadata.OutputDigest)
+	input = append(input, m.tree.GetRoot()...)
+	for index := range applied.Results {
+		input = appendResult(input, &applied.Results[index])
+	}
+	for index := range applied.Completions {
+		completion := &applied.Completions[index]
+		input = appendResult(binary.AppendUvarint(input, completion.Attempt), &completion.Result)
+	}
+	for _, peer := range applied.ChangedChannels {
+		input = append(input, m.channels[peer].GetSent().GetHash()...)
+	}
+	m.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
+}
+
+// appendResult appends what the audit root does not cover: a replayed record comes from the store and has no new leaf.
+func appendResult(input []byte, result *Result) []byte {
+	input = binary.AppendUvarint(append(input, byte(result.Code)), result.PendingAttempt)
+	if result.Conflict {
+		input = append(input, 1)
+	}
+	if record := result.Record; result.Replayed && record != nil {
+		receipt := record.Receipt
+		for _, number := range []uint64{xxhash.Sum64(record.Result), receipt.GetEpoch(), receipt.GetLogIndex(), receipt.GetLeafIndex(), receipt.GetTreeSize()} {
+			input = binary.AppendUvarint(input, number)
+		}
+		input = append(append(input, receipt.GetAuditRoot()...), receipt.GetCodeHash()...)
+		input = append(append(input, record.Rejection.GetCode()...), record.Rejection.GetMessage()...)
+	}
+	return input
+}

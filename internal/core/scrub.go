@@ -1,0 +1,61 @@
+package core
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+)
+
+// One scan of a scrub step ends after this many keys or bytes.
+const (
+	maxScrubbedKeys  = 256
+	maxScrubbedBytes = 256 << 10
+)
+
+// scrubBounds divide the keys into ranges that each have a cursor, so that a range
+// that grows faster than it is scrubbed does not starve the others. The ledger is
+// left out, since replicas move it to the archive at different times.
+var scrubBounds = [...][2]byte{
+	{rowPrefix, rowPrefix + 1},
+	{kv.LedgerPrefix + 1, dedupPrefix}, {dedupPrefix, dedupPrefix + 1}, {dedupPrefix + 1, rowPrefix}, {rowPrefix + 1, 0xFF},
+}
+
+// scrubState mixes the next rows, and the next keys of one other range, into the
+// output digest. State that differs is thus found before a command depends on it.
+func (m *Machine) scrubState() {
+	key, progress := []byte{signedNotePrefix, scrubSuffix}, &corepb.ScrubProgress{}
+	if !m.readRecord(key, progress) {
+		progress.Cursors = make([][]byte, len(scrubBounds))
+	}
+	progress.StepCount++
+	digest := xxhash.NewWithSeed(m.metadata.OutputDigest)
+	for _, index := range []uint64{0, 1 + progress.StepCount%uint64(len(scrubBounds)-1)} {
+		start, end := progress.Cursors[index], scrubBounds[index][1:]
+		if len(start) == 0 {
+			start = scrubBounds[index][:1]
+		}
+		progress.Cursors[index] = m.hashRange(digest, start, end)
+	}
+	m.metadata.OutputDigest = digest.Sum64()
+	m.writeRecord(key, progress)
+}
+
+// hashRange returns the first key that it has not hashed, or nil at end.
+func (m *Machine) hashRange(digest *xxhash.Digest, start, end []byte) (nextKey []byte) {
+	keyCount, byteCount := 0, 0
+	m.store.Scan(start, end, func(key, value []byte) bool {
+		if keyCount++; keyCount > maxScrubbedKeys || byteCount > maxScrubbedBytes {
+			nextKey = bytes.Clone(key)
+			return false
+		}
+		byteCount += len(key) + len(value)
+		m.keyBuffer = binary.BigEndian.AppendUint64(append(m.keyBuffer[:0], key...), xxhash.Sum64(value))
+		_, _ = digest.Write(m.keyBuffer) // Never fails.
+		return true
+	})
+	return nextKey
+}

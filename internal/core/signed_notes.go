@@ -1,0 +1,77 @@
+package core
+
+// The leader collects signatures outside the log, and logs the finished notes so
+// that every replica, backup and archive has them. They add no leaf. Each
+// checkpoint also paces one step of the scrub.
+
+import (
+	"encoding/binary"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// The second byte of keys under signedNotePrefix.
+const (
+	checkpointSuffix = 'c' // -> the newest SignedNote that is a checkpoint
+	membershipSuffix = 'm' // count of earlier memberships -> signed membership
+	scrubSuffix      = 's' // -> ScrubProgress
+	codeSuffix       = 'x' // code hash -> CodeDescription
+)
+
+func makeMembershipKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{signedNotePrefix, membershipSuffix}, index)
+}
+
+func makeCodeDescriptionKey(codeHash []byte) []byte {
+	return append([]byte{signedNotePrefix, codeSuffix}, codeHash...)
+}
+
+func (m *Machine) storeSignedNote(signed *corepb.SignedNote) {
+	if signed.IsMembership {
+		m.store.Set(makeMembershipKey(m.metadata.MembershipCount), []byte(signed.Note))
+		m.metadata.MembershipCount++
+	} else {
+		m.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
+		m.scrubState()
+	}
+}
+
+// GetMembershipCount counts the logged memberships.
+func (m *Machine) GetMembershipCount() uint64 { return m.metadata.MembershipCount }
+
+// ReadMembership returns the signed note of the logged membership at index.
+func (m *Machine) ReadMembership(index uint64) string {
+	return string(m.store.Get(makeMembershipKey(index)))
+}
+
+// ReadCheckpoint returns the checkpoint that was logged last, or nil.
+func (m *Machine) ReadCheckpoint() *corepb.SignedNote {
+	signed := &corepb.SignedNote{}
+	if !m.readRecord([]byte{signedNotePrefix, checkpointSuffix}, signed) {
+		return nil
+	}
+	return signed
+}
+
+// ReadCodeDescription returns nil if codeHash is not staged.
+func (m *Machine) ReadCodeDescription(codeHash []byte) *wire.CodeDescription {
+	description := &wire.CodeDescription{}
+	if !m.readRecord(makeCodeDescriptionKey(codeHash), description) {
+		return nil
+	}
+	return description
+}
+
+// recordParentTree precedes the first leaf of an epoch.
+func (m *Machine) recordParentTree() {
+	m.metadata.ParentTreeSize, m.metadata.ParentRoot = m.tree.GetSize(), m.tree.GetRoot()
+}
+
+// GetOrigin returns the origin of the current epoch's checkpoints.
+func (m *Machine) GetOrigin(authority string) audit.Origin {
+	origin := audit.Origin{Authority: authority, Partition: m.config.Partition, Epoch: m.GetEpoch(), ParentSize: m.metadata.ParentTreeSize}
+	copy(origin.ParentRoot[:], m.metadata.ParentRoot)
+	return origin
+}

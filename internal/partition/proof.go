@@ -1,0 +1,82 @@
+package partition
+
+import (
+	"cmp"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// proofWaiter waits for a checkpoint of at least treeSize leaves.
+type proofWaiter struct {
+	*request
+	treeSize uint64
+}
+
+func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
+	serve := func() { p.proveAtTreeSize(r, cmp.Or(operation.TreeSize, p.machine.GetTree().GetSize())) }
+	if operation.TreeSize != 0 && operation.TreeSize <= p.machine.GetTree().GetSize() {
+		serve()
+	} else {
+		p.runWhenCurrent(r, serve)
+	}
+}
+
+func (p *Partition) proveAtTreeSize(r *request, treeSize uint64) {
+	leafIndex := r.GetProof().LeafIndex
+	checkpoint, isSigned := p.findCheckpoint(treeSize)
+	switch {
+	case leafIndex >= treeSize:
+		p.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", leafIndex, treeSize)
+	case isSigned || treeSize > p.machine.GetTree().GetSize():
+		p.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return p.readProof(leafIndex, treeSize, checkpoint) })
+	case p.leader == nil:
+		p.redirect(r)
+	default:
+		p.leader.signing.proofWaiters = append(p.leader.signing.proofWaiters, proofWaiter{r, treeSize})
+		p.leader.signForWaitingProofs()
+	}
+}
+
+func (p *Partition) readProof(leafIndex, treeSize uint64, checkpoint signedCheckpoint) (*wire.Response, error) {
+	tree := p.machine.GetTree()
+	proof, err := tree.Prove(leafIndex, treeSize)
+	if err != nil {
+		return nil, err
+	}
+	proof.Checkpoint, proof.MembershipChain = checkpoint.signedNote, checkpoint.membership.listChain()
+	proof.Code = p.machine.ReadCodeDescription(proof.CodeHash)
+	proof.ConsistencyPath, err = tree.ProveConsistency(treeSize, checkpoint.treeSize)
+	return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
+}
+
+// serveWaitingProofs follows a new checkpoint, or the end of leadership.
+func (l *leader) serveWaitingProofs() {
+	waiters := l.signing.proofWaiters
+	l.signing.proofWaiters = nil
+	for _, waiter := range waiters {
+		if l.isStopped() {
+			l.redirect(waiter.request)
+		} else if !waiter.isAnswered() {
+			l.proveAtTreeSize(waiter.request, waiter.treeSize)
+		}
+	}
+}
+
+// serveReceipt looks up a command's receipt without running the command.
+func (p *Partition) serveReceipt(r *request, operation *wire.ReceiptRequest) {
+	p.runWhenCurrent(r, func() {
+		result := p.machine.FindReceipt(operation.CommandId, operation.Home)
+		switch {
+		case !p.checkMachine():
+		case result.PendingAttempt != 0:
+			p.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
+		case result.Code != wire.Code_CODE_OK:
+			p.refuse(r, result.Code, "%s", result.Message)
+		default:
+			receipt := result.Record.Receipt.CloneVT()
+			receipt.CommandId = operation.CommandId
+			p.holdUntilConfirmed(func() { p.answer(r, &wire.Response{Receipt: receipt}) })
+			p.compareDigests()
+		}
+	})
+}
