@@ -33,6 +33,8 @@ type Config struct {
 	Token string
 	// CertificateAuthorityFile names the cluster's ca.pem, for https URLs. Empty selects the system's authorities.
 	CertificateAuthorityFile string
+	// TrustRootFile names the cluster's trust-root file. Only VerifyReceipt reads it.
+	TrustRootFile string
 	// MaxInFlight bounds the unfinished commands and queries; further calls block.
 	MaxInFlight int
 	// RequestTimeout bounds a request with all its retries.

@@ -55,7 +55,7 @@ func LoadClusterFile(path string) (*ClusterFile, error) {
 
 // GetConfig returns a Config for every node of the cluster.
 func (f *ClusterFile) GetConfig() Config {
-	config := Config{Token: f.Token, CertificateAuthorityFile: f.CertificateAuthority}
+	config := Config{Token: f.Token, TrustRootFile: f.TrustRoot, CertificateAuthorityFile: f.CertificateAuthority}
 	for _, node := range f.Nodes {
 		config.URLs = append(config.URLs, node.URL)
 	}

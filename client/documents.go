@@ -73,19 +73,6 @@ type Rejection struct {
 	Message string `json:"message"`
 }
 
-// Proof ties one leaf to the root of a partition's audit tree.
-type Proof struct {
-	Partition int    `json:"partition"`
-	LeafIndex uint64 `json:"leaf_index"`
-	TreeSize  uint64 `json:"tree_size"`
-	// Leaf holds the exact bytes hashed.
-	Leaf     []byte `json:"leaf"`
-	CodeHash Hash   `json:"code_hash"`
-	// InclusionPath runs from the leaf upward, as in RFC 6962.
-	InclusionPath []Hash `json:"inclusion_path"`
-	AuditRoot     Hash   `json:"audit_root"`
-}
-
 // Root is the root of an audit tree at one size.
 type Root struct {
 	TreeSize  uint64 `json:"tree_size"`

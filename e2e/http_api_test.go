@@ -31,6 +31,7 @@ func TestDevWith64Partitions(t *testing.T) {
 		{"bad requests change nothing", testBadRequests},
 		{"gateway stub", testGatewayStub},
 		{"submit and query commands", testSubmitAndQueryCommands},
+		{"audit commands", testAuditCommands},
 		{"operator commands", testOperatorCommands},
 		{"write to a minority", testWriteToMinority},
 	} {

@@ -110,6 +110,8 @@ func (m *metrics) collect(emit emitter) {
 		name := node.FormatGroupID(report.Group)
 		emit("replica_leading", "1 if the replica leads.", convertBool(report.Status.Leading), "group", name)
 		emit("replica_caught_up", "1 if the replica has rejoined and caught up.", convertBool(report.Status.CaughtUp), "group", name)
+		emit("replica_divergences_total", "Times that the replica differed from the majority and was rebuilt.", float64(report.Divergence.Count), "group", name)
+		emit("replica_diverged_index", "The log index at which it last differed; 0 if it never has.", float64(report.Divergence.LogIndex), "group", name)
 		emit("replica_commit_index", "The last log index known to be committed.", float64(report.Details.CommitIndex), "group", name)
 		emit("replica_applied_index", "The last log index applied.", float64(report.Details.AppliedIndex), "group", name)
 	}

@@ -132,7 +132,7 @@ func (d *demo) printSummary(report workload.Report, elapsed time.Duration) {
 		report.ClaimCount, report.CrossPartitionClaimCount, report.ReversalCount)
 	d.printLine("Retries   %d returned their original receipt", report.IdenticalRetryCount)
 	d.printLine("Balances  %d provider ledgers and %d yearly member totals match to the cent", report.LedgerCount, report.MemberYearCount)
-	d.printLine("Audit     %d inclusion proofs are valid; all %d replicas agree on their roots", report.ProofCount, report.ReplicaCount)
+	d.printLine("Audit     %d proofs lead to a majority-signed checkpoint and the trust root; all %d replicas agree on their roots", report.ProofCount, report.ReplicaCount)
 	d.printLine("Bank      %d payouts of $%d.%02d in total, each applied exactly once",
 		report.AppliedPayoutCount, report.AppliedPayoutCents/100, report.AppliedPayoutCents%100)
 	d.printLine("All checks passed in %.1f s (seed %d).", elapsed.Seconds(), d.Seed)

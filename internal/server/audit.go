@@ -3,8 +3,10 @@ package server
 import (
 	"math"
 	"net/http"
+	"strings"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -29,11 +31,37 @@ func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem
 	if failure := s.authorizeCodeHash(r.Context(), proof.GetCodeHash()); failure != nil {
 		return nil, failure
 	}
-	return client.Proof{
+	document := client.Proof{
+		Version:   client.ProofVersion,
 		Partition: int(proof.GetPartition()), LeafIndex: proof.GetLeafIndex(), TreeSize: proof.GetTreeSize(), Leaf: proof.GetLeaf(),
 		CodeHash: convertHash(proof.GetCodeHash()), AuditRoot: convertHash(proof.GetAuditRoot()),
-		InclusionPath: convertSlice(proof.GetInclusionPath(), convertHash),
-	}, nil
+		InclusionPath: convertSlice(proof.GetInclusionPath(), convertHash), ConsistencyPath: convertSlice(proof.GetConsistencyPath(), convertHash),
+		Checkpoint: proof.GetCheckpoint(), MembershipChain: proof.GetMembershipChain(),
+	}
+	if code := proof.GetCode(); code != nil {
+		document.Code = &client.CodeDescription{Preimage: code.Preimage, Manifest: code.Manifest}
+	}
+	return document, nil
+}
+
+func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	var id client.CommandID // That of a sent command is no UUIDv7.
+	if id.UnmarshalText([]byte(r.PathValue("command_id"))) != nil {
+		return nil, newInvalidRequest("parameter command_id must be a UUID")
+	}
+	home := r.URL.Query().Get("home")
+	if entityType, entityID, _ := strings.Cut(home, ":"); entityType == "" || placement.ValidateEntityID(entityID) != nil {
+		return nil, newInvalidRequest("parameter home must be an entity of the form type:id")
+	}
+	request := &wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: &wire.ReceiptRequest{CommandId: id[:], Home: home}}}
+	response, failure := s.execute(r.Context(), request, requestTimeout)
+	if failure != nil {
+		return nil, failure
+	}
+	if failure := s.authorizeCodeHash(r.Context(), response.Receipt.CodeHash); failure != nil {
+		return nil, failure
+	}
+	return convertReceipt(response.Receipt), nil
 }
 
 func (s *Server) getRoot(_ http.ResponseWriter, r *http.Request) (any, *problem) {

@@ -31,6 +31,7 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/partitions/{partition}/root":                     access.RoleAudit,
 	"GET /v1/partitions/{partition}/effects":                  access.RoleAudit,
 	"GET /v1/operator-actions":                                access.RoleAudit,
+	"GET /v1/receipts/{command_id}":                           access.RoleAudit,
 	"GET /metrics":                                            access.RoleMonitor,
 	"GET /v1/process":                                         access.RoleMonitor,
 	"GET /v1/process/restartable":                             access.RoleMonitor,

@@ -55,6 +55,7 @@ func (s *Server) listModuleRoutes() []route {
 		{"POST " + modulesPath, access.RoleDeploy, s.postModule},
 		{"POST /v1/modules/{module}/versions/{code_hash}/activate", access.RoleDeploy, s.postActivation},
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
+		{"GET /v1/receipts/{command_id}", access.RoleAudit, s.getReceipt},
 		// A root covers all modules, and reveals nothing about any.
 		{"GET /v1/partitions/{partition}/root", access.RoleAudit, s.getRoot},
 	}

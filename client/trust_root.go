@@ -1,0 +1,123 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// TrustRoot verifies a cluster's proofs offline. It stays the same when nodes are replaced or the cluster is restored.
+type TrustRoot struct {
+	root *audit.TrustRoot
+}
+
+// LoadTrustRoot reads the trust-root file that was written when the cluster was created.
+func LoadTrustRoot(path string) (*TrustRoot, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the trust root: %w", err)
+	}
+	return ParseTrustRoot(string(content))
+}
+
+// ParseTrustRoot parses the content of a trust-root file.
+func ParseTrustRoot(content string) (*TrustRoot, error) {
+	root, err := audit.ParseTrustRoot(content)
+	if err != nil {
+		return nil, err
+	}
+	return &TrustRoot{root}, nil
+}
+
+// VerifiedProof is what a valid proof establishes.
+type VerifiedProof struct {
+	// Kind says what the leaf records, such as "command".
+	Kind      string    `json:"kind"`
+	CommandID CommandID `json:"command_id,omitzero"`
+	Partition int       `json:"partition"`
+	Epoch     uint64    `json:"epoch,string"`
+	LogIndex  uint64    `json:"log_index"`
+	LeafIndex uint64    `json:"leaf_index"`
+	Time      time.Time `json:"time"`
+	// Module and CodeHash are zero if the leaf names no code.
+	Module   string `json:"module,omitempty"`
+	CodeHash Hash   `json:"code_hash,omitzero"`
+	// Origin and CheckpointSize identify the checkpoint, which SignatureCount of MemberCount nodes have signed.
+	Origin         string `json:"origin"`
+	CheckpointSize uint64 `json:"checkpoint_size"`
+	SignatureCount int    `json:"signature_count"`
+	MemberCount    int    `json:"member_count"`
+
+	proof *Proof
+	leaf  *audit.VerifiedLeaf
+}
+
+// Verify checks every field of proof, and that a majority of the partition's nodes has signed its checkpoint.
+func (t *TrustRoot) Verify(proof *Proof) (*VerifiedProof, error) {
+	if proof.Version != ProofVersion {
+		return nil, fmt.Errorf("proof has version %d, expected %d", proof.Version, ProofVersion)
+	}
+	leaf, err := t.root.Verify(proof.convertToWire())
+	if err != nil {
+		return nil, err
+	}
+	if proof.Partition != int(leaf.Partition) {
+		return nil, fmt.Errorf("partition is %d, but the leaf names %d", proof.Partition, leaf.Partition)
+	}
+	return &VerifiedProof{
+		Kind: leaf.Kind.String(), CommandID: leaf.CommandID, Partition: proof.Partition, Epoch: leaf.Epoch,
+		LogIndex: leaf.LogIndex, LeafIndex: proof.LeafIndex, Time: time.Unix(0, leaf.UnixNanos).UTC(),
+		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash,
+		Origin: leaf.Checkpoint.Origin.String(), CheckpointSize: leaf.Checkpoint.TreeSize,
+		SignatureCount: leaf.Checkpoint.SignatureCount, MemberCount: len(leaf.Checkpoint.Membership.Members),
+		proof: proof, leaf: leaf,
+	}, nil
+}
+
+// VerifyReceipt checks that proof is valid, and is the proof of receipt.
+func (t *TrustRoot) VerifyReceipt(proof *Proof, receipt Receipt) error {
+	if _, err := t.Verify(proof); err != nil {
+		return err
+	}
+	return proof.Verify(receipt)
+}
+
+// ConfirmContent checks that the leaf binds the JSON request and, unless it is
+// nil, the JSON result. It returns the name of the command.
+//
+// result is the handler's result, or the whole response with its "result" or
+// "rejection". The "receipt" of a response must be that of the proof.
+func (v *VerifiedProof) ConfirmContent(request, result []byte) (commandName string, err error) {
+	handler, err := v.leaf.ConfirmRequest(request)
+	if err != nil || result == nil {
+		return handler.GetName(), err
+	}
+	var response struct {
+		Result    jsontext.Value `json:"result"`
+		Rejection *Rejection     `json:"rejection"`
+		Receipt   *Receipt       `json:"receipt"`
+	}
+	if json.Unmarshal(trimByteOrderMark(result), &response) != nil || response.Result == nil && response.Rejection == nil {
+		return handler.Name, v.leaf.ConfirmResult(handler, result, nil)
+	}
+	var rejection *wire.Rejection
+	if response.Rejection != nil {
+		rejection = &wire.Rejection{Code: response.Rejection.Code, Message: response.Rejection.Message}
+	}
+	if rejection != nil && response.Result != nil {
+		return "", errors.New("the response has both a result and a rejection")
+	}
+	if response.Receipt != nil {
+		if err := v.proof.Verify(*response.Receipt); err != nil {
+			return "", err
+		}
+	}
+	return handler.Name, v.leaf.ConfirmResult(handler, response.Result, rejection)
+}

@@ -1,0 +1,7 @@
+package main
+
+type auditCommand struct {
+	Verify  auditVerifyCommand  `cmd:"" help:"Verify a proof offline. Exits with 0 only if it is valid."`
+	Proof   auditProofCommand   `cmd:"" help:"Print the proof of a receipt, or of a command ID and its home entity."`
+	Receipt auditReceiptCommand `cmd:"" help:"Print the receipt of a command ID and its home entity."`
+}
