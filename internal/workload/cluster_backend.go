@@ -90,11 +90,7 @@ func WithBatchPriority(ctx context.Context) context.Context {
 
 // VerifyProof implements Backend.
 func (b *clusterBackend) VerifyProof(ctx context.Context, receipt client.Receipt) error {
-	proof, err := b.client.GetProof(ctx, receipt)
-	if err != nil {
-		return err
-	}
-	return proof.Verify(receipt)
+	return b.client.VerifyReceipt(ctx, receipt)
 }
 
 // ReadRoots implements Backend. It is not safe for concurrent use.
