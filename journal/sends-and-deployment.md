@@ -28,6 +28,9 @@ and blocked the head of the queue. The queue now holds only a reference, which i
 The fence must not apply to a sent command's attempt. If a decider has lost its decision and no channel shows a
 mismatch, nobody else has seen it either, and running again is the only way to run once.
 
+Three mutations each failed a scripted test and the simulator within 50 seeds: firing the timer of a locked entity
+(seed 25), applying the fence to sends (seed 4), and dropping a send after a conflict (46 seeds).
+
 ## Rollback
 
 Checking a rollback like a new version refused it whenever the newer one had added an effect. Callbacks could already
