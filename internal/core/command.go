@@ -96,6 +96,9 @@ func (m *Machine) applyQuery(query *wire.Query) Result {
 
 // beginCall runs command here if it needs no other partition, and otherwise begins an attempt.
 func (m *Machine) beginCall(command *wire.Command, identity requestIdentity) Result {
+	if planned := m.speculator.pending[command]; planned != nil {
+		return m.runCall(&planned.call, identity)
+	}
 	resolved, refusal := m.resolveActiveCall(command)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
@@ -108,7 +111,10 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
 	seed := m.deriveSeed()
-	outcome := m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
+	outcome := m.takeSpeculation(resolved, seed)
+	if outcome == nil {
+		outcome = m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
+	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		return m.finishCall(resolved, identity, outcome, seed, m.workspace.lockedEntity)
 	}

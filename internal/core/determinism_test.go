@@ -163,8 +163,8 @@ func TestFormatIsPinned(t *testing.T) {
 		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.digester.Sum()))
 	}
 	require.Equal(t, []string{
-		"root 1a104f40d38300b6ca0f9a07 state dc05d3a8c506d1e8b557bdaf",
-		"root a737d505b45ec5cabf47c2e1 state dc17ccd911d0cb2a25e338d2",
-		"root f31bfdc9580db04ba0a44a4d state d8b7c139e2ea1a43baf108e8",
+		"root 79a19104b94129694ed6570c state c52f9e087b5aa3007ccba1ed",
+		"root 62494a729d39ba057bd781da state 1b7ad147b7ba773eedd18dc5",
+		"root da54c6a349717db639f80085 state 3c093804e55f317838848223",
 	}, digests)
 }

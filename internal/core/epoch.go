@@ -34,7 +34,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 		m.beginReconciliation()
 		m.summarizeComparisons()
 	}
-	m.entry.seed, m.entry.seedCount = encoded, 0
+	m.entry.seed, m.entry.seedNumber = encoded, 0
 	requestHash := m.digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()
 	m.appendLeaf(&leafInput{kind: audit.KindEpoch, requestHash: requestHash, seed: m.deriveSeed(), unixNanos: epoch.UnixNanos})
 }

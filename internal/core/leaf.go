@@ -18,10 +18,18 @@ type leafInput struct {
 	outcome *corepb.Outcome
 }
 
-// deriveSeed returns the entry's next seed. One seed reveals nothing about another.
+// getFirstSeedNumber gives each item its own range, so that its seeds do not depend on earlier items.
+func getFirstSeedNumber(itemIndex int) uint64 { return uint64(itemIndex) << 32 }
+
+// computeSeed returns a seed of the entry. One seed reveals nothing about another.
+func (m *Machine) computeSeed(number uint64) audit.Hash {
+	return m.digester.AddBytes(m.entry.seed).AddUint64(number + 1).Sum()
+}
+
+// deriveSeed returns the entry's next seed.
 func (m *Machine) deriveSeed() audit.Hash {
-	m.entry.seedCount++
-	return m.digester.AddBytes(m.entry.seed).AddUint64(m.entry.seedCount).Sum()
+	m.entry.seedNumber++
+	return m.computeSeed(m.entry.seedNumber - 1)
 }
 
 func (m *Machine) appendLeaf(input *leafInput) (uint64, audit.Hash) {

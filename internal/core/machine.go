@@ -27,6 +27,8 @@ type Config struct {
 	Placement *placement.Table
 	Store     kv.Store
 	Loader    execution.Loader
+	// Workers may be nil. It changes speed, never results.
+	Workers Workers
 }
 
 // Result is what became of one item, attempt or query. With CODE_OK, exactly
@@ -86,6 +88,7 @@ type Machine struct {
 	workspace              workspace
 	digester               audit.Digester
 	keyBuffer, valueBuffer []byte
+	speculator             speculator
 	// lastProgram is the program of lastVersion.
 	lastVersion *moduleVersion
 	lastProgram execution.Program
@@ -95,9 +98,10 @@ type Machine struct {
 
 // entryState lives from the beginning to the end of one Apply.
 type entryState struct {
-	applied   Applied
-	seed      []byte
-	seedCount uint64
+	applied Applied
+	seed    []byte
+	// seedNumber is the number of the next seed.
+	seedNumber uint64
 	// records await the entry's root before they are stored.
 	records          map[string]*corepb.DedupRecord
 	recordKeys       []string
@@ -178,11 +182,16 @@ func (m *Machine) applyItems(data []byte) {
 	}
 	m.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
-	m.entry.seed, m.entry.seedCount = entry.Seed, 0
+	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
 	m.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
-	for _, item := range entry.Items {
+	for index, item := range entry.Items {
+		if m.config.Workers != nil && item.GetCommand() != nil && (index == 0 || entry.Items[index-1].GetCommand() == nil) {
+			m.speculateCommands(entry.Items[index:], index)
+		}
+		m.entry.seedNumber = getFirstSeedNumber(index)
 		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item))
 	}
+	m.speculator.pending = nil
 	m.deliverDueSends()
 }
 

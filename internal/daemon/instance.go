@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/audit"
@@ -126,7 +127,7 @@ func (i *instance) startNode() error {
 	created := make(chan struct{})
 	nodeConfig := node.Config{
 		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
-		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger,
+		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		Signer: signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
 	}
 	i.configureClock(&nodeConfig)

@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/clockguard"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/group"
@@ -60,6 +61,9 @@ type Config struct {
 	SavedClockBaseline int64
 	SaveClockBaseline  func(baseline int64)
 	SnapshotChunkBytes int
+	// ProcessorCount and Workers are those of partition.Config. Without either, handlers run serially.
+	ProcessorCount int
+	Workers        core.Workers
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *partition.Archive

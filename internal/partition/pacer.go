@@ -22,7 +22,8 @@ const (
 //
 // One Pacer serves all the partitions of a node, and is safe for concurrent use.
 type Pacer struct {
-	slotNanos atomic.Int64
+	slotNanos      atomic.Int64
+	totalItemCount atomic.Uint64
 
 	mutex       sync.Mutex
 	windowStart time.Duration
@@ -31,6 +32,7 @@ type Pacer struct {
 
 // recordItems counts the items of an entry that any replica has applied at the monotonic time now.
 func (p *Pacer) recordItems(itemCount int, now time.Duration) {
+	p.totalItemCount.Add(uint64(itemCount))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.itemCount += itemCount

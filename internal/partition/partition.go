@@ -53,6 +53,10 @@ type Config struct {
 	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
 	Pacer *Pacer
+	// ProcessorCount is the number of CPUs that the node may use for handlers.
+	ProcessorCount int
+	// Workers, if set, replaces the goroutines that execute handlers in parallel.
+	Workers core.Workers
 	// Archive may be nil; the ledger then stays in Store.
 	Archive *Archive
 	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
@@ -78,6 +82,7 @@ type Partition struct {
 
 	// machine is nil before the first Restore and after a fault.
 	machine *core.Machine
+	workers parallelWorkers
 	status  group.Status
 	// leader is nil unless status.Leading.
 	leader *leader
@@ -111,6 +116,7 @@ func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.triggerReport = loop.NewTrigger(p.loop, p.reportDigests)
+	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
 	loop.PostEvery(p.loop, idleTickInterval, p.runIdleTick)
 	return p
 }
@@ -127,6 +133,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 		Placement: &p.config.Cluster.Placement,
 		Store:     p.config.Store,
 		Loader:    p.config.Loader,
+		Workers:   cmp.Or[core.Workers](p.config.Workers, &p.workers),
 	}, appliedIndex)
 	if err != nil {
 		return err
@@ -183,6 +190,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
 		p.config.Pacer.recordItems(len(applied.Results), p.lastEntryTime)
+		p.workers.recordItems(len(applied.Results))
 	}
 	if entry.Epoch != nil || p.machine.IsHalted() {
 		p.ready.Store(false)

@@ -155,6 +155,7 @@ func (m *machine) startProcess() {
 			Create: !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: s.wrapOutbox,
+			Workers: serialWorkers(m.id % 2 * 2),
 		})
 	}
 	if err != nil {

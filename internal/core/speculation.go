@@ -1,0 +1,197 @@
+package core
+
+// Parallel execution. Before a run of consecutive commands is applied, workers
+// execute their handlers speculatively: commands that share a declared entity in
+// order on one worker, the others in parallel. The commands are then applied in
+// log order as usual. Each takes its speculated outcome only if every input of
+// the handler is unchanged, and otherwise executes again. Results therefore
+// never depend on the workers, and replicas may use different numbers of them.
+
+import (
+	"bytes"
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+var (
+	stepUseSpeculation     = probe.NewStep("core.use_speculation")
+	stepDiscardSpeculation = probe.NewStep("core.discard_speculation")
+)
+
+// Workers run handlers in parallel.
+type Workers interface {
+	// GetWorkerCount returns how many workers to use for commandCount commands. Below 2, none is used.
+	GetWorkerCount(commandCount int) int
+	// RunWorkers calls run with each index below workerCount, in any order, and waits for all.
+	RunWorkers(workerCount int, run func(workerIndex int))
+}
+
+// speculation is one early run of a handler.
+type speculation struct {
+	call call
+	seed audit.Hash
+	// outcome is nil unless the run ended with a result.
+	outcome *corepb.Outcome
+	// reads and entities are what the handler accessed.
+	reads    []observedRow
+	entities []string
+	// next is the following command of the same chain.
+	next *speculation
+}
+
+type observedRow struct {
+	key, value []byte
+}
+
+// speculator holds a Machine's memory for speculation.
+type speculator struct {
+	// pending holds the speculations of the current run, during which no module version changes.
+	pending map[*wire.Command]*speculation
+	// shadows are the workers' Machines. They only execute handlers, over an overlayStore.
+	shadows    []*Machine
+	storeMutex sync.Mutex
+}
+
+// speculateCommands executes the commands at the start of items, the first of which has firstIndex in the entry.
+func (m *Machine) speculateCommands(items []*corepb.Item, firstIndex int) {
+	m.speculator.pending = nil
+	commandCount := 0
+	for commandCount < len(items) && items[commandCount].GetCommand() != nil {
+		commandCount++
+	}
+	workerCount := m.config.Workers.GetWorkerCount(commandCount)
+	if workerCount < 2 {
+		return
+	}
+	chains := m.planChains(items[:commandCount], firstIndex)
+	if workerCount = min(workerCount, len(chains)); workerCount < 2 {
+		return
+	}
+	m.prepareShadows(workerCount)
+	var takenCount atomic.Int64
+	m.config.Workers.RunWorkers(workerCount, func(workerIndex int) {
+		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
+			m.speculator.shadows[workerIndex].executeChain(chains[index], m.metadata.LogUnixNanos)
+		}
+	})
+}
+
+// planChains returns the first command of each chain. A command joins the chain of the last declared
+// entity that has one; if it also shares an entity with another chain, validation may discard it.
+func (m *Machine) planChains(items []*corepb.Item, firstIndex int) (chains []*speculation) {
+	m.speculator.pending = make(map[*wire.Command]*speculation, len(items))
+	speculations, tailsByEntity := make([]speculation, len(items)), make(map[string]**speculation, 2*len(items))
+	for index, item := range items {
+		resolved, refusal := m.resolveActiveCall(item.GetCommand())
+		if refusal.Code != wire.Code_CODE_OK || !m.areAllLocal(resolved.declared[1:]) {
+			continue
+		}
+		planned := &speculations[index]
+		planned.call, planned.seed = resolved, m.computeSeed(getFirstSeedNumber(firstIndex+index))
+		m.speculator.pending[resolved.command] = planned
+		var tail **speculation
+		for _, access := range resolved.declared {
+			if found := tailsByEntity[access.Entity]; found != nil {
+				tail = found
+			}
+		}
+		if tail == nil {
+			tail, chains = new(*speculation), append(chains, planned)
+		} else {
+			(*tail).next = planned
+		}
+		*tail = planned
+		for _, access := range resolved.declared {
+			tailsByEntity[access.Entity] = tail
+		}
+	}
+	return chains
+}
+
+func (m *Machine) prepareShadows(workerCount int) {
+	s := &m.speculator
+	for len(s.shadows) < workerCount {
+		overlay := &overlayStore{Store: m.store, mutex: &s.storeMutex, written: map[string][]byte{}}
+		s.shadows = append(s.shadows, &Machine{config: m.config, store: overlay})
+	}
+	for _, shadow := range s.shadows[:workerCount] {
+		shadow.holds, shadow.modules = m.holds, m.modules
+		shadow.modules.versions = maps.Clone(m.modules.versions)
+	}
+}
+
+// executeChain runs on a shadow. A fault leaves no outcome, so the Machine itself meets it again.
+func (m *Machine) executeChain(first *speculation, unixNanos int64) {
+	overlay := m.store.(*overlayStore)
+	clear(overlay.written)
+	for current := first; current != nil; current = current.next {
+		overlay.reads, overlay.hasScanned, m.fault = make([]observedRow, 0, 4), false, nil
+		outcome := m.execute(&current.call, nil, unixNanos, current.seed)
+		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || m.fault != nil {
+			continue
+		}
+		current.outcome, current.reads = outcome.CloneVT(), overlay.reads
+		current.entities = make([]string, len(m.workspace.entities))
+		for index, entity := range m.workspace.entities {
+			current.entities[index] = entity.name
+		}
+		if current.next != nil {
+			for _, write := range current.outcome.Writes {
+				overlay.written[string(write.Key)] = write.Value
+			}
+		}
+	}
+}
+
+// takeSpeculation returns what executing c with seed would return now, or nil if that is not known.
+func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
+	speculated := m.speculator.pending[c.command]
+	if speculated == nil || speculated.outcome == nil {
+		return nil
+	}
+	isValid := speculated.seed == seed
+	for _, entity := range speculated.entities {
+		isValid = isValid && !m.IsLocked(entity)
+	}
+	for _, read := range speculated.reads {
+		isValid = isValid && bytes.Equal(m.store.Get(read.key), read.value)
+	}
+	if !isValid {
+		stepDiscardSpeculation.Record()
+		return nil
+	}
+	stepUseSpeculation.Record()
+	return speculated.outcome
+}
+
+// overlayStore shows a worker the store with its chain's earlier writes, and records its reads.
+// Executing a handler only reads, so the write methods of Store are never called.
+type overlayStore struct {
+	kv.Store
+	// mutex serializes the workers' reads of Store.
+	mutex   *sync.Mutex
+	written map[string][]byte
+	reads   []observedRow
+	// hasScanned discards the run: validating a range would cost as much as reading it.
+	hasScanned bool
+}
+
+func (o *overlayStore) Get(key []byte) []byte {
+	value, isWritten := o.written[string(key)]
+	if !isWritten {
+		o.mutex.Lock()
+		value = o.Store.Get(key)
+		o.mutex.Unlock()
+	}
+	o.reads = append(o.reads, observedRow{bytes.Clone(key), value})
+	return value
+}
+
+func (o *overlayStore) Scan(_, _ []byte, _ func(key, value []byte) bool) { o.hasScanned = true }
