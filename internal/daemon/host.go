@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -39,7 +40,9 @@ type host struct {
 
 func (i *instance) openHost() (*host, error) {
 	initialTokenHash, _ := hex.DecodeString(i.config.TokenHash) // LoadNode has validated it.
-	credentials, err := openCredentialFile(i.configPath+".tokens", i.config.Cluster.ID, access.NewRegistry(initialTokenHash))
+	// A restored cluster keeps the ID but has a new secret, and must not inherit the file of its predecessor.
+	owner := fmt.Sprintf("%s/%.8x", i.config.Cluster.ID, sha256.Sum256(i.config.ClusterSecret))
+	credentials, err := openCredentialFile(i.configPath+".tokens", owner, access.NewRegistry(initialTokenHash))
 	if err != nil {
 		return nil, err
 	}

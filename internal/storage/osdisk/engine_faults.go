@@ -9,6 +9,9 @@ import (
 	"syscall"
 	"time"
 
+	redactable "github.com/cockroachdb/errors"
+	"github.com/cockroachdb/redact"
+
 	"github.com/nivara-health/quorate/internal/storage/disk"
 )
 
@@ -29,12 +32,23 @@ func classifyError(err error) error {
 	if errno, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && errno != syscall.ENOENT {
 		return err
 	}
-	return fmt.Errorf("%w: state engine: %w", disk.ErrCorrupt, err)
+	return fmt.Errorf("%w: state engine: %w", disk.ErrCorrupt, redactedError{err})
 }
+
+// formatRedacted omits the values that Pebble has not marked as safe. Keys are among them, and hold entity IDs.
+func formatRedacted(format string, arguments ...any) string {
+	return redact.Sprintf(format, arguments...).Redact().StripMarkers()
+}
+
+type redactedError struct{ cause error }
+
+func (e redactedError) Error() string { return formatRedacted("%v", e.cause) }
+
+func (e redactedError) Unwrap() error { return e.cause }
 
 func convertPanic(err *error) {
 	if recovered := recover(); recovered != nil {
-		*err = fmt.Errorf("panic: %v", recovered)
+		*err = redactable.Newf("panic: %v", recovered)
 	}
 }
 
@@ -66,19 +80,19 @@ func (r *faultReporter) reportBackgroundError(err error) {
 }
 
 func (r *faultReporter) Infof(format string, arguments ...any) {
-	r.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
+	r.logger.Debug("pebble: " + formatRedacted(format, arguments...))
 }
 
 func (r *faultReporter) Errorf(format string, arguments ...any) {
-	r.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
+	r.logger.Error("pebble: " + formatRedacted(format, arguments...))
 }
 
 // Fatalf must not return, so it blocks its goroutine for good.
 func (r *faultReporter) Fatalf(format string, arguments ...any) {
-	err := fmt.Errorf(format, arguments...)
+	err := redactable.Newf(format, arguments...)
 	for _, argument := range arguments {
 		if cause, isError := argument.(error); isError {
-			err = fmt.Errorf("pebble cannot continue: %w", cause)
+			err = redactable.Wrap(cause, "pebble cannot continue")
 		}
 	}
 	r.reportFault(err)
