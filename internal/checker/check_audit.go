@@ -8,9 +8,14 @@ type treePosition struct {
 }
 
 func (x *index) checkProofs(result *CheckResult) {
+	trustRoot, err := client.ParseTrustRoot(x.Header.TrustRoot)
+	if err != nil {
+		result.addViolation("header: %v", err)
+		return
+	}
 	for _, record := range x.Proofs {
 		result.SubjectCount++
-		if err := record.Proof.Verify(record.Receipt); err != nil {
+		if err := trustRoot.VerifyReceipt(&record.Proof, record.Receipt); err != nil {
 			result.addViolation("the proof of leaf %d on partition %d: %v", record.Receipt.LeafIndex, record.Receipt.Partition, err)
 		}
 	}

@@ -49,6 +49,8 @@ type Header struct {
 	Seed          uint64    `json:"seed"`
 	StartTime     time.Time `json:"start_time"`
 	ReplicaCount  int       `json:"replica_count"`
+	// TrustRoot is the one that the cluster was created with.
+	TrustRoot string `json:"trust_root"`
 	// RefusalTimeout bounds the answer to a write that is sent to a minority.
 	RefusalTimeout time.Duration `json:"refusal_timeout_ns"`
 	// DedupRetention is 0 if it outlasts the run.

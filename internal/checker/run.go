@@ -163,8 +163,12 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 	if err := r.cluster.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": time.Duration(gateway.KeyRetention).Milliseconds()}); err != nil {
 		return err
 	}
+	trustRoot, err := os.ReadFile(r.cluster.GetClusterFile().TrustRoot)
+	if err != nil {
+		return err
+	}
 	r.recorder.history.Header = Header{
-		FormatVersion: historyFormatVersion, Seed: r.Seed, StartTime: time.Now(),
+		FormatVersion: historyFormatVersion, Seed: r.Seed, StartTime: time.Now(), TrustRoot: string(trustRoot),
 		ReplicaCount: localcluster.DefaultReplicaCount, RefusalTimeout: r.RefusalTimeout, DedupRetention: r.DedupRetention,
 	}
 	r.backend = &recordingBackend{cluster: r.cluster, recorder: r.recorder}
