@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -18,12 +19,14 @@ import (
 type backupRestoreCommand struct {
 	Directory string `arg:"" help:"New directory that receives the configs and data directories."`
 	backupLocationFlags
-	Name          string    `placeholder:"NAME" help:"The backup; by default the newest complete one."`
-	Archive       string    `required:"" placeholder:"URL" help:"The old cluster's archive, which the new one continues."`
-	ArchiveKeys   string    `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
-	Until         time.Time `xor:"end" placeholder:"TIME" help:"Roll forward only to this RFC 3339 time."`
-	NoRollForward bool      `xor:"end" help:"Restore the backup alone, and discard what the archive has after it."`
-	KeepTokens    bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
+	Name              string    `placeholder:"NAME" help:"The backup; by default the newest complete one."`
+	Archive           string    `required:"" placeholder:"URL" help:"The old cluster's archive, which the new one continues."`
+	ArchiveKeys       string    `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
+	Until             time.Time `xor:"end" placeholder:"TIME" help:"Roll forward only to this RFC 3339 time."`
+	NoRollForward     bool      `xor:"end" help:"Restore the backup alone, and discard what the archive has after it."`
+	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
+	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
+	KeepTokens        bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
 
 	NodeURL       []string `xor:"target" placeholder:"URL" help:"URLs of the new nodes n1, n2 and so on."`
 	DevGatewayDir string   `xor:"target" placeholder:"DIR" help:"Write a directory for 'quorate dev' whose gateway stub continues the old stub's DIR."`
@@ -37,6 +40,15 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	if len(c.NodeURL) == 0 && c.DevGatewayDir == "" && !c.DryRun {
 		return newUsageError("expected one of --node-url, --dev-gateway-dir and --dry-run")
 	}
+	var authorityKey []byte
+	if c.AuditAuthorityKey != "" {
+		var err error
+		if authorityKey, err = os.ReadFile(c.AuditAuthorityKey); err != nil || len(authorityKey) == 0 {
+			return errors.Join(errors.New("--audit-authority-key does not name a file with a key"), err)
+		}
+	} else if !c.NewAuditAuthority && !c.DryRun {
+		return newUsageError("expected --audit-authority-key or, if that key is lost, --new-audit-authority")
+	}
 	return c.useStore(ctx, func(store *blobstore.Store) error {
 		manifest, err := backup.ReadManifest(ctx, store, c.Name)
 		if err != nil {
@@ -44,7 +56,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		}
 		options := daemon.RestoreOptions{
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
-			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, Gateways: manifest.Cluster.Gateways},
+			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 		}
 		err = c.restoreCluster(ctx, options)

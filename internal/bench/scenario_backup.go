@@ -88,7 +88,7 @@ func (h *Harness) timeRestore(ctx context.Context, flags ...string) (result rest
 	}
 	directory := filepath.Join(h.LocalCluster.Directory, "restored")
 	defer os.RemoveAll(directory)
-	flags = append(flags, "--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile)
+	flags = append(flags, "--new-audit-authority", "--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile)
 	for _, node := range h.LocalCluster.Nodes {
 		flags = append(flags, "--node-url", node.URL)
 	}

@@ -27,6 +27,8 @@ const (
 	CheckRestore = "restore"
 
 	restoreKeyRetention = 4 * time.Second
+	// minArchiveTime of load follows a backup, so that the archive has entries after it.
+	minArchiveTime = 5 * time.Second
 )
 
 // restoreRun holds a cluster through a series of restores. The gateway stub outlives them.
@@ -152,6 +154,9 @@ func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail stri
 	if err == nil && lostCount == 0 && !rollsForward {
 		err = errors.New("the backup alone lost no receipt, so the run has not tested a loss")
 	}
+	if err == nil && rollsForward && !slices.ContainsFunc(report.Partitions, func(p *backup.PartitionReport) bool { return p.RolledForwardLeafCount > 0 }) {
+		err = errors.New("the restore took no leaf from the archive")
+	}
 	for _, verify := range []func(context.Context) error{r.resubmitClaims, r.verifyPayouts} {
 		if err == nil {
 			err = verify(ctx)
@@ -182,7 +187,7 @@ func (r *restoreRun) backUpAndLoseCluster(ctx context.Context) (backupTime time.
 	}
 	laterIndex := r.claims.getCount()
 	err = retryUntilRecovered(ctx, func() error { return r.checkPaidAround(firstIndex, laterIndex) })
-	sleepFor(ctx, r.FaultDuration)
+	sleepFor(ctx, max(r.FaultDuration, minArchiveTime))
 	return backupTime, err
 }
 
@@ -192,7 +197,8 @@ func (r *restoreRun) restoreCluster(ctx context.Context, directory string, rolls
 		return nil, err
 	}
 	r.ports = append(r.ports, ports)
-	arguments := []string{"backup", "restore", directory, "--archive", r.archive.URL, "--archive-keys", r.archive.KeyFile}
+	arguments := []string{"backup", "restore", directory, "--archive", r.archive.URL, "--archive-keys", r.archive.KeyFile,
+		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(r.original.Directory)}
 	for index := range r.nodes {
 		arguments = append(arguments, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", ports.BasePort+index))
 	}
@@ -212,6 +218,7 @@ func (r *restoreRun) startNodes(ctx context.Context) error {
 		return err
 	}
 	r.client.Close()
+	file.TrustRoot = daemon.GetTrustRootPath(r.original.Directory)
 	if r.client, err = client.New(file.GetConfig()); err != nil {
 		return err
 	}

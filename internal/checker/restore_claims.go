@@ -93,7 +93,7 @@ func (r *restoreRun) startLoad(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests errgroup.Group
 	requests.SetLimit(restoreConcurrency)
-	sendClaim := func() error {
+	sendClaim := func() {
 		r.claims.mutex.Lock()
 		added := &restoreClaim{index: len(r.claims.list), commandID: r.client.NewCommandID()}
 		r.claims.list = append(r.claims.list, added)
@@ -101,13 +101,15 @@ func (r *restoreRun) startLoad(ctx context.Context) (stop func()) {
 		if result, err := r.submitClaim(ctx, added); err == nil {
 			added.result, added.receiptTime = result, time.Now()
 		}
-		return nil
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		for start, dueCount := time.Now(), 0; sleepFor(ctx, sendInterval); {
 			for ; float64(dueCount) < time.Since(start).Seconds()*float64(r.Rate); dueCount++ {
-				requests.TryGo(sendClaim)
+				requests.TryGo(func() error {
+					sendClaim()
+					return nil
+				})
 			}
 		}
 	})
@@ -187,11 +189,7 @@ func (r *restoreRun) verifyKeptClaim(ctx context.Context, c *restoreClaim, origi
 	if c.index%restoreProofInterval != 0 {
 		return nil
 	}
-	proof, err := r.client.GetProof(ctx, original.Receipt)
-	if err == nil {
-		err = proof.Verify(original.Receipt)
-	}
-	if err != nil {
+	if err := r.client.VerifyReceipt(ctx, original.Receipt); err != nil {
 		return fmt.Errorf("the proof of kept claim %d: %w", c.index, err)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
@@ -48,6 +49,10 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	original := options.Cut.Manifest.Cluster
 	options.Cluster.Original = original
 	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
+	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
+	if err := checkAuditAuthority(options.Cluster.AuditAuthorityKey, original); err != nil {
+		return nil, nil, err
+	}
 	directory, err := filepath.Abs(options.Cluster.Directory)
 	if err != nil {
 		return nil, nil, err
@@ -97,6 +102,21 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		return nil, nil, err
 	}
 	return created, cut.Report, nil
+}
+
+// checkAuditAuthority accepts an empty key, which selects a new authority.
+func checkAuditAuthority(authorityKey string, original *config.Cluster) error {
+	if authorityKey == "" {
+		return nil
+	}
+	authority, err := audit.NewSigner(authorityKey)
+	if err != nil {
+		return fmt.Errorf("audit authority key: %w", err)
+	}
+	if len(original.AuditMemberships) == 0 || !authority.HasCertified(original.AuditMemberships[0]) {
+		return fmt.Errorf("the audit authority key is not that of cluster %s", original.ID)
+	}
+	return nil
 }
 
 func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut) (*CreatedCluster, error) {
