@@ -24,3 +24,8 @@ func (m *Machine) FindReceipt(id []byte, home string) Result {
 	}
 	return refuse(wire.Code_CODE_NOT_FOUND, "no command with that ID and home entity has committed")
 }
+
+// GetEarliestRunUnixNanos returns a time before that of any leaf of the command with id, and of the leaves around it.
+func GetEarliestRunUnixNanos(id []byte) int64 {
+	return getIDMillis(id)*nanosPerMillisecond - fenceMarginNanos
+}

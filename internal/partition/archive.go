@@ -141,12 +141,19 @@ func (l *leader) finishArchiveWrite(err error) {
 }
 
 // answerFromTree answers r with the response of read, which it repeats until
-// the tree has every archived leaf and node that read needs.
+// the tree has every archived leaf and node that read needs. A nil response asks for another step.
 func (p *Partition) answerFromTree(r *request, archived *audit.Archived, read func() (*wire.Response, error)) {
 	var response *wire.Response
 	var err error
 	machine, archive := p.machine, p.config.Archive
 	switch isComplete := machine.GetTree().ReadWithArchived(archived, func() { response, err = read() }); {
+	case isComplete && response == nil && err == nil:
+		p.loop.Post(func() {
+			if p.machine == machine && !r.isAnswered() {
+				p.answerFromTree(r, audit.NewArchived(), read)
+			}
+		})
+		return
 	case isComplete:
 		if p.checkRead(err) {
 			p.answer(r, response)

@@ -3,6 +3,8 @@ package partition
 import (
 	"cmp"
 
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -70,6 +72,8 @@ func (p *Partition) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 		case !p.checkMachine():
 		case result.PendingAttempt != 0:
 			p.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
+		case result.Code == wire.Code_CODE_TOO_OLD:
+			p.searchReceipt(r, operation.CommandId, result.Message)
 		case result.Code != wire.Code_CODE_OK:
 			p.refuse(r, result.Code, "%s", result.Message)
 		default:
@@ -77,6 +81,22 @@ func (p *Partition) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 			receipt.CommandId = operation.CommandId
 			p.holdUntilConfirmed(func() { p.answer(r, &wire.Response{Receipt: receipt}) })
 			p.compareDigests()
+		}
+	})
+}
+
+// searchReceipt looks in the audit tree for a command that has no dedup record, for the given reason.
+func (p *Partition) searchReceipt(r *request, commandID []byte, reason string) {
+	tree := p.machine.GetTree()
+	search := tree.NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))
+	p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
+		switch receipt, isDone, err := tree.AdvanceSearch(search); {
+		case !isDone || err != nil:
+			return nil, err
+		case receipt == nil:
+			return wire.NewErrorResponse(wire.Code_CODE_TOO_OLD, "%s, and is not among the first %d leaves after its time", reason, audit.MaxSearchedLeaves), nil
+		default:
+			return &wire.Response{Receipt: receipt}, nil
 		}
 	})
 }

@@ -181,4 +181,11 @@ func TestReceiptIsFoundByCommandIDAndHome(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, findReceipt(receipt.CommandId, "account:a/2").Code)
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, findReceipt(coretest.MakeID(c.GetUnixNanos(), 99), "account:a/1").Code)
 	require.Equal(t, wire.Code_CODE_INVALID_REQUEST, findReceipt([]byte{1}, "account:a/1").Code)
+
+	unusedID := coretest.MakeID(c.GetUnixNanos(), 99)
+	c.RunFor(2 * time.Duration(c.config.DedupRetention))
+	require.False(t, g.getLeader().machine.HasDedupRecords())
+	require.Equal(t, receipt, findReceipt(receipt.CommandId, "account:a/1").Receipt)
+	require.Equal(t, wire.Code_CODE_TOO_OLD, findReceipt(unusedID, "account:a/1").Code)
+	g.getLeader().requireProof(receipt)
 }

@@ -34,7 +34,6 @@ var optionalSteps = map[string]string{
 	"replica.replace_machine":          "no node sets a target yet",
 	"replica.retire":                   "no node sets a target yet",
 	"replica.learn_machines_from_peer": "no node sets a target yet",
-	"replica.rebuild":                  "unreachable: no production code calls Replica.Rebuild yet",
 }
 
 func TestSimulator(t *testing.T) {

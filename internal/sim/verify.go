@@ -140,6 +140,12 @@ func (s *simulation) verifyClaim(c *claim, isHalted bool) {
 	err := audit.VerifyProof(proof, c.receipt)
 	if err == nil && c.index%signatureCheckInterval == 0 {
 		_, err = s.keys.TrustRoot.Verify(proof)
+		lookup := &wire.ReceiptRequest{CommandId: c.command.Id, Home: c.command.Home}
+		if !isHalted {
+			found := s.waitForSuccess(&wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: lookup}}).Receipt
+			s.require(bytes.Equal(wire.Marshal(found), wire.Marshal(c.receipt)), "P6: the look-up of claim %d gave a receipt at %s, expected %s",
+				c.index, receiptPosition{found}, receiptPosition{c.receipt})
+		}
 	}
 	s.require(err == nil, "P6: the proof of claim %d: %v", c.index, err)
 }
