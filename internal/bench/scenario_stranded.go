@@ -97,7 +97,7 @@ func isolateReplicas(cluster *config.Cluster, replicaCount int) {
 		}
 		return nodes
 	}
-	cluster.ControlReplicas = listSharedNodes(0)
+	cluster.ControlReplicas, cluster.DisableBalancing = listSharedNodes(0), true
 	cluster.PartitionReplicas = make([][]group.NodeID, cluster.Placement.PartitionCount)
 	for partition := range cluster.PartitionReplicas {
 		cluster.PartitionReplicas[partition] = listSharedNodes(partition)

@@ -129,6 +129,11 @@ func (g *Guard) GetReading() Reading {
 // GetState returns the verdict of the last evaluation.
 func (g *Guard) GetState() State { return g.state }
 
+// SetPeers replaces Config.PeerCount and Config.SampleLifetime.
+func (g *Guard) SetPeers(peerCount int, sampleLifetime time.Duration) {
+	g.config.PeerCount, g.config.SampleLifetime = peerCount, sampleLifetime
+}
+
 // RecordReading records a peer's answer to a question sent at uptime askedAt.
 func (g *Guard) RecordReading(peer group.NodeID, askedAt time.Duration, reading Reading) {
 	now := g.config.GetUptime()

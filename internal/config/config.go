@@ -43,6 +43,9 @@ type Cluster struct {
 	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.
 	ReplaceAfter Duration `json:"replace_after,omitzero"`
+	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is
+	// dead or drained. It is off by default; set it for a hand-made placement (journal/placement.md).
+	DisableBalancing bool `json:"disable_balancing,omitempty"`
 }
 
 // Peer is a node's address. One port serves clients and peers.

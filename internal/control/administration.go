@@ -25,14 +25,15 @@ type administration struct {
 	respond func(*wire.Response)
 }
 
-func (c *Control) handleAdministration(request *wire.AdministrationRequest, respond func(*wire.Response)) {
+// postRequest runs handle on the loop, unless too many requests are unanswered.
+func (c *Control) postRequest(respond func(*wire.Response), handle func(respond func(*wire.Response))) {
 	if c.unansweredCount.Add(1) > maxUnansweredCount {
 		c.unansweredCount.Add(-1)
 		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "%d requests are waiting for the control group", maxUnansweredCount))
 		return
 	}
 	c.config.Loop.Post(func() {
-		c.administer(request, func(response *wire.Response) {
+		handle(func(response *wire.Response) {
 			c.unansweredCount.Add(-1)
 			respond(response)
 		})

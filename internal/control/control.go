@@ -1,5 +1,5 @@
 // Package control is the application of the control group. It orders
-// deployments, and keeps the catalog of their manifests.
+// deployments, keeps the catalog of their manifests, and places the replicas.
 //
 // A deployment is two log entries. The first adds the version to the catalog.
 // Whoever leads then stages and activates it on every partition, and the second
@@ -48,6 +48,7 @@ type Control struct {
 	submissions     []*submission
 	rollouts        []*rollout
 	administrations []administration
+	placement       *placementState
 }
 
 // New returns a Control that waits for Restore.
@@ -72,10 +73,14 @@ func (c *Control) Apply(entry group.Entry) error {
 	if entry.Epoch == nil && entry.Data == nil {
 		return nil
 	}
+	previousTopology := c.machine.catalog.Topology
 	if err := c.machine.apply(entry); err != nil {
 		return err
 	}
 	c.config.PublishCatalog(c.machine.state.Catalog)
+	if c.machine.catalog.Topology != previousTopology {
+		c.finishTopologyProposal()
+	}
 	c.answerAdministrations()
 	if entry.Epoch != nil {
 		c.endLeadership()
@@ -98,11 +103,13 @@ func (c *Control) advance() {
 	if c.status.Leading {
 		c.advanceSubmissions()
 		c.advanceRollouts()
+		c.advancePlacement()
 	}
 }
 
 func (c *Control) endLeadership() {
 	c.abandonAdministrations()
+	c.abandonPlacement()
 	for _, submission := range c.submissions {
 		if submission.phase >= phaseProposed {
 			submission.respond(wire.Code_CODE_OUTCOME_UNKNOWN, "the control group's leader changed during the deployment")

@@ -74,6 +74,9 @@ func (m *machine) applyData(entry group.Entry) error {
 		m.beginDeployment(change.Begin, version, entry.Index)
 	case *controlpb.Entry_Complete:
 		m.completeDeployment(change.Complete)
+	case *controlpb.Entry_Topology:
+		m.catalog.Topology = &wire.Topology{}
+		return m.catalog.Topology.UnmarshalVT(change.Topology)
 	case *controlpb.Entry_Administration:
 		return m.applyAdministration(change.Administration)
 	default:

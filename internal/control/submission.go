@@ -66,7 +66,11 @@ func (s *submission) respond(code wire.Code, message string) {
 // Handle implements group.Service.
 func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
 	if administration := request.GetAdministration(); administration != nil {
-		c.handleAdministration(administration, respond)
+		c.postRequest(respond, func(respond func(*wire.Response)) { c.administer(administration, respond) })
+		return
+	}
+	if change := request.GetChangeNode(); change != nil {
+		c.postRequest(respond, func(respond func(*wire.Response)) { c.queueNodeChange(change.Node, respond) })
 		return
 	}
 	deploy := request.GetDeploy()

@@ -97,18 +97,22 @@ func (i *instance) run(ctx context.Context) (err error) {
 }
 
 func (i *instance) createTransport() *transport.Transport {
-	addresses := map[group.NodeID]string{}
-	for _, peer := range i.config.Cluster.Nodes {
-		addresses[peer.ID] = cmp.Or(i.config.DialAddresses[peer.ID], peer.GetAddress())
-	}
 	transportConfig := transport.Config{
-		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: addresses, Logger: i.logger,
+		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
 	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
 	if i.certificates != nil {
 		transportConfig.Certificates = i.certificates
 	}
 	return transport.New(transportConfig)
+}
+
+func (i *instance) listAddresses(peers []config.Peer) map[group.NodeID]string {
+	addresses := map[group.NodeID]string{}
+	for _, peer := range peers {
+		addresses[peer.ID] = cmp.Or(i.config.DialAddresses[peer.ID], peer.GetAddress())
+	}
+	return addresses
 }
 
 // startNode returns once the node may receive messages.
@@ -128,7 +132,8 @@ func (i *instance) startNode() error {
 	nodeConfig := node.Config{
 		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
-		Signer: signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
+		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
+		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)

@@ -93,14 +93,18 @@ type coordinator struct {
 }
 
 func newCoordinator(cluster *config.Cluster, l loop.Loop) *coordinator {
-	c := &coordinator{loop: l, nodeCount: len(cluster.Nodes), membersByID: map[group.NodeID]*member{}}
-	for index := range cluster.Gateways {
-		gateway := &cluster.Gateways[index]
-		fallback := getFallbackShare(gateway, c.nodeCount)
-		size := getLimit(gateway).addScaled(fallback, -float64(c.nodeCount))
-		c.pools = append(c.pools, pool{gateway: gateway.Name, size: size, fallback: fallback})
-	}
+	c := &coordinator{loop: l, pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
+	c.setNodeCount(cluster.Gateways, len(cluster.Nodes))
 	return c
+}
+
+func (c *coordinator) setNodeCount(gateways []config.Gateway, nodeCount int) {
+	c.nodeCount = nodeCount
+	for index := range gateways {
+		gateway, resized := &gateways[index], &c.pools[index]
+		resized.gateway, resized.fallback = gateway.Name, getFallbackShare(gateway, nodeCount)
+		resized.size = getLimit(gateway).addScaled(resized.fallback, -float64(nodeCount))
+	}
 }
 
 // handleReport returns the answer to report, or nil if a later report has arrived.

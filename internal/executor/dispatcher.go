@@ -43,13 +43,14 @@ type DispatcherConfig struct {
 // exported methods are safe for concurrent use.
 //
 // It leases the node's share of each gateway's limits from a coordinator: the
-// first node in Cluster.Nodes that answers.
+// first of coordinators that answers.
 type Dispatcher struct {
 	config      DispatcherConfig
 	limiters    []*limiter
 	coordinator *coordinator
 
 	// The remaining fields belong to config.Loop.
+	coordinators     []group.NodeID
 	coordinatorIndex int
 	incarnation      uint64
 	reportSequence   uint64
@@ -61,6 +62,9 @@ type Dispatcher struct {
 func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
 	cluster := configuration.Cluster
 	d := &Dispatcher{config: configuration, coordinator: newCoordinator(cluster, configuration.Loop)}
+	for _, peer := range cluster.Nodes {
+		d.coordinators = append(d.coordinators, peer.ID)
+	}
 	for index := range cluster.Gateways {
 		d.limiters = append(d.limiters, newLimiter(&cluster.Gateways[index], len(cluster.Nodes), configuration.Loop, configuration.Logger))
 	}
@@ -111,8 +115,8 @@ func (d *Dispatcher) handleMessage(from group.NodeID, message *budgetpb.BudgetMe
 	case budgetpb.MessageType_MESSAGE_TYPE_PING:
 		d.sendMessage(from, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PONG})
 	case budgetpb.MessageType_MESSAGE_TYPE_PONG:
-		for index, peer := range d.config.Cluster.Nodes[:d.coordinatorIndex] {
-			if peer.ID == from {
+		for index, peer := range d.coordinators[:d.coordinatorIndex] {
+			if peer == from {
 				d.coordinatorIndex, d.awaitingGrant = index, false
 			}
 		}
@@ -138,8 +142,11 @@ func (d *Dispatcher) runTick() {
 		target.runTick()
 	}
 	d.coordinator.updateTargets()
-	for _, peer := range d.config.Cluster.Nodes[:d.coordinatorIndex] {
-		d.sendMessage(peer.ID, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PING})
+	if !d.awaitingGrant && !d.isReportDue() {
+		return
+	}
+	for _, peer := range d.coordinators[:d.coordinatorIndex] {
+		d.sendMessage(peer, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PING})
 	}
 	if d.awaitingGrant {
 		if d.config.Loop.GetElapsed()-d.reportTime < reportTimeout-reportPeriod/2 {
@@ -159,8 +166,8 @@ func (d *Dispatcher) sendReport() {
 	for _, target := range d.limiters {
 		report.Usages = append(report.Usages, target.collectUsage())
 	}
-	for range d.config.Cluster.Nodes {
-		if d.sendMessage(d.config.Cluster.Nodes[d.coordinatorIndex].ID, report) {
+	for range d.coordinators {
+		if d.sendMessage(d.coordinators[d.coordinatorIndex], report) {
 			return
 		}
 		d.selectNextCoordinator()
@@ -169,7 +176,7 @@ func (d *Dispatcher) sendReport() {
 
 func (d *Dispatcher) selectNextCoordinator() {
 	stepCoordinatorChanged.Record()
-	d.coordinatorIndex = (d.coordinatorIndex + 1) % len(d.config.Cluster.Nodes)
+	d.coordinatorIndex = (d.coordinatorIndex + 1) % len(d.coordinators)
 }
 
 func (d *Dispatcher) sendMessage(to group.NodeID, message *budgetpb.BudgetMessage) bool {

@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.FindReceipt.GetHome()))
 	case *wire.Request_Query:
 		request.Group = uint32(n.config.Cluster.Placement.GetPartition(operation.Query.GetHome()))
-	case *wire.Request_Administration, *wire.Request_Deploy:
+	case *wire.Request_Administration, *wire.Request_ChangeNode, *wire.Request_Deploy:
 		request.Group = uint32(group.ControlID)
 	case *wire.Request_StageModule, *wire.Request_ActivateModule:
 		respondWithError(request, respond, wire.Code_CODE_FORBIDDEN, "only the control group may stage or activate a module")
@@ -62,8 +63,8 @@ func (n *Node) Describe() *wire.ClusterDescription {
 	for name, partition := range cluster.Placement.NamedGroups {
 		description.PlacementGroups[name] = uint32(partition)
 	}
-	for _, peer := range cluster.Nodes {
-		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: uint32(peer.ID), Url: peer.URL})
+	for _, member := range topology.ListMembers(n.topology.Load()) {
+		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: member.Id, Url: member.Url})
 	}
 	for _, entry := range n.directory.getPartitions() {
 		description.Partitions = append(description.Partitions, entry.describe())
@@ -72,11 +73,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 }
 
 func (e *groupEntry) describe() *wire.GroupDescription {
-	description := &wire.GroupDescription{Id: uint32(e.id), LeaderNode: uint32(e.getLeader())}
-	for _, id := range e.replicas {
-		description.ReplicaNodes = append(description.ReplicaNodes, uint32(id))
-	}
-	return description
+	return &wire.GroupDescription{Id: uint32(e.id), LeaderNode: uint32(e.getLeader()), ReplicaNodes: e.placement.Load().GetReplicas()}
 }
 
 // GetCatalog returns the newest catalog that this node has seen, or nil.
@@ -86,12 +83,12 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 // that had succeeded before the call, or the control group has not answered. done must not block.
 func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
-// IsReady reports whether the hosted replicas have caught up, every group's
+// IsReady reports whether the hosted voters have caught up, every group's
 // leader is known and a catalog is present.
 func (n *Node) IsReady() bool {
-	for index, entry := range n.directory {
-		hosted := n.hosted[index]
-		if entry.getLeader() == 0 || hosted != nil && !hosted.isReady() {
+	for _, entry := range n.directory {
+		hosted := entry.hosted.Load()
+		if entry.getLeader() == 0 || hosted != nil && hosted.replica.GetDetails().Required && !hosted.isReady() {
 			return false
 		}
 	}
@@ -134,7 +131,7 @@ type ReplicaReport struct {
 	Divergence partition.Divergence
 }
 
-// ListReplicas describes the hosted replicas, in order of group.
+// ListReplicas describes the hosted replicas that are not retired, in order of group.
 func (n *Node) ListReplicas() []ReplicaReport {
 	var reports []ReplicaReport
 	for hosted := range n.listHosted {
@@ -142,7 +139,9 @@ func (n *Node) ListReplicas() []ReplicaReport {
 		if hosted.partition != nil {
 			report.Divergence = hosted.partition.GetDivergence()
 		}
-		reports = append(reports, report)
+		if report.Details.Phase != replica.PhaseRetired {
+			reports = append(reports, report)
+		}
 	}
 	return reports
 }

@@ -28,11 +28,12 @@ var catalogFetchedStep = probe.NewStep("node.catalog_fetched")
 // catalogKeeper holds the newest catalog that this node has seen, from its own
 // control replica, its cache or any peer. It runs on the gossiper's loop.
 type catalogKeeper struct {
-	loop    loop.Loop
-	network network.Network
-	control *groupEntry
-	logger  *slog.Logger
-	save    func(encoded []byte)
+	loop       loop.Loop
+	network    network.Network
+	control    *groupEntry
+	logger     *slog.Logger
+	save       func(encoded []byte)
+	onTopology func(*wire.Topology)
 
 	// current and waiterCount are safe for concurrent use.
 	current     atomic.Pointer[catalog.Catalog]
@@ -81,6 +82,7 @@ func (k *catalogKeeper) adopt(encoded []byte) bool {
 		return false
 	}
 	k.encoded = encoded
+	k.onTopology(source.Topology)
 	k.current.Store(compiled)
 	return true
 }
@@ -148,7 +150,7 @@ func (k *catalogKeeper) beginRound() {
 	}
 	round := &refreshRound{tag: k.loop.GetRandom().Uint64() | 1, waiters: k.nextWaiters}
 	k.round, k.nextWaiters = round, nil
-	for _, id := range k.control.replicas {
+	for _, id := range k.control.getReplicas() {
 		if k.sendRequest(id, round.tag) {
 			round.awaitedNodes = append(round.awaitedNodes, id)
 		}

@@ -65,6 +65,7 @@ func startCluster(t *testing.T, seed uint64) *testCluster {
 		ID:                "test",
 		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0}},
 		PartitionReplicas: [][]group.NodeID{{1, 2, 3}, {4, 2, 3}},
+		DisableBalancing:  true,
 		ControlReplicas:   []group.NodeID{5, 1, 2},
 		DedupRetention:    config.Duration(time.Hour),
 	}}

@@ -1,22 +1,49 @@
 package node
 
 import (
+	"slices"
 	"sync/atomic"
 
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/topology"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // groupEntry is what a node knows about one group. It is safe for concurrent use.
 type groupEntry struct {
-	id       group.ID
-	replicas []group.NodeID
-	// service is nil unless this node hosts a replica. It is set before the node starts.
-	service group.Service
+	id        group.ID
+	placement atomic.Pointer[wire.GroupPlacement]
+	// hosted is nil until this node starts a replica, and then never changes.
+	hosted           atomic.Pointer[hostedGroup]
+	isStartRequested atomic.Bool
+	// isRetired follows the hosted replica's phase.
+	isRetired atomic.Bool
 	// status is the hosted replica's last Status; the zero Status if there is none.
 	status atomic.Pointer[group.Status]
 	// claimedLeader is the other node that claims to lead, or 0.
 	claimedLeader atomic.Uint32
+	// claims belongs to the gossiper's loop.
+	claims []*claim
+}
+
+// getService returns nil unless this node hosts a replica.
+func (e *groupEntry) getService() group.Service {
+	if hosted := e.hosted.Load(); hosted != nil {
+		return hosted.service
+	}
+	return nil
+}
+
+func (e *groupEntry) getReplicas() []group.NodeID {
+	return topology.DecodeNodeIDs(e.placement.Load().GetReplicas())
+}
+
+func (e *groupEntry) getTarget() []group.NodeID {
+	return topology.DecodeNodeIDs(e.placement.Load().GetTarget())
+}
+
+func (e *groupEntry) isPlacedOn(id group.NodeID) bool {
+	return slices.Contains(topology.ListGroupNodes(e.placement.Load()), uint32(id))
 }
 
 // getLeader returns 0 if no leader is known.
@@ -30,14 +57,14 @@ func (e *groupEntry) getLeader() group.NodeID {
 // directory lists the partitions in order, then the control group.
 type directory []*groupEntry
 
-func newDirectory(cluster *config.Cluster) directory {
+func newDirectory(partitionCount int) directory {
 	var entries directory
 	addEntry := func(id group.ID) {
-		entry := &groupEntry{id: id, replicas: cluster.GetReplicas(id)}
+		entry := &groupEntry{id: id}
 		entry.status.Store(&group.Status{})
 		entries = append(entries, entry)
 	}
-	for partition := range cluster.PartitionReplicas {
+	for partition := range partitionCount {
 		addEntry(group.ID(partition))
 	}
 	addEntry(group.ControlID)

@@ -119,11 +119,11 @@ func (r *router) serveForwards(from group.NodeID, payload []byte) error {
 			return err
 		}
 		tag, entry := forward.Tag, r.directory.findGroup(request.Group)
-		if entry == nil || entry.service == nil {
+		if entry == nil || entry.getService() == nil {
 			r.sendResponse(from, &wire.Response{Tag: tag, Code: wire.Code_CODE_NOT_LEADER})
 			continue
 		}
-		entry.service.Handle(request, func(response *wire.Response) {
+		entry.getService().Handle(request, func(response *wire.Response) {
 			response.Tag, response.LeaderNode = tag, uint32(entry.getLeader())
 			r.sendResponse(from, response)
 		})

@@ -17,6 +17,8 @@ const (
 	gossipInterval = 100 * time.Millisecond
 	// gossipFanOut is how many peers, in turn, get a heartbeat in each interval.
 	gossipFanOut = 8
+	// relayAllowance lengthens the life of a claim, for relays that have more neighbors and so a longer cycle.
+	relayAllowance = time.Second
 	// minorityTimeout is how long past its turn a peer's heartbeat may be missing before the peer counts as unreachable.
 	minorityTimeout = 400 * time.Millisecond
 )
@@ -29,7 +31,7 @@ func getGossipCycle(peerCount int) time.Duration {
 	return time.Duration((peerCount+gossipFanOut-1)/gossipFanOut) * gossipInterval
 }
 
-// gossiper exchanges heartbeats with all peers. From them it learns the leaders
+// gossiper exchanges heartbeats with its neighbors. From them it learns the leaders
 // of other groups, the peers' clocks and the newest catalog. It runs on its loop.
 type gossiper struct {
 	nodeID    group.NodeID
@@ -42,10 +44,15 @@ type gossiper struct {
 	// onLeaderChange and onTick must not block.
 	onLeaderChange func()
 	onTick         func()
+	onReport       func(from group.NodeID, report *nodepb.NodeReport)
 	// Any goroutine may read leaderTable.
 	leaderTable atomic.Pointer[wire.LeaderTable]
 
-	peers         []*peerState
+	// peers are the neighbors, in ascending order. isRelaying is true unless they are all other nodes.
+	peers      []*peerState
+	isRelaying bool
+	// beat counts the intervals since the start.
+	beat          uint64
 	nextPeerIndex int
 	processID     uint64
 	// triggerBroadcast sends a heartbeat to every peer.
@@ -64,11 +71,17 @@ func (g *gossiper) start() {
 	g.sendHeartbeats(len(g.peers))
 	loop.PostEvery(g.loop, gossipInterval, func() {
 		g.guard.Evaluate()
+		g.beat++
+		oldest := g.loop.GetElapsed() - getGossipLifetime(len(g.peers))
 		for _, peer := range g.peers {
-			if g.loop.GetElapsed()-peer.receivedAt > getGossipLifetime(len(g.peers)) {
-				g.setHeartbeat(peer, nil)
+			if peer.receivedAt < oldest {
+				peer.heartbeat = nil
 			}
 		}
+		if g.isRelaying {
+			oldest -= relayAllowance
+		}
+		g.expireClaims(func(known *claim) bool { return known.updatedAt < oldest })
 		g.sendHeartbeats(min(len(g.peers), gossipFanOut))
 		g.onTick()
 	})
@@ -77,17 +90,18 @@ func (g *gossiper) start() {
 func (g *gossiper) sendHeartbeats(peerCount int) {
 	heartbeat := &nodepb.Heartbeat{
 		ProcessId: g.processID, UptimeNanos: int64(g.getUptime()), ClockTrusted: g.guard.IsTrusted(), Catalog: g.catalogs.getPosition(),
+		RelayedClaims: g.listRelayedClaims(),
 	}
 	for _, entry := range g.directory {
 		if status := entry.status.Load(); status.Leading {
-			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{Group: uint32(entry.id), Term: status.Term})
+			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{Group: uint32(entry.id), Term: status.Term, Node: uint32(g.nodeID), Beat: g.beat})
 		}
 	}
 	g.publishClaims(g.nodeID, heartbeat.Claims)
 	message := encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_Heartbeat{Heartbeat: heartbeat}})
 	for range peerCount {
-		g.network.Send(g.peers[g.nextPeerIndex].id, network.LaneUrgent, message)
 		g.nextPeerIndex = (g.nextPeerIndex + 1) % len(g.peers)
+		g.network.Send(g.peers[g.nextPeerIndex].id, network.LaneUrgent, message)
 	}
 }
 
@@ -107,6 +121,8 @@ func (g *gossiper) receive(from group.NodeID, payload []byte) error {
 			g.handleHeartbeat(from, content.Heartbeat)
 		case *nodepb.Gossip_ClockReply:
 			g.handleClockReply(from, content.ClockReply)
+		case *nodepb.Gossip_NodeReport:
+			g.onReport(from, content.NodeReport)
 		case *nodepb.Gossip_CatalogRequest:
 			g.catalogs.handleRequest(from, content.CatalogRequest)
 		case *nodepb.Gossip_CatalogReply:
@@ -117,16 +133,25 @@ func (g *gossiper) receive(from group.NodeID, payload []byte) error {
 }
 
 func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbeat) {
-	peer := g.findPeer(from)
-	if peer == nil {
-		return
-	}
 	reading := g.guard.GetReading()
-	g.network.Send(from, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_ClockReply{ClockReply: &nodepb.ClockReply{
+	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
-	}}}))
-	peer.receivedAt = g.loop.GetElapsed()
-	g.setHeartbeat(peer, heartbeat)
+	}
+	if peer := g.findPeer(from); peer != nil {
+		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
+	} else {
+		reply.Catalog = g.catalogs.getPosition()
+	}
+	g.network.Send(from, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_ClockReply{ClockReply: reply}}))
+	for _, direct := range heartbeat.Claims {
+		g.recordClaim(direct, false)
+	}
+	g.expireClaims(func(known *claim) bool {
+		return known.Node == uint32(from) && !slices.ContainsFunc(heartbeat.Claims, func(direct *nodepb.LeaderClaim) bool { return direct.Group == known.Group })
+	})
+	for _, relayed := range heartbeat.RelayedClaims {
+		g.recordClaim(relayed, true)
+	}
 	g.catalogs.fetchIfNewer(from, heartbeat.Catalog)
 }
 
@@ -134,6 +159,7 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 	if reply.ProcessId != g.processID {
 		return
 	}
+	g.catalogs.fetchIfNewer(from, reply.Catalog)
 	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped})
 	if g.guard.GetState() != clockguard.StateTrusted {
 		g.guard.Evaluate()
@@ -144,8 +170,9 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 func (g *gossiper) notifyDisconnect(id group.NodeID) {
 	g.loop.Post(func() {
 		if peer := g.findPeer(id); peer != nil {
-			g.setHeartbeat(peer, nil)
+			peer.heartbeat = nil
 		}
+		g.expireClaims(func(known *claim) bool { return known.Node == uint32(id) })
 	})
 }
 
@@ -157,33 +184,16 @@ func (g *gossiper) findPeer(id group.NodeID) *peerState {
 	return g.peers[index]
 }
 
-func (g *gossiper) setHeartbeat(peer *peerState, heartbeat *nodepb.Heartbeat) {
-	previous := peer.heartbeat.GetClaims()
-	peer.heartbeat = heartbeat
-	if slices.EqualFunc(previous, heartbeat.GetClaims(), func(a, b *nodepb.LeaderClaim) bool { return a.Group == b.Group && a.Term == b.Term }) {
-		return
-	}
-	for _, claim := range slices.Concat(previous, heartbeat.GetClaims()) {
-		if entry := g.directory.findGroup(claim.Group); entry != nil {
-			entry.claimedLeader.Store(uint32(g.findClaimedLeader(entry)))
+// setNeighbors keeps what is known of the nodes that remain neighbors.
+func (g *gossiper) setNeighbors(ids []group.NodeID, nodeCount int) {
+	peers := make([]*peerState, len(ids))
+	for index, id := range ids {
+		if peers[index] = g.findPeer(id); peers[index] == nil {
+			peers[index] = &peerState{id: id, receivedAt: g.loop.GetElapsed()}
 		}
 	}
-	g.publishClaims(peer.id, heartbeat.GetClaims())
-	g.onLeaderChange()
-}
-
-// findClaimedLeader prefers the highest term, because a deposed leader may not know it yet.
-func (g *gossiper) findClaimedLeader(entry *groupEntry) group.NodeID {
-	var leader group.NodeID
-	var highestTerm uint64
-	for _, id := range entry.replicas {
-		for _, claim := range g.getHeartbeat(id).GetClaims() {
-			if claim.Group == uint32(entry.id) && claim.Term >= highestTerm {
-				leader, highestTerm = id, claim.Term
-			}
-		}
-	}
-	return leader
+	g.peers, g.isRelaying = peers, len(peers) < nodeCount-1
+	g.guard.SetPeers(len(peers), getGossipLifetime(len(peers)))
 }
 
 // getHeartbeat returns nil for this node and for a silent peer.
@@ -196,5 +206,5 @@ func (g *gossiper) getHeartbeat(id group.NodeID) *nodepb.Heartbeat {
 
 // hasPeerWithTrustedClock reports whether another replica of the group could stamp entries.
 func (g *gossiper) hasPeerWithTrustedClock(entry *groupEntry) bool {
-	return slices.ContainsFunc(entry.replicas, func(id group.NodeID) bool { return g.getHeartbeat(id).GetClockTrusted() })
+	return slices.ContainsFunc(entry.getReplicas(), func(id group.NodeID) bool { return g.getHeartbeat(id).GetClockTrusted() })
 }

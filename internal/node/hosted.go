@@ -17,7 +17,10 @@ type hostedGroup struct {
 	entry       *groupEntry
 	replica     *replica.Replica
 	application group.Application
-	recorder    *export.Recorder
+	service     group.Service
+	// control is nil for a partition.
+	control  *control.Control
+	recorder *export.Recorder
 	// partition is nil for the control group.
 	partition *partition.Partition
 	// isIneligible belongs to the gossiper's loop.
@@ -32,17 +35,19 @@ func FormatGroupID(id group.ID) string {
 	return strconv.Itoa(int(id))
 }
 
-func (n *Node) createGroup(entry *groupEntry) *hostedGroup {
+// createGroup returns a replica that has not started. isFounder bootstraps it.
+func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	name := FormatGroupID(entry.id)
 	raftLoop, applyLoop := n.config.Runtime.NewLoop("raft-"+name), n.config.Runtime.NewLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.id, raftLoop, applyLoop)
 	hosted := &hostedGroup{entry: entry, replica: replica.New(replica.Config{
-		Group: entry.id, NodeID: n.config.ID, Nodes: entry.replicas, Create: n.config.Create,
+		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id), Target: entry.getTarget(), Create: isFounder,
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotChunkBytes: n.config.SnapshotChunkBytes, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
 	})}
+	defer entry.hosted.Store(hosted)
 	defer hosted.attachRecorder(applyLoop, state)
 	if entry.id == group.ControlID {
 		application := control.New(control.Config{
@@ -50,11 +55,11 @@ func (n *Node) createGroup(entry *groupEntry) *hostedGroup {
 			VerifyArtifact: n.config.VerifyArtifact, VerifyLoop: n.config.Runtime.NewLoop("verify"),
 			Partitions: n.router, PublishCatalog: n.publishCatalog, Logger: n.config.Logger,
 		})
-		hosted.application, entry.service = application, application
+		hosted.application, hosted.service, hosted.control = application, application, application
 		return hosted
 	}
 	hosted.partition = n.createPartition(entry.id, applyLoop, state, hosted.replica)
-	hosted.application, entry.service = hosted.partition, hosted.partition
+	hosted.application, hosted.service = hosted.partition, hosted.partition
 	return hosted
 }
 
@@ -74,6 +79,9 @@ func (n *Node) updateStatus(entry *groupEntry, status group.Status) {
 	previous := entry.status.Swap(&status)
 	if previous.Leading != status.Leading {
 		n.gossiper.loop.Post(n.gossiper.triggerBroadcast)
+	}
+	if previous.ReplacingVoter && !status.ReplacingVoter && status.Leading {
+		n.gossiper.loop.Post(n.sendReport)
 	}
 	if previous.Leader != status.Leader || previous.Leading != status.Leading {
 		n.router.notifyLeaderChange()
@@ -102,8 +110,8 @@ func (n *Node) updateLeaderEligibility() {
 }
 
 func (n *Node) listHosted(yield func(*hostedGroup) bool) {
-	for _, hosted := range n.hosted {
-		if hosted != nil && !yield(hosted) {
+	for _, entry := range n.directory {
+		if hosted := entry.hosted.Load(); hosted != nil && !yield(hosted) {
 			return
 		}
 	}
@@ -111,8 +119,8 @@ func (n *Node) listHosted(yield func(*hostedGroup) bool) {
 
 // findHosted returns nil if this node has no replica of the group.
 func (n *Node) findHosted(id group.ID) *hostedGroup {
-	if n.directory.findGroup(uint32(id)) == nil {
-		return nil
+	if entry := n.directory.findGroup(uint32(id)); entry != nil {
+		return entry.hosted.Load()
 	}
-	return n.hosted[min(int(id), len(n.hosted)-1)]
+	return nil
 }

@@ -29,7 +29,7 @@ func (g *gossiper) publishClaims(leader group.NodeID, claims []*nodepb.LeaderCla
 }
 
 // isInMinority reports whether this node has recently heard from less than a
-// majority of the cluster, so that another node is more likely to reach a leader.
+// majority of its neighbors, so that another node is more likely to reach a leader.
 func (g *gossiper) isInMinority() bool {
 	timeout := minorityTimeout + getGossipCycle(len(g.peers))
 	silentCount := 0

@@ -4,7 +4,6 @@
 package node
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -24,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -55,6 +55,8 @@ type Config struct {
 
 	// The remaining fields are optional.
 
+	// SetPeers receives the nodes that have not been removed, from New on and after each change.
+	SetPeers func(peers []config.Peer)
 	// GetUptime, SavedClockBaseline and SaveClockBaseline let the clock guard
 	// see a step across a restart. See clockguard.Config.
 	GetUptime          func() time.Duration
@@ -83,8 +85,8 @@ type Node struct {
 	guard      *clockguard.Guard
 	dispatcher *executor.Dispatcher
 	exports    *export.Service
-	// hosted is indexed like directory; nil where the node has no replica.
-	hosted []*hostedGroup
+	// topology is the catalog's, or else that of the config.
+	topology atomic.Pointer[wire.Topology]
 
 	uncreatedCount atomic.Int32
 	// isStarted publishes hosted and dispatcher, whose loops may send before Start has stored them.
@@ -100,45 +102,41 @@ func New(configuration Config) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)
 	}
-	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster)}
+	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster.Placement.PartitionCount)}
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports = n.createExportService()
 	n.createGossiper()
+	n.adoptTopology(topology.FromConfig(configuration.Cluster))
 	n.catalogs.adopt(cachedCatalog)
 	return n, nil
 }
 
 func (n *Node) createGossiper() {
-	var peers []*peerState
-	for _, peer := range n.config.Cluster.Nodes {
-		if peer.ID != n.config.ID {
-			peers = append(peers, &peerState{id: peer.ID})
-		}
-	}
-	slices.SortFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.id, b.id) })
 	n.guard = clockguard.New(clockguard.Config{
 		GetUnixNanos: n.config.Runtime.GetUnixNanos, GetUptime: n.config.GetUptime,
-		PeerCount: len(peers), SampleLifetime: getGossipLifetime(len(peers)),
+		PeerCount:     len(n.config.Cluster.Nodes) - 1,
 		SavedBaseline: n.config.SavedClockBaseline, SaveBaseline: n.config.SaveClockBaseline, Logger: n.config.Logger,
 	})
 	// A write to the store can stall, and gossip must not.
 	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
 	n.catalogs = &catalogKeeper{
 		loop: gossipLoop, network: n.config.Network, control: n.directory.getControl(), logger: n.config.Logger,
+		onTopology: n.adoptTopology,
 		save: func(encoded []byte) {
 			cacheLoop.Post(func() { n.config.Store.SetNodeValue(catalogValueName, encoded, nil) })
 		},
 	}
 	n.gossiper = &gossiper{
 		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
-		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, peers: peers,
+		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
 	}
 	n.gossiper.onTick = func() {
 		n.updateLeaderEligibility()
+		n.reportPlacement()
 		n.router.isInMinority.Store(n.gossiper.isInMinority())
 	}
 	n.gossiper.leaderTable.Store(wire.NewLeaderTable(len(n.directory.getPartitions())))
-	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(peers)) })
+	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(n.gossiper.peers)) })
 }
 
 // Start starts the replicas. Call it once, before any request. Earlier messages are dropped.
@@ -148,17 +146,23 @@ func (n *Node) Start() {
 		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
 	})
+	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), len(topology.ListMembers(n.topology.Load())))
 	n.uncreatedCount.Store(1)
-	n.hosted = make([]*hostedGroup, len(n.directory))
-	for index, entry := range n.directory {
-		if slices.Contains(entry.replicas, n.config.ID) {
+	storedGroups := n.config.Store.GetGroups()
+	for _, entry := range n.directory {
+		isFounder := n.config.Create && slices.Contains(n.config.Cluster.GetReplicas(entry.id), n.config.ID)
+		if isFounder {
 			n.uncreatedCount.Add(1)
-			n.hosted[index] = n.createGroup(entry)
+		}
+		if isFounder || entry.isPlacedOn(n.config.ID) || slices.Contains(storedGroups, entry.id) {
+			n.createGroup(entry, isFounder)
 		}
 	}
+	// Replicas that the gossiper's loop creates from here on start there.
+	initial := slices.Collect(n.listHosted)
 	n.isStarted.Store(true)
 	n.gossiper.loop.Post(n.gossiper.start)
-	for hosted := range n.listHosted {
+	for _, hosted := range initial {
 		hosted.replica.Start(hosted.application)
 	}
 	if n.config.Create {
@@ -182,6 +186,8 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 	case network.KindReplica:
 		if hosted := n.findHosted(message.Group); hosted != nil {
 			hosted.replica.Receive(from, message.Payload)
+		} else {
+			n.receiveForUnhostedGroup(message.Group)
 		}
 	case network.KindPartition:
 		if hosted := n.findHosted(message.Group); hosted != nil && hosted.partition != nil {
@@ -207,9 +213,7 @@ func (n *Node) NotifyDisconnect(peer group.NodeID) {
 		return
 	}
 	for hosted := range n.listHosted {
-		if slices.Contains(hosted.entry.replicas, peer) {
-			hosted.replica.NotifyDisconnect(peer)
-		}
+		hosted.replica.NotifyDisconnect(peer)
 	}
 	n.gossiper.notifyDisconnect(peer)
 	n.router.notifyDisconnect(peer)

@@ -93,7 +93,7 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 		c.deadline = now + deploymentTimeout
 	}
 	switch {
-	case c.isLocalOnly && entry.service == nil:
+	case c.isLocalOnly && (entry.getService() == nil || entry.isRetired.Load()):
 		c.finish(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "node %s hosts no replica of partition %d", r.nodeID, entry.id))
 	case c.leaderAtAttempt == r.nodeID || c.isLocalOnly || isSessionQuery(request) && entry.status.Load().CaughtUp:
 		r.attemptLocally(attempt{call: c, number: c.recordAttempt(), target: r.nodeID})
@@ -236,7 +236,7 @@ func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 
 func (r *router) attemptLocally(local attempt) {
 	c := local.call
-	c.group.service.Handle(c.request, func(response *wire.Response) {
+	c.group.getService().Handle(c.request, func(response *wire.Response) {
 		response.LeaderNode = uint32(c.group.getLeader())
 		// A call that is not tracked yet has no other attempt.
 		if response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_OVERLOADED && !c.isClaimed.Swap(true) {

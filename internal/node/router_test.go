@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/network"
@@ -71,8 +70,8 @@ func newRouterFixture(t *testing.T, leader group.NodeID) *routerFixture {
 
 func (f *routerFixture) startNode(id group.NodeID) {
 	n := &scriptedNode{fixture: f, id: id}
-	directory := newDirectory(&config.Cluster{PartitionReplicas: [][]group.NodeID{{1, 2, 3}, {2, 3}}})
-	directory[0].service = n
+	directory := newDirectory(2)
+	directory[0].hosted.Store(&hostedGroup{service: n})
 	n.router = newRouter(id, f.scheduler.NewProcess().NewLoop("router"), n, directory)
 	f.nodes[id] = n
 }

@@ -77,7 +77,7 @@ func (s *simulation) createCluster() {
 	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
 	s.cluster = &config.Cluster{
-		ID: "simulated", DedupRetention: config.Duration(dedupRetention), Gateways: []config.Gateway{gateway},
+		ID: "simulated", DisableBalancing: true, DedupRetention: config.Duration(dedupRetention), Gateways: []config.Gateway{gateway},
 		Placement: placement.Table{PartitionCount: drawElement(s, 3, 3, 4), NamedGroups: map[string]group.ID{}},
 	}
 	drawReplicas := func() (replicas []group.NodeID) {

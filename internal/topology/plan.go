@@ -42,6 +42,8 @@ type Observation struct {
 	GetLiveness func(id uint32) Liveness
 	// Groups is indexed like Topology.Groups; nil for a group without a leader's report.
 	Groups []*GroupReport
+	// DisableBalancing permits only the moves of ReasonDead and ReasonDrain.
+	DisableBalancing bool
 }
 
 // Reason says why a replica moves.
@@ -108,7 +110,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 			}
 		}
 	}
-	if !p.IsMassOutage {
+	if !p.IsMassOutage && !p.DisableBalancing {
 		// A silent node stays preferred until it is dead, so that a restart moves no other leader.
 		p.balanceLeaders(func(id uint32) bool { return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead })
 	}
@@ -156,7 +158,7 @@ func (p *planner) canMove(index int) bool {
 func (p *planner) planMove(index int, reason Reason) {
 	target, report := p.topology.Groups[index].Target, p.Groups[index]
 	isOptional := reason == ReasonZone || reason == ReasonBalance
-	if isOptional && (p.silentCount > 0 || len(report.CurrentNodes) < len(target)) {
+	if isOptional && (p.DisableBalancing || p.silentCount > 0 || len(report.CurrentNodes) < len(target)) {
 		return
 	}
 	// The preferred leader is considered last.

@@ -56,7 +56,7 @@ func (h *handshake) computeProof(secret []byte, role string) []byte {
 
 // dialPeer returns an authenticated connection on which to send frames.
 func (t *Transport) dialPeer(peer *peer, lane network.Lane) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	ctx, cancel := context.WithTimeout(peer.ctx, handshakeTimeout)
 	defer cancel()
 	connection, err := t.config.Dial(ctx, peer.address)
 	if err != nil {
@@ -119,8 +119,8 @@ func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, erro
 		return nil, errors.New("this node belongs to a different cluster")
 	case query.Get("to") != strconv.Itoa(int(t.config.NodeID)):
 		return nil, fmt.Errorf("this node is %s, not the one in parameter to", t.config.NodeID)
-	case fromErr != nil || t.peers[group.NodeID(from)] == nil:
-		return nil, errors.New("parameter from is not a peer's node ID")
+	case fromErr != nil || t.getPeers()[group.NodeID(from)] == nil:
+		return nil, errors.New("parameter from is not a peer's node ID; the node has been removed, or was not added")
 	case laneErr != nil || lane >= network.LaneCount:
 		return nil, fmt.Errorf("parameter lane is not below %d", network.LaneCount)
 	}

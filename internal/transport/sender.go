@@ -69,7 +69,7 @@ func (s *sender) enqueue(message network.Message) bool {
 func (s *sender) resumeAccepting() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isRefusing = s.transport.ctx.Err() != nil
+	s.isRefusing = s.peer.ctx.Err() != nil
 }
 
 func (s *sender) discardAndRefuse() {
@@ -78,20 +78,23 @@ func (s *sender) discardAndRefuse() {
 	s.queue, s.queuedBytes, s.isRefusing = nil, 0, true
 }
 
-// run dials until the transport closes: at once after a connection ends, and
-// after a failed dial only when there is something to send.
+// run dials until the transport closes: at once after a connection fails, and
+// after a failed dial or an idle connection only when there is something to send.
 func (s *sender) run() {
 	defer s.discardAndRefuse()
-	ctx := s.transport.ctx
+	ctx := s.peer.ctx
 	for {
 		nextDial := time.After(redialInterval)
 		connection, err := s.transport.dialPeer(s.peer, s.lane)
+		isIdle := false
 		if err == nil {
 			s.recordConnection()
-			s.sendFrames(connection)
+			isIdle = s.sendFrames(connection)
 		} else {
 			s.discardAndRefuse()
 			s.recordDialFailure(err)
+		}
+		if isIdle || err != nil {
 			select {
 			case <-s.wake:
 			case <-ctx.Done():
@@ -116,7 +119,7 @@ func (s *sender) recordConnection() {
 // recordDialFailure reports a disconnect only if the peer's host refused or
 // closed the dial. One closed connection or a timeout does not show that the process has ended.
 func (s *sender) recordDialFailure(err error) {
-	if s.transport.ctx.Err() != nil {
+	if s.peer.ctx.Err() != nil {
 		return
 	}
 	logger := s.transport.config.Logger
@@ -132,9 +135,9 @@ func (s *sender) recordDialFailure(err error) {
 	}
 }
 
-// sendFrames returns when the connection has failed.
-func (s *sender) sendFrames(connection net.Conn) {
-	defer context.AfterFunc(s.transport.ctx, func() { _ = connection.Close() })()
+// sendFrames returns when the connection has failed or has been idle for idleTimeout.
+func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
+	defer context.AfterFunc(s.peer.ctx, func() { _ = connection.Close() })()
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
@@ -148,17 +151,22 @@ func (s *sender) sendFrames(connection net.Conn) {
 	defer pingTicker.Stop()
 	writer := bufio.NewWriterSize(connection, bufferBytes)
 	var batch []network.Message
-	for {
-		batch = s.swapQueue(batch)
+	for idlePingCount := 0; ; {
+		if batch = s.swapQueue(batch); len(batch) > 0 {
+			idlePingCount = 0
+		} else if idlePingCount > int(idleTimeout/pingInterval) {
+			return true
+		}
 		if s.writeBatch(writer, batch) != nil {
-			return
+			return false
 		}
 		select {
 		case <-s.wake:
 		case <-pingTicker.C:
+			idlePingCount++
 			writeFrame(writer, network.Message{Kind: kindPing})
 		case <-failed:
-			return
+			return false
 		}
 	}
 }

@@ -69,7 +69,7 @@ func TestMutualTLSRefusesWrongCertificate(t *testing.T) {
 }
 
 func (n *testNode) dialOnce() error {
-	connection, err := n.dialPeer(n.peers[2], network.LaneUrgent)
+	connection, err := n.dialPeer(n.getPeers()[2], network.LaneUrgent)
 	if err != nil {
 		return err
 	}

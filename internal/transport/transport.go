@@ -31,7 +31,9 @@ const (
 	pingInterval            = 500 * time.Millisecond
 	acknowledgementInterval = 400 * time.Millisecond
 	acknowledgementTimeout  = 3 * time.Second
-	bufferBytes             = 64 << 10
+	// idleTimeout closes a connection without messages, so that a node keeps only those that it uses.
+	idleTimeout = time.Minute
+	bufferBytes = 64 << 10
 )
 
 // Config configures a Transport.
@@ -58,7 +60,7 @@ type Statistics struct {
 // Transport implements network.Network, and http.Handler for Path.
 type Transport struct {
 	config   Config
-	peers    map[group.NodeID]*peer
+	peers    atomic.Pointer[map[group.NodeID]*peer]
 	receiver network.Receiver
 
 	ctx    context.Context
@@ -73,6 +75,9 @@ type Transport struct {
 type peer struct {
 	id      group.NodeID
 	address string
+	// ctx ends when the peer is removed or the Transport closes.
+	ctx     context.Context
+	cancel  context.CancelFunc
 	senders [network.LaneCount]*sender
 	// isReachable suppresses repeated logs and disconnect notifications.
 	isReachable     atomic.Bool
@@ -88,18 +93,9 @@ func New(config Config) *Transport {
 			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{config: config, peers: map[group.NodeID]*peer{}}
+	t := &Transport{config: config}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	for id, address := range config.Addresses {
-		if id == config.NodeID {
-			continue
-		}
-		destination := &peer{id: id, address: address}
-		for lane := range network.Lane(network.LaneCount) {
-			destination.senders[lane] = newSender(t, destination, lane)
-		}
-		t.peers[id] = destination
-	}
+	t.SetAddresses(config.Addresses)
 	return t
 }
 
@@ -112,7 +108,7 @@ func (t *Transport) Send(to group.NodeID, lane network.Lane, message network.Mes
 		t.receiver.Receive(to, message)
 		return true
 	}
-	destination := t.peers[to]
+	destination := t.getPeers()[to]
 	if destination == nil || len(message.Payload) > network.MaxPayloadBytes || !destination.senders[lane].enqueue(message) {
 		t.refusedMessageCount.Add(1)
 		return false
@@ -171,11 +167,14 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 
 func (t *Transport) serveConnection(connection net.Conn, exchange *handshake) {
 	defer connection.Close()
-	defer context.AfterFunc(t.ctx, func() { _ = connection.Close() })()
+	source := t.getPeers()[exchange.from]
+	if source == nil {
+		return
+	}
+	defer context.AfterFunc(source.ctx, func() { _ = connection.Close() })()
 	if t.acceptUpgrade(connection, exchange) != nil {
 		return
 	}
-	source := t.peers[exchange.from]
 	if previous := source.inbound[exchange.lane].Swap(&connection); previous != nil {
 		_ = (*previous).Close()
 	}

@@ -174,7 +174,7 @@ func TestRefusesWrongIdentity(t *testing.T) {
 	} {
 		t.Run(expectedError, func(t *testing.T) {
 			first, _ := startPair(t, configure)
-			for _, peer := range first.peers {
+			for _, peer := range first.getPeers() {
 				_, err := first.dialPeer(peer, network.LaneUrgent)
 				require.ErrorIs(t, err, errHandshakeRefused)
 				require.ErrorContains(t, err, expectedError)

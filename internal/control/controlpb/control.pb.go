@@ -29,6 +29,7 @@ type Entry struct {
 	//
 	//	*Entry_Begin
 	//	*Entry_Complete
+	//	*Entry_Topology
 	//	*Entry_Administration
 	Change        isEntry_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -97,6 +98,15 @@ func (x *Entry) GetComplete() []byte {
 	return nil
 }
 
+func (x *Entry) GetTopology() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Entry_Topology); ok {
+			return x.Topology
+		}
+	}
+	return nil
+}
+
 func (x *Entry) GetAdministration() []byte {
 	if x != nil {
 		if x, ok := x.Change.(*Entry_Administration); ok {
@@ -119,6 +129,11 @@ type Entry_Complete struct {
 	Complete []byte `protobuf:"bytes,3,opt,name=complete,proto3,oneof"`
 }
 
+type Entry_Topology struct {
+	// An encoded Topology, which replaces the catalog's.
+	Topology []byte `protobuf:"bytes,10,opt,name=topology,proto3,oneof"`
+}
+
 type Entry_Administration struct {
 	// An encoded AdministrationRequest.
 	Administration []byte `protobuf:"bytes,20,opt,name=administration,proto3,oneof"`
@@ -127,6 +142,8 @@ type Entry_Administration struct {
 func (*Entry_Begin) isEntry_Change() {}
 
 func (*Entry_Complete) isEntry_Change() {}
+
+func (*Entry_Topology) isEntry_Change() {}
 
 func (*Entry_Administration) isEntry_Change() {}
 
@@ -389,11 +406,13 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xbd\x01\n" +
+	"(internal/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xdb\x01\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\x05begin\x18\x02 \x01(\v2#.quorate.control.v1.BeginDeploymentH\x00R\x05begin\x12\x1c\n" +
-	"\bcomplete\x18\x03 \x01(\fH\x00R\bcomplete\x12(\n" +
+	"\bcomplete\x18\x03 \x01(\fH\x00R\bcomplete\x12\x1c\n" +
+	"\btopology\x18\n" +
+	" \x01(\fH\x00R\btopology\x12(\n" +
 	"\x0eadministration\x18\x14 \x01(\fH\x00R\x0eadministrationB\b\n" +
 	"\x06change\"\x7f\n" +
 	"\x0fBeginDeployment\x12!\n" +
@@ -452,6 +471,7 @@ func file_internal_control_controlpb_control_proto_init() {
 	file_internal_control_controlpb_control_proto_msgTypes[0].OneofWrappers = []any{
 		(*Entry_Begin)(nil),
 		(*Entry_Complete)(nil),
+		(*Entry_Topology)(nil),
 		(*Entry_Administration)(nil),
 	}
 	type x struct{}

@@ -62,6 +62,19 @@ func (m *Entry_Complete) CloneVT() isEntry_Change {
 	return r
 }
 
+func (m *Entry_Topology) CloneVT() isEntry_Change {
+	if m == nil {
+		return (*Entry_Topology)(nil)
+	}
+	r := new(Entry_Topology)
+	if rhs := m.Topology; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Topology = tmpBytes
+	}
+	return r
+}
+
 func (m *Entry_Administration) CloneVT() isEntry_Change {
 	if m == nil {
 		return (*Entry_Administration)(nil)
@@ -268,6 +281,20 @@ func (m *Entry_Complete) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Complete)))
 	i--
 	dAtA[i] = 0x1a
+	return len(dAtA) - i, nil
+}
+func (m *Entry_Topology) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Entry_Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Topology)
+	copy(dAtA[i:], m.Topology)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Topology)))
+	i--
+	dAtA[i] = 0x52
 	return len(dAtA) - i, nil
 }
 func (m *Entry_Administration) MarshalToVT(dAtA []byte) (int, error) {
@@ -546,6 +573,16 @@ func (m *Entry_Complete) SizeVT() (n int) {
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Entry_Topology) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Topology)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Entry_Administration) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -768,6 +805,39 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			v := make([]byte, postIndex-iNdEx)
 			copy(v, dAtA[iNdEx:postIndex])
 			m.Change = &Entry_Complete{Complete: v}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Topology", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Change = &Entry_Topology{Topology: v}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
@@ -1543,6 +1613,38 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			v := dAtA[iNdEx:postIndex]
 			m.Change = &Entry_Complete{Complete: v}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Topology", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Change = &Entry_Topology{Topology: v}
 			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {

@@ -41,7 +41,9 @@ func (s *Store) Scan(start, end []byte, visit func(key, value []byte) bool) {
 }
 
 // Set implements kv.Store.
-func (s *Store) Set(key, value []byte) { s.pairs.ReplaceOrInsert(pair{string(key), bytes.Clone(value)}) }
+func (s *Store) Set(key, value []byte) {
+	s.pairs.ReplaceOrInsert(pair{string(key), bytes.Clone(value)})
+}
 
 // Delete implements kv.Store.
 func (s *Store) Delete(key []byte) { s.pairs.Delete(pair{key: string(key)}) }

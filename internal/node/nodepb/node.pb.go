@@ -130,6 +130,7 @@ type Gossip struct {
 	//	*Gossip_ClockReply
 	//	*Gossip_CatalogRequest
 	//	*Gossip_CatalogReply
+	//	*Gossip_NodeReport
 	Content       isGossip_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -208,6 +209,15 @@ func (x *Gossip) GetCatalogReply() *CatalogReply {
 	return nil
 }
 
+func (x *Gossip) GetNodeReport() *NodeReport {
+	if x != nil {
+		if x, ok := x.Content.(*Gossip_NodeReport); ok {
+			return x.NodeReport
+		}
+	}
+	return nil
+}
+
 type isGossip_Content interface {
 	isGossip_Content()
 }
@@ -228,6 +238,10 @@ type Gossip_CatalogReply struct {
 	CatalogReply *CatalogReply `protobuf:"bytes,4,opt,name=catalog_reply,json=catalogReply,proto3,oneof"`
 }
 
+type Gossip_NodeReport struct {
+	NodeReport *NodeReport `protobuf:"bytes,10,opt,name=node_report,json=nodeReport,proto3,oneof"`
+}
+
 func (*Gossip_Heartbeat) isGossip_Content() {}
 
 func (*Gossip_ClockReply) isGossip_Content() {}
@@ -235,6 +249,8 @@ func (*Gossip_ClockReply) isGossip_Content() {}
 func (*Gossip_CatalogRequest) isGossip_Content() {}
 
 func (*Gossip_CatalogReply) isGossip_Content() {}
+
+func (*Gossip_NodeReport) isGossip_Content() {}
 
 // Heartbeat describes its sender, and asks for a ClockReply.
 type Heartbeat struct {
@@ -245,7 +261,9 @@ type Heartbeat struct {
 	ClockTrusted bool             `protobuf:"varint,3,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
 	Catalog      *CatalogPosition `protobuf:"bytes,4,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// Every group that the sender leads.
-	Claims        []*LeaderClaim `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*LeaderClaim `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The best claim of another node that the sender knows for each group.
+	RelayedClaims []*LeaderClaim `protobuf:"bytes,10,rep,name=relayed_claims,json=relayedClaims,proto3" json:"relayed_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -315,10 +333,20 @@ func (x *Heartbeat) GetClaims() []*LeaderClaim {
 	return nil
 }
 
+func (x *Heartbeat) GetRelayedClaims() []*LeaderClaim {
+	if x != nil {
+		return x.RelayedClaims
+	}
+	return nil
+}
+
 type LeaderClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Node  uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
+	// The number of gossip intervals since that node started.
+	Beat          uint64 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,20 +395,150 @@ func (x *LeaderClaim) GetTerm() uint64 {
 	return 0
 }
 
+func (x *LeaderClaim) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *LeaderClaim) GetBeat() uint64 {
+	if x != nil {
+		return x.Beat
+	}
+	return 0
+}
+
+// NodeReport tells the control group's leader that its sender runs.
+type NodeReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each group that the sender leads, unless it is between two sets of voters.
+	Groups        []*GroupReport `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeReport) GetGroups() []*GroupReport {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+type GroupReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Voters        []uint32               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	CurrentNodes  []uint32               `protobuf:"varint,4,rep,packed,name=current_nodes,json=currentNodes,proto3" json:"current_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupReport) Reset() {
+	*x = GroupReport{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupReport) ProtoMessage() {}
+
+func (x *GroupReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
+func (*GroupReport) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GroupReport) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *GroupReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *GroupReport) GetVoters() []uint32 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *GroupReport) GetCurrentNodes() []uint32 {
+	if x != nil {
+		return x.CurrentNodes
+	}
+	return nil
+}
+
 type ClockReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Copied from the Heartbeat.
-	ProcessId     uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	UptimeNanos   int64  `protobuf:"varint,2,opt,name=uptime_nanos,json=uptimeNanos,proto3" json:"uptime_nanos,omitempty"`
-	UnixNanos     int64  `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
-	Stepped       bool   `protobuf:"varint,4,opt,name=stepped,proto3" json:"stepped,omitempty"`
+	ProcessId   uint64 `protobuf:"fixed64,1,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	UptimeNanos int64  `protobuf:"varint,2,opt,name=uptime_nanos,json=uptimeNanos,proto3" json:"uptime_nanos,omitempty"`
+	UnixNanos   int64  `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Stepped     bool   `protobuf:"varint,4,opt,name=stepped,proto3" json:"stepped,omitempty"`
+	// Lets a node that is not yet the sender's neighbor fetch the topology.
+	Catalog       *CatalogPosition `protobuf:"bytes,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +550,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +563,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClockReply) GetProcessId() uint64 {
@@ -436,6 +594,13 @@ func (x *ClockReply) GetStepped() bool {
 	return false
 }
 
+func (x *ClockReply) GetCatalog() *CatalogPosition {
+	if x != nil {
+		return x.Catalog
+	}
+	return nil
+}
+
 type CatalogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -446,7 +611,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +623,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +636,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -499,7 +664,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +676,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +689,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CatalogRequest) GetTag() uint64 {
@@ -553,7 +718,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +730,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +743,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatalogReply) GetTag() uint64 {
@@ -611,24 +776,39 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\bforwards\x18\x01 \x03(\v2\x18.quorate.node.v1.ForwardR\bforwards\"5\n" +
 	"\aForward\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xa1\x02\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xe1\x02\n" +
 	"\x06Gossip\x12:\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.node.v1.HeartbeatH\x00R\theartbeat\x12>\n" +
 	"\vclock_reply\x18\x02 \x01(\v2\x1b.quorate.node.v1.ClockReplyH\x00R\n" +
 	"clockReply\x12J\n" +
 	"\x0fcatalog_request\x18\x03 \x01(\v2\x1f.quorate.node.v1.CatalogRequestH\x00R\x0ecatalogRequest\x12D\n" +
-	"\rcatalog_reply\x18\x04 \x01(\v2\x1d.quorate.node.v1.CatalogReplyH\x00R\fcatalogReplyB\t\n" +
-	"\acontent\"\xe4\x01\n" +
+	"\rcatalog_reply\x18\x04 \x01(\v2\x1d.quorate.node.v1.CatalogReplyH\x00R\fcatalogReply\x12>\n" +
+	"\vnode_report\x18\n" +
+	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
+	"nodeReportB\t\n" +
+	"\acontent\"\xa9\x02\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
 	"\fuptime_nanos\x18\x02 \x01(\x03R\vuptimeNanos\x12#\n" +
 	"\rclock_trusted\x18\x03 \x01(\bR\fclockTrusted\x12:\n" +
 	"\acatalog\x18\x04 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\x124\n" +
-	"\x06claims\x18\x05 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"7\n" +
+	"\x06claims\x18\x05 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\x12C\n" +
+	"\x0erelayed_claims\x18\n" +
+	" \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\rrelayedClaims\"_\n" +
 	"\vLeaderClaim\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x87\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
+	"\x04beat\x18\x04 \x01(\x04R\x04beat\"B\n" +
+	"\n" +
+	"NodeReport\x124\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\"t\n" +
+	"\vGroupReport\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
+	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\"\xc3\x01\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -636,7 +816,8 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\fuptime_nanos\x18\x02 \x01(\x03R\vuptimeNanos\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\x12\x18\n" +
-	"\astepped\x18\x04 \x01(\bR\astepped\"D\n" +
+	"\astepped\x18\x04 \x01(\bR\astepped\x12:\n" +
+	"\acatalog\x18\x05 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\"D\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Z\n" +
@@ -660,32 +841,38 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
 	(*Forward)(nil),         // 1: quorate.node.v1.Forward
 	(*Gossip)(nil),          // 2: quorate.node.v1.Gossip
 	(*Heartbeat)(nil),       // 3: quorate.node.v1.Heartbeat
 	(*LeaderClaim)(nil),     // 4: quorate.node.v1.LeaderClaim
-	(*ClockReply)(nil),      // 5: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 6: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 7: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 8: quorate.node.v1.CatalogReply
+	(*NodeReport)(nil),      // 5: quorate.node.v1.NodeReport
+	(*GroupReport)(nil),     // 6: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),      // 7: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil), // 8: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),  // 9: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),    // 10: quorate.node.v1.CatalogReply
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
-	1, // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
-	3, // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
-	5, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
-	7, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
-	8, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
-	6, // 5: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
-	4, // 6: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
-	6, // 7: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
+	3,  // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
+	7,  // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
+	9,  // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
+	10, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
+	5,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
+	8,  // 6: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
+	4,  // 7: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
+	4,  // 8: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
+	6,  // 9: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
+	8,  // 10: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	8,  // 11: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
@@ -698,6 +885,7 @@ func file_internal_node_nodepb_node_proto_init() {
 		(*Gossip_ClockReply)(nil),
 		(*Gossip_CatalogRequest)(nil),
 		(*Gossip_CatalogReply)(nil),
+		(*Gossip_NodeReport)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -705,7 +893,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,94 @@
+package node
+
+// Every node knows every group's leader without a connection to it: neighbors
+// relay the leaders' claims. A claim carries its leader's heartbeat count, and
+// expires when that stops growing, however long copies of it circulate.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/node/nodepb"
+)
+
+// claimRetention is how long an expired claim is kept, so that a late copy does not revive it.
+const claimRetention = time.Minute
+
+// claim is the newest that one node has made to lead one group.
+type claim struct {
+	nodepb.LeaderClaim
+	updatedAt time.Duration
+	isExpired bool
+}
+
+// recordClaim ignores a relayed copy that is no newer than the known one.
+func (g *gossiper) recordClaim(source *nodepb.LeaderClaim, isRelayed bool) {
+	entry := g.directory.findGroup(source.Group)
+	if entry == nil || source.Node == uint32(g.nodeID) {
+		return
+	}
+	index := slices.IndexFunc(entry.claims, func(known *claim) bool { return known.Node == source.Node })
+	if index < 0 {
+		index, entry.claims = len(entry.claims), append(entry.claims, &claim{})
+	}
+	known := entry.claims[index]
+	if isRelayed && (source.Term < known.Term || source.Term == known.Term && source.Beat <= known.Beat) {
+		return
+	}
+	isChanged := known.isExpired || known.Term != source.Term
+	known.Group, known.Node, known.Term, known.Beat = source.Group, source.Node, source.Term, source.Beat
+	known.updatedAt, known.isExpired = g.loop.GetElapsed(), false
+	if isChanged {
+		g.selectLeader(entry)
+	}
+}
+
+// expireClaims ends the claims for which isExpired is true.
+func (g *gossiper) expireClaims(isExpired func(known *claim) bool) {
+	now := g.loop.GetElapsed()
+	for _, entry := range g.directory {
+		for _, known := range entry.claims {
+			if !known.isExpired && isExpired(known) {
+				known.isExpired = true
+				g.selectLeader(entry)
+			}
+		}
+		entry.claims = slices.DeleteFunc(entry.claims, func(known *claim) bool { return known.isExpired && now-known.updatedAt > claimRetention })
+	}
+}
+
+// findBestClaim prefers the highest term, because a deposed leader may not know it yet. It may return nil.
+func (e *groupEntry) findBestClaim() (best *nodepb.LeaderClaim) {
+	for _, known := range e.claims {
+		if !known.isExpired && known.Term >= best.GetTerm() {
+			best = &known.LeaderClaim
+		}
+	}
+	return best
+}
+
+func (g *gossiper) selectLeader(entry *groupEntry) {
+	best := entry.findBestClaim()
+	previous := entry.claimedLeader.Swap(best.GetNode())
+	if best != nil {
+		g.publishClaims(group.NodeID(best.Node), []*nodepb.LeaderClaim{best})
+	}
+	if previous == best.GetNode() {
+		return
+	}
+	g.onLeaderChange()
+	if best != nil && g.isRelaying {
+		g.triggerBroadcast()
+	}
+}
+
+// listRelayedClaims returns nothing in a cluster whose nodes all hear each other directly.
+func (g *gossiper) listRelayedClaims() (claims []*nodepb.LeaderClaim) {
+	for _, entry := range g.directory {
+		if best := entry.findBestClaim(); best != nil && g.isRelaying {
+			claims = append(claims, best)
+		}
+	}
+	return claims
+}

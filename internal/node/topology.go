@@ -1,0 +1,113 @@
+package node
+
+// This file makes the node follow the topology in its catalog, and reports to
+// the control group's leader. It runs on the gossiper's loop, or before Start.
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/control"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/node/nodepb"
+	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/topology"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// adoptTopology ignores nil, so the config's nodes stay in effect until the control group has recorded a topology.
+func (n *Node) adoptTopology(next *wire.Topology) {
+	if len(next.GetGroups()) != len(n.directory) || proto.Equal(next, n.topology.Load()) {
+		return
+	}
+	n.topology.Store(next)
+	members := topology.ListMembers(next)
+	if n.config.SetPeers != nil {
+		peers := make([]config.Peer, len(members))
+		for index, member := range members {
+			peers[index] = config.Peer{ID: group.NodeID(member.Id), URL: member.Url, Zone: member.Zone}
+		}
+		n.config.SetPeers(peers)
+	}
+	n.gossiper.setNeighbors(topology.ListNeighbors(next, n.config.ID), len(members))
+	for index, entry := range n.directory {
+		entry.placement.Store(next.Groups[index])
+	}
+	if !n.isStarted.Load() {
+		return
+	}
+	n.dispatcher.SetNodes(topology.ListCoordinators(next), len(members))
+	for _, entry := range n.directory {
+		if hosted := entry.hosted.Load(); hosted != nil {
+			hosted.replica.SetTarget(entry.getTarget())
+		} else if entry.isPlacedOn(n.config.ID) {
+			n.startGroup(entry)
+		}
+	}
+}
+
+// startGroup starts an empty replica, unless there is one. It runs until the
+// process ends: a replica that the group does not need is retired and idle.
+func (n *Node) startGroup(entry *groupEntry) {
+	if entry.hosted.Load() == nil && !n.isStopping.Load() {
+		hosted := n.createGroup(entry, false)
+		hosted.replica.Start(hosted.application)
+	}
+}
+
+// receiveForUnhostedGroup starts a replica of a group that counts on this node although
+// its topology does not say so, as after the loss of its disk while the control group is down.
+func (n *Node) receiveForUnhostedGroup(id group.ID) {
+	if entry := n.directory.findGroup(uint32(id)); entry != nil && !entry.isStartRequested.Swap(true) {
+		n.gossiper.loop.Post(func() { n.startGroup(entry) })
+	}
+}
+
+// reportPlacement runs in each gossip interval.
+func (n *Node) reportPlacement() {
+	for hosted := range n.listHosted {
+		hosted.entry.isRetired.Store(hosted.replica.GetDetails().Phase == replica.PhaseRetired)
+	}
+	// The offset spreads the reports of all nodes over the interval.
+	if (n.gossiper.beat+uint64(n.config.ID))%uint64(control.ReportInterval/gossipInterval) == 0 {
+		n.sendReport()
+	}
+}
+
+// sendReport tells the control group's leader that this node runs, and the voters of the groups that it leads.
+func (n *Node) sendReport() {
+	leader := n.directory.getControl().getLeader()
+	if leader == 0 {
+		return
+	}
+	report := &nodepb.NodeReport{}
+	for hosted := range n.listHosted {
+		if status := hosted.entry.status.Load(); status.Leading && !status.ReplacingVoter {
+			report.Groups = append(report.Groups, &nodepb.GroupReport{
+				Group: uint32(hosted.entry.id), Term: status.Term,
+				Voters: topology.EncodeNodeIDs(status.Voters), CurrentNodes: topology.EncodeNodeIDs(status.CurrentNodes),
+			})
+		}
+	}
+	n.config.Network.Send(leader, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: report}}))
+}
+
+func (n *Node) handleReport(from group.NodeID, report *nodepb.NodeReport) {
+	hosted := n.directory.getControl().hosted.Load()
+	if hosted == nil {
+		return
+	}
+	var groups []control.GroupReport
+	for _, led := range report.Groups {
+		if entry := n.directory.findGroup(led.Group); entry != nil {
+			groups = append(groups, control.GroupReport{
+				Index: slices.Index(n.directory, entry), Term: led.Term,
+				GroupReport: topology.GroupReport{Voters: led.Voters, CurrentNodes: led.CurrentNodes},
+			})
+		}
+	}
+	hosted.control.RecordReport(from, groups)
+}
