@@ -31,9 +31,10 @@ const (
 
 // optionalSteps gives the reason why a step's count may be zero.
 var optionalSteps = map[string]string{
-	"replica.replace_machine":          "no node sets a target yet",
-	"replica.retire":                   "no node sets a target yet",
-	"replica.learn_machines_from_peer": "no node sets a target yet",
+	"control.move_started":             "no fault moves a replica yet",
+	"replica.replace_machine":          "no fault moves a replica yet",
+	"replica.retire":                   "no fault moves a replica yet",
+	"replica.learn_machines_from_peer": "no fault moves a replica yet",
 }
 
 func TestSimulator(t *testing.T) {
