@@ -108,7 +108,7 @@ func checkContains(text, expected string) error {
 
 // listEncodings returns what text looks like inside a hexadecimal dump, a list of bytes and, at each alignment, base64.
 func listEncodings(text string) []string {
-	encodings := []string{text, hex.EncodeToString([]byte(text)), strings.Trim(fmt.Sprint([]byte(text)), "[]")}
+	encodings := []string{text, hex.EncodeToString([]byte(text)), strings.Trim(fmt.Sprintf("%d", []byte(text)), "[]")}
 	for offset := range 3 {
 		encodings = append(encodings, base64.StdEncoding.EncodeToString([]byte(text[offset:offset+6])))
 	}

@@ -23,9 +23,11 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if !errors.Is(err, daemon.ErrRestartRequested) {
 		return err
 	}
-	if ctx.Err() != nil {
+	select {
+	case <-ctx.Done(): // A signal during the stop takes precedence.
 		return nil
+	default:
+		logger.Info("restarting", "executable", executable)
+		return syscall.Exec(executable, os.Args, os.Environ())
 	}
-	logger.Info("restarting", "executable", executable)
-	return syscall.Exec(executable, os.Args, os.Environ())
 }
