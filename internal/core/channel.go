@@ -199,8 +199,6 @@ func (m *Machine) applyMessage(encoded []byte) {
 	switch {
 	case err == nil && message.GetPrepare() != nil:
 		m.applyPrepare(message.GetPrepare())
-	case err == nil && message.GetOrder() != nil:
-		m.applyOrder(message.GetOrder())
 	case err == nil && message.GetOutcome() != nil:
 		m.applyOutcome(message.GetOutcome())
 	case err == nil && isSent(message.GetSend().GetCommand().GetId()):

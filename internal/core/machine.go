@@ -75,7 +75,6 @@ type Machine struct {
 	tree      *audit.Tree
 	modules   moduleTable
 	holds     holdTable
-	order     orderQueue
 	channels  map[group.ID]*corepb.Channel
 	// mismatchedPeers is not empty once the partition has halted.
 	mismatchedPeers []group.ID
@@ -131,7 +130,6 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m.outboxes = readAll[wire.OutboxState](m, outboxPrefix)
 	m.loadModules()
 	m.loadHolds()
-	m.loadOrderQueue()
 	m.loadChannels()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }
@@ -194,7 +192,6 @@ func (m *Machine) applyItems(data []byte) {
 		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item))
 	}
 	m.speculator.pending = nil
-	m.advanceOrderQueue()
 	m.deliverDueSends()
 }
 

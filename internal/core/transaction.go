@@ -83,9 +83,7 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 		return refusal
 	}
 	attempt.Number, attempt.Command, attempt.CodeHash = m.metadata.LastAttemptNumber+1, c.command, c.version.codeHash[:]
-	if len(attempt.Route) == 2 && attempt.Route[0] != attempt.Route[1] && len(attempt.Discovered) == 0 {
-		m.proposeTimestamp(attempt, identity)
-	} else if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
+	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
 	stepBeginAttempt.Record()
@@ -247,8 +245,6 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 	}
 	stepApplyOutcome.Record()
 	m.removeHold(held)
-	m.removeOrdered(getAttemptID(held.Attempt))
-	m.order.isChanged = true
 	attempt := held.Attempt
 	if group.ID(outcome.Home) == m.config.Partition {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}

@@ -22,58 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type OrderStage int32
-
-const (
-	OrderStage_ORDER_STAGE_UNSPECIFIED OrderStage = 0
-	OrderStage_ORDER_STAGE_PROPOSED    OrderStage = 1
-	OrderStage_ORDER_STAGE_FINAL       OrderStage = 2
-	OrderStage_ORDER_STAGE_READ        OrderStage = 3
-)
-
-// Enum value maps for OrderStage.
-var (
-	OrderStage_name = map[int32]string{
-		0: "ORDER_STAGE_UNSPECIFIED",
-		1: "ORDER_STAGE_PROPOSED",
-		2: "ORDER_STAGE_FINAL",
-		3: "ORDER_STAGE_READ",
-	}
-	OrderStage_value = map[string]int32{
-		"ORDER_STAGE_UNSPECIFIED": 0,
-		"ORDER_STAGE_PROPOSED":    1,
-		"ORDER_STAGE_FINAL":       2,
-		"ORDER_STAGE_READ":        3,
-	}
-)
-
-func (x OrderStage) Enum() *OrderStage {
-	p := new(OrderStage)
-	*p = x
-	return p
-}
-
-func (x OrderStage) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (OrderStage) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_corepb_core_proto_enumTypes[0].Descriptor()
-}
-
-func (OrderStage) Type() protoreflect.EnumType {
-	return &file_internal_core_corepb_core_proto_enumTypes[0]
-}
-
-func (x OrderStage) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use OrderStage.Descriptor instead.
-func (OrderStage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{0}
-}
-
 type OutcomeStatus int32
 
 const (
@@ -117,11 +65,11 @@ func (x OutcomeStatus) String() string {
 }
 
 func (OutcomeStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_corepb_core_proto_enumTypes[1].Descriptor()
+	return file_internal_core_corepb_core_proto_enumTypes[0].Descriptor()
 }
 
 func (OutcomeStatus) Type() protoreflect.EnumType {
-	return &file_internal_core_corepb_core_proto_enumTypes[1]
+	return &file_internal_core_corepb_core_proto_enumTypes[0]
 }
 
 func (x OutcomeStatus) Number() protoreflect.EnumNumber {
@@ -130,7 +78,7 @@ func (x OutcomeStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutcomeStatus.Descriptor instead.
 func (OutcomeStatus) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{0}
 }
 
 // Hop is the leg of a channel batch that travels through a follower, the relay.
@@ -176,11 +124,11 @@ func (x Hop) String() string {
 }
 
 func (Hop) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_corepb_core_proto_enumTypes[2].Descriptor()
+	return file_internal_core_corepb_core_proto_enumTypes[1].Descriptor()
 }
 
 func (Hop) Type() protoreflect.EnumType {
-	return &file_internal_core_corepb_core_proto_enumTypes[2]
+	return &file_internal_core_corepb_core_proto_enumTypes[1]
 }
 
 func (x Hop) Number() protoreflect.EnumNumber {
@@ -189,7 +137,7 @@ func (x Hop) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hop.Descriptor instead.
 func (Hop) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{1}
 }
 
 // Entry is the data of one Raft entry: everything that apply depends on.
@@ -895,7 +843,6 @@ type ChannelMessage struct {
 	//	*ChannelMessage_Prepare
 	//	*ChannelMessage_Outcome
 	//	*ChannelMessage_Send
-	//	*ChannelMessage_Order
 	Body          isChannelMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -965,15 +912,6 @@ func (x *ChannelMessage) GetSend() *Send {
 	return nil
 }
 
-func (x *ChannelMessage) GetOrder() *Attempt {
-	if x != nil {
-		if x, ok := x.Body.(*ChannelMessage_Order); ok {
-			return x.Order
-		}
-	}
-	return nil
-}
-
 type isChannelMessage_Body interface {
 	isChannelMessage_Body()
 }
@@ -991,17 +929,11 @@ type ChannelMessage_Send struct {
 	Send *Send `protobuf:"bytes,3,opt,name=send,proto3,oneof"`
 }
 
-type ChannelMessage_Order struct {
-	Order *Attempt `protobuf:"bytes,20,opt,name=order,proto3,oneof"`
-}
-
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Send) isChannelMessage_Body() {}
-
-func (*ChannelMessage_Order) isChannelMessage_Body() {}
 
 // Send is a command that a handler has sent or, if timer_row_key is set, a reference to a timer that holds one.
 type Send struct {
@@ -1111,8 +1043,6 @@ type Attempt struct {
 	RestartCount uint32  `protobuf:"varint,8,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// The inputs of the run that found the first missing read.
 	FirstRun      *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
-	Timestamp     uint64     `protobuf:"varint,20,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Stage         OrderStage `protobuf:"varint,21,opt,name=stage,proto3,enum=quorate.core.v1.OrderStage" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,20 +1138,6 @@ func (x *Attempt) GetFirstRun() *RunInputs {
 		return x.FirstRun
 	}
 	return nil
-}
-
-func (x *Attempt) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *Attempt) GetStage() OrderStage {
-	if x != nil {
-		return x.Stage
-	}
-	return OrderStage_ORDER_STAGE_UNSPECIFIED
 }
 
 // RunInputs are the time and the seed of one handler run.
@@ -1570,7 +1486,6 @@ type Metadata struct {
 	// The tree that the current epoch inherited.
 	ParentTreeSize uint64 `protobuf:"varint,43,opt,name=parent_tree_size,json=parentTreeSize,proto3" json:"parent_tree_size,omitempty"`
 	ParentRoot     []byte `protobuf:"bytes,44,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
-	OrderClock     uint64 `protobuf:"varint,60,opt,name=order_clock,json=orderClock,proto3" json:"order_clock,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1708,13 +1623,6 @@ func (x *Metadata) GetParentRoot() []byte {
 		return x.ParentRoot
 	}
 	return nil
-}
-
-func (x *Metadata) GetOrderClock() uint64 {
-	if x != nil {
-		return x.OrderClock
-	}
-	return 0
 }
 
 // ScrubProgress holds the next key of each scrubbed range; empty at its beginning.
@@ -2484,12 +2392,11 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
 	" \x01(\bR\x13comparisonRequested\x12,\n" +
-	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xe3\x01\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xb1\x01\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
-	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04send\x120\n" +
-	"\x05order\x18\x14 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\x05orderB\x06\n" +
+	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04sendB\x06\n" +
 	"\x04body\"\xe1\x01\n" +
 	"\x04Send\x12$\n" +
 	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
@@ -2497,7 +2404,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x13accepting_code_hash\x18\x03 \x01(\fR\x11acceptingCodeHash\x12\x16\n" +
 	"\x06entity\x18\x04 \x01(\tR\x06entity\x12\"\n" +
 	"\rtimer_row_key\x18\x05 \x01(\fR\vtimerRowKey\x12\x18\n" +
-	"\ablocked\x18\x06 \x01(\bR\ablocked\"\xb9\x03\n" +
+	"\ablocked\x18\x06 \x01(\bR\ablocked\"\xe8\x02\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -2510,9 +2417,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"discovered\x12/\n" +
 	"\afetched\x18\a \x03(\v2\x15.quorate.core.v1.ReadR\afetched\x12#\n" +
 	"\rrestart_count\x18\b \x01(\rR\frestartCount\x127\n" +
-	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\x12\x1c\n" +
-	"\ttimestamp\x18\x14 \x01(\x04R\ttimestamp\x121\n" +
-	"\x05stage\x18\x15 \x01(\x0e2\x1b.quorate.core.v1.OrderStageR\x05stage\">\n" +
+	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -2541,7 +2446,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
-	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\xaa\x05\n" +
+	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\x89\x05\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -2558,9 +2463,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10membership_count\x18* \x01(\x04R\x0fmembershipCount\x12(\n" +
 	"\x10parent_tree_size\x18+ \x01(\x04R\x0eparentTreeSize\x12\x1f\n" +
 	"\vparent_root\x18, \x01(\fR\n" +
-	"parentRoot\x12\x1f\n" +
-	"\vorder_clock\x18< \x01(\x04R\n" +
-	"orderClock\"H\n" +
+	"parentRoot\"H\n" +
 	"\rScrubProgress\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x04R\tstepCount\x12\x18\n" +
@@ -2617,13 +2520,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigests*p\n" +
-	"\n" +
-	"OrderStage\x12\x1b\n" +
-	"\x17ORDER_STAGE_UNSPECIFIED\x10\x00\x12\x18\n" +
-	"\x14ORDER_STAGE_PROPOSED\x10\x01\x12\x15\n" +
-	"\x11ORDER_STAGE_FINAL\x10\x02\x12\x14\n" +
-	"\x10ORDER_STAGE_READ\x10\x03*\xa7\x01\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests*\xa7\x01\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
@@ -2649,99 +2546,96 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 	return file_internal_core_corepb_core_proto_rawDescData
 }
 
-var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_core_corepb_core_proto_goTypes = []any{
-	(OrderStage)(0),              // 0: quorate.core.v1.OrderStage
-	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
-	(Hop)(0),                     // 2: quorate.core.v1.Hop
-	(*Entry)(nil),                // 3: quorate.core.v1.Entry
-	(*Item)(nil),                 // 4: quorate.core.v1.Item
-	(*ArchiveMark)(nil),          // 5: quorate.core.v1.ArchiveMark
-	(*SignedNote)(nil),           // 6: quorate.core.v1.SignedNote
-	(*Reservation)(nil),          // 7: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),        // 8: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 9: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 10: quorate.core.v1.ChannelMessage
-	(*Send)(nil),                 // 11: quorate.core.v1.Send
-	(*Attempt)(nil),              // 12: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 13: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 14: quorate.core.v1.Read
-	(*Row)(nil),                  // 15: quorate.core.v1.Row
-	(*Outcome)(nil),              // 16: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 17: quorate.core.v1.Metadata
-	(*ScrubProgress)(nil),        // 18: quorate.core.v1.ScrubProgress
-	(*Epoch)(nil),                // 19: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 20: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 21: quorate.core.v1.Hold
-	(*Channel)(nil),              // 22: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 23: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 24: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 25: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 26: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 27: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 28: quorate.v1.Command
-	(*wire.Query)(nil),           // 29: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 30: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 31: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 32: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 33: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 34: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 35: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 36: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 37: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 38: quorate.v1.Receipt
+	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
+	(Hop)(0),                     // 1: quorate.core.v1.Hop
+	(*Entry)(nil),                // 2: quorate.core.v1.Entry
+	(*Item)(nil),                 // 3: quorate.core.v1.Item
+	(*ArchiveMark)(nil),          // 4: quorate.core.v1.ArchiveMark
+	(*SignedNote)(nil),           // 5: quorate.core.v1.SignedNote
+	(*Reservation)(nil),          // 6: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),        // 7: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),         // 8: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),       // 9: quorate.core.v1.ChannelMessage
+	(*Send)(nil),                 // 10: quorate.core.v1.Send
+	(*Attempt)(nil),              // 11: quorate.core.v1.Attempt
+	(*RunInputs)(nil),            // 12: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 13: quorate.core.v1.Read
+	(*Row)(nil),                  // 14: quorate.core.v1.Row
+	(*Outcome)(nil),              // 15: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 16: quorate.core.v1.Metadata
+	(*ScrubProgress)(nil),        // 17: quorate.core.v1.ScrubProgress
+	(*Epoch)(nil),                // 18: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 19: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 20: quorate.core.v1.Hold
+	(*Channel)(nil),              // 21: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 22: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 23: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 24: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 25: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 26: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 27: quorate.v1.Command
+	(*wire.Query)(nil),           // 28: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 29: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 30: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 31: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 32: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 33: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 34: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 35: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 36: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 37: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
-	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	28, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	29, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	30, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	31, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	32, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	33, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	6,  // 9: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	5,  // 10: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	8,  // 11: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 12: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	12, // 13: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	16, // 14: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	11, // 15: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	12, // 16: quorate.core.v1.ChannelMessage.order:type_name -> quorate.core.v1.Attempt
-	28, // 17: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	28, // 18: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	14, // 19: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	14, // 20: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	13, // 21: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	0,  // 22: quorate.core.v1.Attempt.stage:type_name -> quorate.core.v1.OrderStage
-	15, // 23: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 24: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	14, // 25: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	34, // 26: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	15, // 27: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	35, // 28: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	13, // 29: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	11, // 30: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	36, // 31: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	37, // 32: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	38, // 33: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	34, // 34: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	12, // 35: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	8,  // 36: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 37: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 38: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 39: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 40: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	27, // 41: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	25, // 42: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	26, // 43: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
+	27, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	28, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	8,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	29, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	30, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	31, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	32, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	5,  // 9: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	4,  // 10: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	7,  // 11: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 12: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	11, // 13: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	15, // 14: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	10, // 15: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	27, // 16: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	27, // 17: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	13, // 18: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	13, // 19: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	12, // 20: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	14, // 21: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 22: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	13, // 23: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	33, // 24: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	14, // 25: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	34, // 26: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	12, // 27: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	10, // 28: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	35, // 29: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	36, // 30: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	37, // 31: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	33, // 32: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 33: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 34: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 35: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 36: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 37: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 38: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	26, // 39: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	24, // 40: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	25, // 41: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2765,14 +2659,13 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_Prepare)(nil),
 		(*ChannelMessage_Outcome)(nil),
 		(*ChannelMessage_Send)(nil),
-		(*ChannelMessage_Order)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      2,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
