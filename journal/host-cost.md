@@ -1,0 +1,47 @@
+# The cost of a claim outside the guest
+
+## Problem
+
+The baseline spent 694 µs of CPU on a claim, against 490 µs for PostgreSQL and a target of 163 µs. At 1,000 claims/s it
+used 5.5 cores, so the first guess was that log entries cost everything and commands almost nothing.
+
+## What the profile showed
+
+That guess was wrong near saturation. With one entry in flight instead of three, and 512 items in an entry, CPU a claim
+hardly moved (682 against 685 µs at 12,000/s on 8 cores, one run each, busy machine). A CPU profile of all five nodes
+at 10,000/s had 33.7 s of samples:
+
+| Stage | Share |
+|---|---|
+| Guest code | 16% |
+| Pebble reads, mostly the first read of each member | 13% |
+| Memtable insertion, flush and compaction | 17% |
+| System calls for sockets and the log | 9% |
+| Allocation: 77 objects and 7.6 KB for each claim on each replica | 7% |
+| Everything else on the apply loop, Raft, HTTP/2, the scheduler | 38% |
+
+The second surprise was the machine. The same guest code that takes 7 to 10 µs alone takes 21 to 26 µs when all 12
+cores are busy, also on an otherwise idle host. Five replicas at 26 µs are 130 µs of the 163 µs target.
+
+## Changes, each against its parent commit
+
+`taskset -c 12-23 quorate bench --node-cpus 0-11 --rate 18000 --duration 6s --warmup 1s --payouts pause` on an idle 32-core
+VM, alternately, three runs each. Below saturation, saved time goes into smaller batches, so p99 moves more than CPU does.
+
+| Change | Commit | CPU µs a claim, before | After | p99 ms, before | After |
+|---|---|---|---|---|---|
+| Ingest dirty rows as tables; cache records on write; no compression in level 0 | `7698648` | 767, 633, 629 | 610, 614, 607 | 4,997, 101, 73 | 36, 32, 21 |
+| Propose once in an aligned slot on a busy node | `4193abd` | 611, 613, 610 | 590, 579, 558 | 42, 30, 27 | 31, 27, 22 |
+| Reuse a run's rows and buffers; dirty rows in chunks | `e9551a3` | 576, 535, 544 | 553, 547, 532 | 31, 20, 24 | 24, 22, 20 |
+
+The third is within the noise, although it cut allocations from 77 to 45 a claim and replica. Two smaller changes were not
+measured by themselves: a busy client spaces its batches by 1 ms, and each node of a local cluster gets twice its share
+of the processors as `GOMAXPROCS` (one pair of overloaded runs: 547 against 476 µs).
+
+## What failed
+
+- **Transparent huge pages** for every anonymous mapping: 636 against 633 µs. Removed.
+- **512 requests in an entry** gained nothing, and showed that the concurrency limit collapsed when the commit time itself
+  was long ([overload](overload.md)).
+- **Direct I/O for tables** was not built. Writing a table cost 5 ns a byte in a fresh VM, but `dd` showed 0.5 ns once the page
+  cache reuses pages: the cost is the host's first fault on each guest page, and ends once memory has been touched.
