@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -139,8 +140,12 @@ func (h *Harness) startFault(node *localcluster.Node, fault string) (endFault fu
 		node.Kill()
 		return node.Start, nil
 	case "restart":
-		node.Stop()
-		return node.Start, nil
+		var stopped sync.WaitGroup
+		stopped.Go(node.Stop)
+		return func() error {
+			stopped.Wait()
+			return node.Start()
+		}, nil
 	case "slow":
 		return slowDownNode(node), nil
 	case "pause":

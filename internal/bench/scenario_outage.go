@@ -36,7 +36,9 @@ type outageSummary struct {
 	MaxDrainResidentBytes int64   `json:"drain_max_node_resident_bytes"`
 	DrainSeconds          float64 `json:"drain_seconds"`
 	KillCount             int     `json:"kills"`
-	PauseCount            int     `json:"pauses"`
+	// MaxRestartSeconds is the longest time from a restart until the node was ready.
+	MaxRestartSeconds float64 `json:"max_restart_seconds"`
+	PauseCount        int     `json:"pauses"`
 	// CallCounts counts the gateway's calls by outcome.
 	CallCounts   map[gatewaystub.Outcome]int `json:"gateway_calls"`
 	DroppedCount int                         `json:"dropped_replies"`
@@ -82,20 +84,24 @@ func (s Outage) runTrials(ctx context.Context, h *Harness) (trial *Trial, err er
 	if err := h.LocalCluster.UpdateGatewaySettings(ctx, map[string]any{"down": false}); err != nil {
 		return nil, err
 	}
-	drain := outageDrain{harness: h, summary: summary, killInterval: s.KillInterval}
+	drain := outageDrain{harness: h, summary: summary, killInterval: s.KillInterval, startTimes: map[*localcluster.Node]time.Time{}}
 	if err := errors.Join(drain.waitUntilDrained(ctx), drain.restartNode(), drain.resumeNode()); err != nil {
 		return nil, err
 	}
 	return trial, errors.Join(h.waitUntilCurrent(ctx), gatewaystub.ReadCallLog(h.ClusterFile.Gateway.CallLog, summary.countCall))
 }
 
-// outageDrain injects the faults of the drain. At most one node is killed and one is paused at a time.
+// outageDrain injects the faults of the drain. It delays a fault that would leave no
+// majority, counting a restarted node as down until it is ready.
 type outageDrain struct {
 	harness      *Harness
 	summary      *outageSummary
 	killInterval time.Duration
 	// killedNode and pausedNode are nil while no node has that fault.
 	killedNode, pausedNode *localcluster.Node
+	killTime, pauseTime    time.Duration
+	// startTimes holds the nodes that have been restarted and are not ready yet.
+	startTimes map[*localcluster.Node]time.Time
 }
 
 func (d *outageDrain) waitUntilDrained(ctx context.Context) error {
@@ -123,26 +129,37 @@ func (d *outageDrain) waitUntilDrained(ctx context.Context) error {
 // injectDueFault kills a leader at each interval and restarts it a fifth of an
 // interval later. It pauses another leader half an interval after the first kill.
 func (d *outageDrain) injectDueFault(elapsed time.Duration, partitions []client.PartitionStatus, backlog uint64) error {
-	lastKillTime, pauseTime := time.Duration(d.summary.KillCount)*d.killInterval, d.killInterval*3/2
 	switch {
-	case d.killedNode != nil && elapsed >= lastKillTime+d.killInterval/5:
+	case d.killedNode != nil && elapsed >= d.killTime+d.killInterval/5:
 		return d.restartNode()
-	case d.killedNode == nil && elapsed >= lastKillTime+d.killInterval:
-		if d.killedNode = d.selectLeader(partitions); d.killedNode != nil {
-			d.harness.options.ReportProgress(fmt.Sprintf("Killing %s; %d payouts are left", d.killedNode.Name, backlog))
-			d.killedNode.Kill()
-			d.summary.KillCount++
-		}
-	case d.summary.PauseCount == 0 && elapsed >= pauseTime:
+	case d.pausedNode != nil && elapsed >= d.pauseTime+pauseIntervalCount*d.killInterval:
+		return d.resumeNode()
+	case 2*(d.countDownNodes()+1) >= max(len(partitions[0].Replicas), 3):
+	case d.summary.PauseCount == 0 && elapsed >= d.killInterval*3/2:
 		if d.pausedNode = d.selectLeader(partitions); d.pausedNode != nil {
 			d.harness.options.ReportProgress("Pausing " + d.pausedNode.Name)
+			d.pauseTime = elapsed
 			d.summary.PauseCount++
 			return d.pausedNode.Pause()
 		}
-	case elapsed >= pauseTime+pauseIntervalCount*d.killInterval:
-		return d.resumeNode()
+	case d.killedNode == nil && elapsed >= (d.killTime/d.killInterval+1)*d.killInterval:
+		if d.killedNode = d.selectLeader(partitions); d.killedNode != nil {
+			d.harness.options.ReportProgress(fmt.Sprintf("Killing %s; %d payouts are left", d.killedNode.Name, backlog))
+			d.killedNode.Kill()
+			d.killTime = elapsed
+			d.summary.KillCount++
+		}
 	}
 	return nil
+}
+
+func (d *outageDrain) countDownNodes() (count int) {
+	for _, node := range d.harness.LocalCluster.Nodes {
+		if _, isStarting := d.startTimes[node]; isStarting || node == d.killedNode || node == d.pausedNode {
+			count++
+		}
+	}
+	return count
 }
 
 // selectLeader returns a running leader of a partition with a backlog, starting at another partition each time; nil if there is none.
@@ -159,6 +176,7 @@ func (d *outageDrain) selectLeader(partitions []client.PartitionStatus) *localcl
 
 func (d *outageDrain) restartNode() (err error) {
 	if d.killedNode != nil {
+		d.startTimes[d.killedNode] = time.Now()
 		err, d.killedNode = d.killedNode.Start(), nil
 	}
 	return err
@@ -179,9 +197,16 @@ func (d *outageDrain) readPartitions(ctx context.Context) []client.PartitionStat
 			continue
 		}
 		nodeContext, cancel := context.WithTimeout(ctx, backlogPollInterval)
-		partitions, _ := d.harness.readReplicaStatus(nodeContext, node) // A restarting node may not answer yet.
+		status, err := d.harness.Client.GetLocalStatus(nodeContext, node.URL)
 		cancel()
-		for index, partition := range partitions {
+		if err != nil {
+			continue // A restarting node may not answer yet.
+		}
+		if startTime, isStarting := d.startTimes[node]; isStarting && status.Ready {
+			d.summary.MaxRestartSeconds = max(d.summary.MaxRestartSeconds, time.Since(startTime).Seconds())
+			delete(d.startTimes, node)
+		}
+		for index, partition := range status.Partitions {
 			if partition.AppliedIndex > latest[index].AppliedIndex {
 				latest[index] = partition
 			}
@@ -213,8 +238,8 @@ func (s *outageSummary) writeRows(writeRow rowWriter) {
 	writeRow("Outage", "%d payouts queued; the gateway refused %d calls while down", s.QueuedCount, s.CallCounts[gatewaystub.OutcomeDown])
 	writeRow("Memory", "largest node %d / %d / %d MiB after the first / middle / last trial; at most %d MiB in the drain",
 		resident[0]>>20, resident[(len(resident)-1)/2]>>20, resident[len(resident)-1]>>20, s.MaxDrainResidentBytes>>20)
-	writeRow("Drain", "%.1f s (kills %d, pauses %d, dropped replies %d): %.0f payouts/s",
-		s.DrainSeconds, s.KillCount, s.PauseCount, s.DroppedCount, float64(s.QueuedCount)/s.DrainSeconds)
+	writeRow("Drain", "%.1f s (kills %d, pauses %d, dropped replies %d, longest restart %.1f s): %.0f payouts/s",
+		s.DrainSeconds, s.KillCount, s.PauseCount, s.DroppedCount, s.MaxRestartSeconds, float64(s.QueuedCount)/s.DrainSeconds)
 	admittedCount := 0
 	for outcome, count := range s.CallCounts {
 		if outcome != gatewaystub.OutcomeDown && outcome != gatewaystub.OutcomeRateLimited {

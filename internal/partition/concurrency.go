@@ -21,7 +21,7 @@ const (
 	// latency, and ends after as many within it and without a refusal.
 	limitPeriodCount = 3
 	// The target for the mean latency is targetQueueDelay above twice the unloaded commit time.
-	targetQueueDelay = 30 * time.Millisecond
+	targetQueueDelay = 45 * time.Millisecond
 	// batchQueueDelay is how much delay batch-priority requests may add to the others.
 	batchQueueDelay = 8 * time.Millisecond
 	// The unloaded commit time is the minimum of the current and the previous baselinePeriod.
@@ -159,6 +159,12 @@ func (l *concurrencyLimits) updateLimits(now time.Duration) {
 		normalLoad, batchLoad = min(normalLoad, ioBoundLoad), min(batchLoad, ioBoundLoad)
 	}
 	l.totalLoopDelay = 0
+	if batchLoad > 1 && l.normal.resultCount > 0 && l.batch.maxCount.Load() == 0 {
+		l.batch.transitionCount = limitPeriodCount - 1 // The limit begins now, before the others need one.
+	}
+	if l.batch.totalLatency > l.normal.totalLatency && l.batch.maxCount.Load() != minBatchLimit {
+		normalLoad = min(normalLoad, 1) // Refusing batch priority can still remove most of the delay.
+	}
 	l.batch.endPeriod(duration, batchLoad, minBatchLimit)
 	l.normal.endPeriod(duration, normalLoad, minNormalLimit)
 }

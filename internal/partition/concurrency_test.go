@@ -70,13 +70,13 @@ func TestBatchPriorityIsLimitedWhenItDelaysOtherRequests(t *testing.T) {
 	var limits concurrencyLimits
 	limits.recordCommit(time.Millisecond, 0)
 	for period := range time.Duration(limitPeriodCount) {
-		limits.normal.resultCount, limits.normal.totalLatency = 100, 100*20*time.Millisecond
+		limits.normal.resultCount, limits.normal.totalLatency = 100, 100*100*time.Millisecond
 		limits.totalLoopDelay = 1100 * 5 * time.Millisecond
-		limits.batch.resultCount, limits.batch.totalLatency = 1000, 1000*20*time.Millisecond
+		limits.batch.resultCount, limits.batch.totalLatency = 1000, 1000*100*time.Millisecond
 		limits.updateLimits((period + 1) * limitPeriod)
 	}
 	require.Zero(t, limits.normal.maxCount.Load())
-	require.EqualValues(t, 100, limits.batch.maxCount.Load(), "half of the mean concurrency of 200")
+	require.EqualValues(t, 100, limits.batch.maxCount.Load(), "a tenth of the mean concurrency of 1,000")
 }
 
 func TestOldLockQueueRefusesAtOnce(t *testing.T) {
