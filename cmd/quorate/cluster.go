@@ -32,6 +32,7 @@ type clusterCreateCommand struct {
 	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
 	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
 	gatewayFlags
+	archiveFlags
 }
 
 func (c *clusterCreateCommand) Run() error {
@@ -47,6 +48,13 @@ func (c *clusterCreateCommand) Run() error {
 		}
 		gateways = append(gateways, localcluster.CompleteGateway(options.Gateway))
 	}
+	archive, err := c.getBlobStore()
+	if err != nil {
+		return err
+	}
+	if archive.URL == "" && countHosts(c.NodeURL) > 1 {
+		return newUsageError("nodes on several hosts require --archive: an S3 bucket, or a directory that all of them mount")
+	}
 	created, err := daemon.CreateCluster(daemon.ClusterOptions{
 		Directory:      c.Directory,
 		NodeURLs:       c.NodeURL,
@@ -54,6 +62,7 @@ func (c *clusterCreateCommand) Run() error {
 		ReplicaCount:   cmp.Or(options.ReplicaCount, min(len(c.NodeURL), localcluster.DefaultReplicaCount)),
 		DedupRetention: cmp.Or(options.DedupRetention, localcluster.DefaultDedupRetention),
 		Gateways:       gateways,
+		Archive:        config.Archive{BlobStore: archive},
 	})
 	if err != nil {
 		return err

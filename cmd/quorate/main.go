@@ -36,7 +36,8 @@ type commandLine struct {
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
 	Token       tokenCommand       `cmd:"" help:"Create, list, rotate and revoke bearer tokens."`
 	Backup      backupCommand      `cmd:"" help:"Back up a cluster, and restore it on new nodes."`
-	Audit       auditCommand       `cmd:"" help:"Get and verify proofs."`
+	Audit       auditCommand       `cmd:"" help:"Get and verify proofs, and replay history."`
+	Archive     archiveCommand     `cmd:"" help:"Rotate the encryption keys of the audit archive."`
 	Bench       benchCommand       `cmd:"" help:"Measure a cluster under an open-loop workload, and check every answer."`
 	Check       checkCommand       `cmd:"" help:"Load a temporary cluster under faults, and check its history against every guarantee."`
 	GatewayStub gatewayStubCommand `cmd:"" help:"Run the stand-in bank."`

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
+	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/server"
 	"github.com/nivara-health/quorate/internal/storage"
@@ -53,6 +54,7 @@ type instance struct {
 	store         *storage.Store
 	transport     *transport.Transport
 	gatewayClient *httpgateway.Client
+	archive       *partition.Archive
 	node          *node.Node
 }
 
@@ -64,6 +66,11 @@ func (i *instance) reportFault(err error) {
 }
 
 func (i *instance) run(ctx context.Context) (err error) {
+	var closeArchive func()
+	if i.archive, closeArchive, err = openArchive(i.config.Archive); err != nil {
+		return err
+	}
+	defer closeArchive()
 	i.faults = make(chan error, 1)
 	stopWatching, err := i.watchForSuccessor(ctx)
 	if err != nil {
@@ -133,7 +140,7 @@ func (i *instance) startNode() error {
 		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
-		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault,
+		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)

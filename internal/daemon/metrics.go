@@ -115,6 +115,11 @@ func (m *metrics) collect(emit emitter) {
 		emit("replica_commit_index", "The last log index known to be committed.", float64(report.Details.CommitIndex), "group", name)
 		emit("replica_applied_index", "The last log index applied.", float64(report.Details.AppliedIndex), "group", name)
 	}
+	for _, backlog := range m.ListArchiveBacklogs() {
+		name := node.FormatGroupID(backlog.Partition)
+		emit("archive_backlog_bytes", "Size of the ledger that the archive lacks.", float64(backlog.ByteCount), "group", name)
+		emit("archive_lag_seconds", "Age of the oldest entry that the archive lacks.", backlog.Lag.Seconds(), "group", name)
+	}
 	traffic := m.transport.GetStatistics()
 	emit("peer_sent_messages_total", "Messages written to peers.", float64(traffic.SentMessageCount))
 	emit("peer_sent_bytes_total", "Bytes written to peers.", float64(traffic.SentBytes))

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/replay"
+	"github.com/nivara-health/quorate/internal/sandbox"
+)
+
+type auditReplayCommand struct {
+	archiveSourceFlags
+	Partition []group.ID `placeholder:"N" help:"Partitions to replay. The default is all."`
+	Epoch     uint64     `placeholder:"ID" help:"Replay the history of one partition that ends with this epoch, as a receipt names it. The default is the newest."`
+	Module    string     `type:"existingdir" placeholder:"DIR" help:"Also run this module's source over the recorded commands, and print one JSON line for each outcome that it would change."`
+	WorkDir   string     `type:"existingdir" placeholder:"DIR" help:"Directory for the replayed state, which is not encrypted and is removed at the end. The default is the system's temporary directory."`
+}
+
+func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
+	slices.Sort(c.Partition)
+	options := replay.Options{Partitions: slices.Compact(c.Partition), EpochID: c.Epoch, WorkDirectory: c.WorkDir}
+	if c.Epoch != 0 && len(options.Partitions) != 1 {
+		return newUsageError("--epoch requires exactly one --partition")
+	}
+	summaryOutput := os.Stdout
+	var outputErr error
+	if c.Module != "" {
+		if options.Candidate, err = modulebuild.Build(ctx, c.Module); err != nil {
+			return err
+		}
+		summaryOutput = os.Stderr
+		options.OnChange = func(change *replay.Change) {
+			if outputErr == nil {
+				outputErr = printJSON(change)
+			}
+		}
+	}
+	return c.useStore(ctx, func(store *blobstore.Store) error {
+		loader := sandbox.NewLoader(sandbox.Options{})
+		defer loader.Close()
+		options.Archive, options.Loader = ledger.NewArchive(store), loader
+		start := time.Now()
+		reports, err := replay.Run(ctx, options)
+		if err != nil {
+			return err
+		}
+		return errors.Join(outputErr, c.printReports(summaryOutput, reports, time.Since(start)))
+	})
+}
+
+func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Report, elapsed time.Duration) error {
+	var total replay.Report
+	for _, report := range reports {
+		fmt.Fprintf(output, "Partition %d: matches the archive up to log index %d, tree size %d, root %x\n", report.Partition, report.LogIndex, report.TreeSize, report.AuditRoot)
+		if report.Err != nil {
+			total.Err = errors.Join(total.Err, fmt.Errorf("partition %d: %w", report.Partition, report.Err))
+		}
+		total.TreeSize += report.TreeSize
+		total.ComparedCount += report.ComparedCount
+		total.ChangedCount += report.ChangedCount
+		total.UndeterminedCount += report.UndeterminedCount
+	}
+	fmt.Fprintf(output, "Replayed %d leaves in %.1f s.\n", total.TreeSize, elapsed.Seconds())
+	if c.Module != "" {
+		fmt.Fprintf(output, "The candidate would change %d of %d outcomes; %d are undetermined.\n", total.ChangedCount, total.ComparedCount, total.UndeterminedCount)
+	}
+	return total.Err
+}
