@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -92,6 +93,9 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		p.readEntry, stopReading = iter.Pull2(p.listEntries(ctx, options.Archive))
 		defer stopReading()
 		partitions = append(partitions, p)
+	}
+	if !slices.ContainsFunc(partitions, func(p *partitionReplay) bool { return !p.isArchiveEmpty }) {
+		return nil, fmt.Errorf("%w: %w of any partition", ErrArchive, ledger.ErrEmpty)
 	}
 	if err := rollForward(ctx, partitions, untilUnixNanos, options.Concurrency); err != nil {
 		return nil, err

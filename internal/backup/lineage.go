@@ -16,6 +16,7 @@ import (
 func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) error {
 	lineage, err := archive.ReadLineage(ctx, p.id, 0)
 	if errors.Is(err, ledger.ErrEmpty) && p.machine.GetArchiveState().GetArchivedIndex() == 0 {
+		p.isArchiveEmpty = true
 		return nil // The partition had not written its first segment.
 	} else if err != nil {
 		return err

@@ -59,7 +59,8 @@ type partitionReplay struct {
 	machine   *core.Machine
 	readEntry func() (*pendingEntry, error, bool)
 	// archiveEpoch selects the lineage that continues the backup; 0 if none does.
-	archiveEpoch uint64
+	archiveEpoch   uint64
+	isArchiveEmpty bool
 	// next has been read and not applied; nil if there is none.
 	next *pendingEntry
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -107,7 +108,7 @@ func (s *simulation) restoreAllDisks() {
 		m.endProcess()
 	}
 	record.restoreTime = s.GetElapsed()
-	if s.drawChance(0.6) {
+	if s.drawChance(0.6) && s.hasArchivedPartition() {
 		options.Archive, record.lastBackupTime = s.archive.Archive, record.restoreTime
 	}
 	s.useOfflineStore(simdisk.New(s.Scheduler), func(scratch *storage.Store) {
@@ -137,6 +138,15 @@ func (s *simulation) restoreAllDisks() {
 	}
 	s.runFor(s.drawDuration(maxFaultDuration))
 	s.injectFaultsFor(faultPeriod / 2)
+}
+
+func (s *simulation) hasArchivedPartition() bool {
+	for partition := range group.ID(s.cluster.Placement.PartitionCount) {
+		if _, err := s.archive.ReadLineage(context.Background(), partition, 0); err == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *simulation) useOfflineStore(disk *simdisk.Disk, action func(*storage.Store)) {
