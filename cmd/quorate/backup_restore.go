@@ -29,6 +29,7 @@ type backupRestoreCommand struct {
 	KeepTokens        bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
 
 	NodeURL       []string `xor:"target" placeholder:"URL" help:"URLs of the new nodes n1, n2 and so on."`
+	NodeZone      []string `placeholder:"ZONE" help:"Zone of each node, in the order of --node-url."`
 	DevGatewayDir string   `xor:"target" placeholder:"DIR" help:"Write a directory for 'quorate dev' whose gateway stub continues the old stub's DIR."`
 	DryRun        bool     `xor:"target" help:"Verify the backup, roll it forward and print the report, but write no cluster."`
 	Replicas      *int     `placeholder:"${replicas}" help:"Replicas of each partition; by default at most the number of nodes."`
@@ -56,7 +57,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 		}
 		options := daemon.RestoreOptions{
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
-			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
+			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 		}
 		err = c.restoreCluster(ctx, options)

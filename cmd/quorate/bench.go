@@ -46,7 +46,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",deployment,failover,overload,interference,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run deployment, failover, overload, interference, outage, stranded or dedup. --rate then defaults to 25000."`
+	Scenario       string        `enum:",backup,deployment,failover,overload,interference,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, outage, stranded or dedup. --rate then defaults to 25000."`
 	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
@@ -78,6 +78,8 @@ func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) erro
 		}.Configure(options)
 	case "stranded":
 		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)
+	case "backup":
+		return bench.Backup{Rate: rate}.Configure(options)
 	case "dedup":
 		return bench.Dedup{Rate: rate, LiveIDCount: f.LiveIDs}.Configure(options)
 	}
