@@ -171,12 +171,16 @@ func TestArchiveKeepsProofsAndReplays(t *testing.T) {
 
 		last := f.receipts[len(f.receipts)-1]
 		waitUntil(t, func() error {
-			if output := f.replayArchive(0).stdout; !strings.Contains(output, fmt.Sprintf("tree size %d, root %s", last.TreeSize, last.AuditRoot)) {
-				return fmt.Errorf("the replay does not end with the root of the last receipt: %s", output)
+			output := f.replayArchive(0, "--trust-root", f.cluster.GetClusterFile().TrustRoot).stdout
+			if !strings.Contains(output, fmt.Sprintf("root %s\nPartition 0: a majority has signed the first %d leaves", last.AuditRoot, last.TreeSize)) {
+				return fmt.Errorf("the replay does not end with the signed root of the last receipt: %s", output)
 			}
 			return nil
 		})
 		f.cluster.KillAll()
+		otherDirectory := t.TempDir()
+		runCommand(t, 0, "cluster", "create", otherDirectory, "--node-url", f.cluster.Nodes[0].URL)
+		require.Contains(t, f.replayArchive(1, "--trust-root", filepath.Join(otherDirectory, "trust-root")).stderr, "verify the last checkpoint")
 		f.requireCandidateChanges("Z9999,500\n", f.receipts[:3])
 
 		store := blobtest.Open(t, location)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
@@ -20,6 +21,7 @@ type auditReplayCommand struct {
 	archiveSourceFlags
 	Partition []group.ID `placeholder:"N" help:"Partitions to replay. The default is all."`
 	Epoch     uint64     `placeholder:"ID" help:"Replay the history of one partition that ends with this epoch, as a receipt names it. The default is the newest."`
+	TrustRoot string     `type:"existingfile" placeholder:"FILE" help:"Also require that a majority under this trust root has signed the replayed tree."`
 	Module    string     `type:"existingdir" placeholder:"DIR" help:"Also run this module's source over the recorded commands, and print one JSON line for each outcome that it would change."`
 	WorkDir   string     `type:"existingdir" placeholder:"DIR" help:"Directory for the replayed state, which is not encrypted and is removed at the end. The default is the system's temporary directory."`
 }
@@ -29,6 +31,15 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 	options := replay.Options{Partitions: slices.Compact(c.Partition), EpochID: c.Epoch, WorkDirectory: c.WorkDir}
 	if c.Epoch != 0 && len(options.Partitions) != 1 {
 		return newUsageError("--epoch requires exactly one --partition")
+	}
+	if c.TrustRoot != "" {
+		content, err := os.ReadFile(c.TrustRoot)
+		if err == nil {
+			options.TrustRoot, err = audit.ParseTrustRoot(string(content))
+		}
+		if err != nil {
+			return fmt.Errorf("--trust-root: %w", err)
+		}
 	}
 	summaryOutput := os.Stdout
 	var outputErr error
@@ -60,6 +71,9 @@ func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Repo
 	var total replay.Report
 	for _, report := range reports {
 		fmt.Fprintf(output, "Partition %d: matches the archive up to log index %d, tree size %d, root %x\n", report.Partition, report.LogIndex, report.TreeSize, report.AuditRoot)
+		if report.SignedTreeSize > 0 {
+			fmt.Fprintf(output, "Partition %d: a majority has signed the first %d leaves\n", report.Partition, report.SignedTreeSize)
+		}
 		if report.Err != nil {
 			total.Err = errors.Join(total.Err, fmt.Errorf("partition %d: %w", report.Partition, report.Err))
 		}

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
@@ -43,6 +44,8 @@ type Lineage struct {
 	// Epochs is not empty, and begins with the oldest.
 	Epochs    []*corepb.Epoch
 	Placement placement.Table
+	// FoundingMembership is the signed note from which the last epoch's signers descend.
+	FoundingMembership string
 }
 
 func getPartitionPrefix(partition group.ID) string { return fmt.Sprintf("ledger/%05d/", partition) }
@@ -53,13 +56,16 @@ func getLineageName(partition group.ID, epochID uint64) string {
 	return fmt.Sprintf("%s%016x", getLineagePrefix(partition), epochID)
 }
 
-func (a *Archive) writeLineage(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, table *placement.Table) error {
+func (a *Archive) writeLineage(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster) error {
 	name := getLineageName(partition, epochs[len(epochs)-1].Id)
 	if _, isWritten := a.writtenLineages.Load(name); isWritten {
 		return nil
 	}
-	record := &ledgerpb.Lineage{Version: formatVersion, Epochs: epochs, PartitionCount: uint32(table.PartitionCount), PlacementGroups: map[string]uint32{}}
-	for groupName, id := range table.NamedGroups {
+	record := &ledgerpb.Lineage{Version: formatVersion, Epochs: epochs, PartitionCount: uint32(cluster.Placement.PartitionCount), PlacementGroups: map[string]uint32{}}
+	if int(partition) < len(cluster.AuditMemberships) {
+		record.FoundingMembership = cluster.AuditMemberships[partition]
+	}
+	for groupName, id := range cluster.Placement.NamedGroups {
 		record.PlacementGroups[groupName] = uint32(id)
 	}
 	err := a.store.Write(ctx, name, wire.Marshal(record))
@@ -96,7 +102,7 @@ func (a *Archive) ReadLineage(ctx context.Context, partition group.ID, epochID u
 		return nil, fmt.Errorf("%s has version %d, %d epochs and %d partitions, expected version %d and at least 1 of each",
 			name, record.Version, len(record.Epochs), record.PartitionCount, formatVersion)
 	}
-	lineage := &Lineage{record.Epochs, placement.Table{PartitionCount: int(record.PartitionCount), NamedGroups: map[string]group.ID{}}}
+	lineage := &Lineage{record.Epochs, placement.Table{PartitionCount: int(record.PartitionCount), NamedGroups: map[string]group.ID{}}, record.FoundingMembership}
 	for groupName, id := range record.PlacementGroups {
 		lineage.Placement.NamedGroups[groupName] = group.ID(id)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
@@ -25,7 +26,7 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-var table = coretest.NewPlacement(1, 0)
+var cluster = &config.Cluster{Placement: coretest.NewPlacement(1, 0)}
 
 // testPartition is one machine whose entries and archiving the test drives.
 type testPartition struct {
@@ -50,7 +51,7 @@ func newTestPartition(t testing.TB, configuration blobstore.Config, store kv.Sto
 }
 
 func (p *testPartition) openMachine(store kv.Store) {
-	machine, err := core.Open(core.Config{Placement: &table, Store: store, Loader: coretest.Loader{}}, p.index)
+	machine, err := core.Open(core.Config{Placement: &cluster.Placement, Store: store, Loader: coretest.Loader{}}, p.index)
 	require.NoError(p, err)
 	p.Machine, p.store = machine, store
 }
@@ -100,7 +101,7 @@ func (p *testPartition) runCommands(commandCount int) {
 func (p *testPartition) writeSegment() *corepb.ArchiveMark {
 	segment, err := p.ReadSegment()
 	require.NoError(p, err)
-	require.NoError(p, p.archive.WriteSegment(p.Context(), segment, &table))
+	require.NoError(p, p.archive.WriteSegment(p.Context(), segment, cluster))
 	return segment.Mark
 }
 
@@ -215,7 +216,7 @@ func TestDamagedLocalLeavesAreNotArchived(t *testing.T) {
 	segment, err := p.ReadSegment()
 	require.NoError(t, err)
 	segment.Leaves[100] ^= 1
-	require.ErrorContains(t, p.archive.WriteSegment(t.Context(), segment, &table), "do not lead to root")
+	require.ErrorContains(t, p.archive.WriteSegment(t.Context(), segment, cluster), "do not lead to root")
 }
 
 func TestDiscardedHistoryStaysApartFromItsSuccessor(t *testing.T) {

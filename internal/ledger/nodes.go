@@ -107,8 +107,13 @@ func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, i
 		hashes[compact.NewNodeID(uint(node.Level), node.Index)] = node.Hash
 	}
 	for _, id := range ids {
+		if _, isInHeader := hashes[id]; !isInHeader {
+			hashes[id] = nil
+		}
+	}
+	for _, id := range ids {
 		if hashes[id] == nil {
-			if err := segment.hashLeafBlock(ctx, getLastLeafIndex(id), ids, hashes, leaves); err != nil {
+			if err := segment.hashLeafBlock(ctx, getLastLeafIndex(id), hashes, leaves); err != nil {
 				return err
 			}
 		}
@@ -126,8 +131,8 @@ func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, i
 	return nil
 }
 
-// hashLeafBlock adds to hashes and leaves those of ids that end in the block of leafIndex.
-func (s *segmentReader) hashLeafBlock(ctx context.Context, leafIndex uint64, ids []compact.NodeID, hashes map[compact.NodeID][]byte, leaves map[uint64][]byte) error {
+// hashLeafBlock fills in the nodes that are keys of hashes, and their leaves, if they end in the block of leafIndex.
+func (s *segmentReader) hashLeafBlock(ctx context.Context, leafIndex uint64, hashes map[compact.NodeID][]byte, leaves map[uint64][]byte) error {
 	block, err := s.readLeafBlock(ctx, leafIndex)
 	if err != nil {
 		return err
@@ -138,7 +143,7 @@ func (s *segmentReader) hashLeafBlock(ctx context.Context, leafIndex uint64, ids
 		frontier = s.header.Frontier
 	}
 	_, err = audit.HashLeaves(begin, frontier, block, func(id compact.NodeID, hash []byte) {
-		if slices.Contains(ids, id) {
+		if _, isRequested := hashes[id]; isRequested {
 			if hashes[id] = hash; id.Level == 0 {
 				leaves[id.Index] = block[id.Index-begin]
 			}

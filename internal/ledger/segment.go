@@ -10,10 +10,10 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
-	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -74,7 +74,7 @@ func (a *Archive) listSegments(ctx context.Context, epochPrefix, directory strin
 }
 
 // WriteSegment returns once the archive durably has segment. It refuses leaves that do not lead to the segment's root.
-func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, table *placement.Table) error {
+func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	mark := segment.Mark
 	extent := segmentRange{mark.AfterIndex, mark.LastIndex, segment.FirstLeafIndex, mark.TreeSize}
 	leaves, err := audit.SplitRun(segment.Leaves)
@@ -108,7 +108,7 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, table
 	if err := a.store.Write(ctx, extent.formatName(epochPrefix), append(blocks, wire.Marshal(list))...); err != nil {
 		return err
 	}
-	return a.writeLineage(ctx, segment.Partition, segment.Epochs, table)
+	return a.writeLineage(ctx, segment.Partition, segment.Epochs, cluster)
 }
 
 // segmentReader reads one stored segment.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -35,7 +35,7 @@ var (
 
 // ArchiveClient is the blocking interface of ledger.Archive.
 type ArchiveClient interface {
-	WriteSegment(ctx context.Context, segment *core.Segment, table *placement.Table) error
+	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
 }
 
@@ -113,7 +113,7 @@ func (l *leader) advanceArchiver() {
 	if segment := a.segment; l.GetConfirmedTreeSize() >= segment.Mark.TreeSize {
 		a.isWriting = true
 		l.config.Archive.RunTask(archiveWriteTimeout, func(ctx context.Context) {
-			err := l.config.Archive.Client.WriteSegment(ctx, segment, &l.config.Cluster.Placement)
+			err := l.config.Archive.Client.WriteSegment(ctx, segment, l.config.Cluster)
 			l.loop.Post(func() { l.finishArchiveWrite(err) })
 		})
 	}

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
@@ -32,6 +34,8 @@ type Options struct {
 	EpochID uint64
 	// WorkDirectory receives a temporary directory for the state, which may exceed memory. Empty selects the system's.
 	WorkDirectory string
+	// TrustRoot, if set, must verify each partition's last checkpoint.
+	TrustRoot *audit.TrustRoot
 	// Candidate, if set, runs beside the recorded versions of its module. OnChange
 	// then receives each run that it would change, one at a time.
 	Candidate *wire.Artifact
@@ -44,6 +48,8 @@ type Report struct {
 	// The last entry that matched the archive, and the tree there.
 	Epoch, LogIndex, TreeSize uint64
 	AuditRoot                 []byte
+	// SignedTreeSize is the size of the checkpoint that Options.TrustRoot has verified.
+	SignedTreeSize uint64
 	// Err is a *Difference, or why the archive could not be read to its end, or nil.
 	Err error
 	// Counts of handler runs with a candidate: all, those with another outcome, and those without any.
@@ -135,9 +141,13 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 	if err != nil {
 		return err
 	}
+	checkpoints := &checkpointChecker{machine: machine}
 	for entry, err := range r.Archive.ReadEntries(ctx, report.Partition, lineage.Epochs[len(lineage.Epochs)-1].Id, ledger.Position{}) {
 		if err == nil {
 			_, err = Apply(machine, entry)
+		}
+		if err == nil {
+			err = checkpoints.compareRoot(entry.Index)
 		}
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
@@ -145,5 +155,18 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 		state.FinishEntry(storage.Position{Index: entry.Index})
 		report.Epoch, report.LogIndex, report.TreeSize, report.AuditRoot = machine.GetEpoch(), entry.Index, entry.TreeSize, machine.GetTree().GetRoot()
 	}
-	return nil
+	if r.TrustRoot == nil {
+		return nil
+	}
+	// A restored cluster has new founders, and its predecessor may have signed the last checkpoint.
+	var foundingMemberships []string
+	for _, epoch := range lineage.Epochs {
+		if ancestor, err := r.Archive.ReadLineage(ctx, report.Partition, epoch.Id); err == nil {
+			foundingMemberships = append(foundingMemberships, ancestor.FoundingMembership)
+		} else if !errors.Is(err, blobstore.ErrNotFound) {
+			return err
+		}
+	}
+	report.SignedTreeSize, err = checkpoints.verifySignatures(r.TrustRoot, report.Partition, foundingMemberships)
+	return err
 }

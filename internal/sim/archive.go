@@ -10,13 +10,13 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/partition"
-	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/replay"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -54,9 +54,9 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 }
 
 // WriteSegment implements partition.ArchiveClient.
-func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, table *placement.Table) error {
+func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
-		err := a.Archive.WriteSegment(ctx, segment, table)
+		err := a.Archive.WriteSegment(ctx, segment, cluster)
 		a.simulation.require(err == nil, "P6: archive a segment of partition %d: %v", segment.Partition, err)
 	}
 	return a.getOutageError()

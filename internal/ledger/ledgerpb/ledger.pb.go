@@ -31,8 +31,10 @@ type Lineage struct {
 	// The cluster's placement table, on which a replay depends.
 	PartitionCount  uint32            `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
 	PlacementGroups map[string]uint32 `protobuf:"bytes,4,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partition's founding membership, signed by the trust root. Later ones are in the entries.
+	FoundingMembership string `protobuf:"bytes,5,opt,name=founding_membership,json=foundingMembership,proto3" json:"founding_membership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -91,6 +93,13 @@ func (x *Lineage) GetPlacementGroups() map[string]uint32 {
 		return x.PlacementGroups
 	}
 	return nil
+}
+
+func (x *Lineage) GetFoundingMembership() string {
+	if x != nil {
+		return x.FoundingMembership
+	}
+	return ""
 }
 
 // SegmentHeader is a segment's first block.
@@ -336,12 +345,13 @@ var File_internal_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerpb/ledger.proto\x12\x11quorate.ledger.v1\x1a\x1finternal/core/corepb/core.proto\"\x9c\x02\n" +
+	"%internal/ledger/ledgerpb/ledger.proto\x12\x11quorate.ledger.v1\x1a\x1finternal/core/corepb/core.proto\"\xcd\x02\n" +
 	"\aLineage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12.\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x16.quorate.core.v1.EpochR\x06epochs\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12Z\n" +
-	"\x10placement_groups\x18\x04 \x03(\v2/.quorate.ledger.v1.Lineage.PlacementGroupsEntryR\x0fplacementGroups\x1aB\n" +
+	"\x10placement_groups\x18\x04 \x03(\v2/.quorate.ledger.v1.Lineage.PlacementGroupsEntryR\x0fplacementGroups\x12/\n" +
+	"\x13founding_membership\x18\x05 \x01(\tR\x12foundingMembership\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x93\x01\n" +

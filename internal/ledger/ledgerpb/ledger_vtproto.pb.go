@@ -28,6 +28,7 @@ func (m *Lineage) CloneVT() *Lineage {
 	r := new(Lineage)
 	r.Version = m.Version
 	r.PartitionCount = m.PartitionCount
+	r.FoundingMembership = m.FoundingMembership
 	if rhs := m.Epochs; rhs != nil {
 		tmpContainer := make([]*corepb.Epoch, len(rhs))
 		for k, v := range rhs {
@@ -199,6 +200,13 @@ func (m *Lineage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FoundingMembership) > 0 {
+		i -= len(m.FoundingMembership)
+		copy(dAtA[i:], m.FoundingMembership)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FoundingMembership)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.PlacementGroups) > 0 {
 		for k := range m.PlacementGroups {
@@ -513,6 +521,10 @@ func (m *Lineage) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	l = len(m.FoundingMembership)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -831,6 +843,38 @@ func (m *Lineage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlacementGroups[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingMembership", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FoundingMembership = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1605,6 +1649,42 @@ func (m *Lineage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PlacementGroups[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FoundingMembership", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FoundingMembership = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
