@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/nivara-health/quorate/client"
@@ -17,6 +18,11 @@ import (
 
 type clusterCommand struct {
 	Create          clusterCreateCommand          `cmd:"" help:"Write the config files of a new cluster, without starting it."`
+	Nodes           clusterNodesCommand           `cmd:"" help:"List the nodes and the replicas that are moving."`
+	Add             clusterAddCommand             `cmd:"" help:"Add a node, and write its config beside the cluster file."`
+	Drain           clusterDrainCommand           `cmd:"" help:"Move all replicas off nodes."`
+	Activate        clusterActivateCommand        `cmd:"" help:"Let a drained node receive replicas again."`
+	Remove          clusterRemoveCommand          `cmd:"" help:"Drain nodes, running or dead, and then refuse them for good."`
 	Certificates    clusterCertificatesCommand    `cmd:"" help:"Issue new TLS certificates for the nodes."`
 	Restart         clusterRestartCommand         `cmd:"" help:"Restart the nodes one at a time, with the binary that is installed."`
 	FinalizeUpgrade clusterFinalizeUpgradeCommand `cmd:"" help:"Move to the newest protocol version that every node implements."`
@@ -27,7 +33,9 @@ type clusterCommand struct {
 
 type clusterCreateCommand struct {
 	Directory string   `arg:"" help:"Directory that receives the files."`
-	NodeURL   []string `required:"" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as https://10.0.0.1:7100. http is allowed only on loopback."`
+	Config    string   `required:"" xor:"nodes" type:"existingfile" placeholder:"FILE" help:"JSON specification of the cluster, instead of all other flags."`
+	NodeURL   []string `required:"" xor:"nodes" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as https://10.0.0.1:7100. http is allowed only on loopback."`
+	NodeZone  []string `placeholder:"NAME" help:"The zone of each of --node-url."`
 	replicationFlags
 	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
 	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
@@ -36,6 +44,20 @@ type clusterCreateCommand struct {
 }
 
 func (c *clusterCreateCommand) Run() error {
+	if c.Config == "" {
+		return c.createFromFlags()
+	}
+	if !reflect.DeepEqual(*c, clusterCreateCommand{Directory: c.Directory, Config: c.Config}) {
+		return newUsageError("--config excludes all other flags")
+	}
+	options, err := daemon.LoadClusterOptions(c.Config)
+	if err != nil {
+		return err
+	}
+	return c.createCluster(options)
+}
+
+func (c *clusterCreateCommand) createFromFlags() error {
 	options := localcluster.Options{NodeCount: len(c.NodeURL), Gateway: config.Gateway{URL: c.GatewayURL, LookupURL: c.GatewayLookupURL}}
 	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway)); err != nil {
 		return err
@@ -55,19 +77,27 @@ func (c *clusterCreateCommand) Run() error {
 	if archive.URL == "" && countHosts(c.NodeURL) > 1 {
 		return newUsageError("nodes on several hosts require --archive: an S3 bucket, or a directory that all of them mount")
 	}
-	created, err := daemon.CreateCluster(daemon.ClusterOptions{
-		Directory:      c.Directory,
-		NodeURLs:       c.NodeURL,
-		PartitionCount: cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount),
-		ReplicaCount:   cmp.Or(options.ReplicaCount, min(len(c.NodeURL), localcluster.DefaultReplicaCount)),
-		DedupRetention: cmp.Or(options.DedupRetention, localcluster.DefaultDedupRetention),
-		Gateways:       gateways,
-		Archive:        config.Archive{BlobStore: archive},
+	return c.createCluster(daemon.ClusterOptions{
+		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
+		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, Gateways: gateways,
+		Archive: config.Archive{BlobStore: archive},
 	})
+}
+
+func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) error {
+	options.Directory = c.Directory
+	options.PartitionCount = cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount)
+	options.ReplicaCount = cmp.Or(options.ReplicaCount, min(len(options.NodeURLs), localcluster.DefaultReplicaCount))
+	options.DedupRetention = cmp.Or(options.DedupRetention, localcluster.DefaultDedupRetention)
+	created, err := daemon.CreateCluster(options)
 	if err != nil {
 		return err
 	}
-	return writeClusterFile(c.Directory, created, c.GatewayURL)
+	var gatewayURL string
+	if len(options.Gateways) > 0 {
+		gatewayURL = options.Gateways[0].URL
+	}
+	return writeClusterFile(c.Directory, created, gatewayURL)
 }
 
 // writeClusterFile writes cluster.json, and prints the nodes' commands.

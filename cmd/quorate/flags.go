@@ -108,6 +108,7 @@ func (f *clientFlags) findNodeURL(name string) (string, error) {
 // sizeFlags give the size of a cluster on this machine.
 type sizeFlags struct {
 	Nodes *int `placeholder:"${nodes}" help:"Number of nodes."`
+	Zones *int `placeholder:"N" help:"Number of zones, named z1, z2 and so on, to which the nodes belong in turn."`
 	replicationFlags
 }
 
@@ -115,6 +116,7 @@ type replicationFlags struct {
 	Partitions     *int           `placeholder:"${partitions}" help:"Number of partitions."`
 	Replicas       *int           `placeholder:"${replicas}" help:"Replicas of each partition; by default at most the number of nodes."`
 	DedupRetention *time.Duration `placeholder:"${dedup_retention}" help:"How long a command ID returns its receipt."`
+	ReplaceAfter   *time.Duration `placeholder:"5m" help:"How long a node is silent before its replicas are rebuilt on other nodes."`
 }
 
 // gatewayFlags say how nodes call the gateway.
@@ -127,13 +129,14 @@ type gatewayFlags struct {
 }
 
 func (f *sizeFlags) fillOptions(options *localcluster.Options) error {
-	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount), f.replicationFlags.fillOptions(options))
+	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount), copyPositive("zones", f.Zones, &options.ZoneCount), f.replicationFlags.fillOptions(options))
 }
 
 func (f *replicationFlags) fillOptions(options *localcluster.Options) error {
 	return errors.Join(
 		copyPositive("partitions", f.Partitions, &options.PartitionCount),
 		copyPositive("replicas", f.Replicas, &options.ReplicaCount),
+		copyPositive("replace-after", f.ReplaceAfter, &options.ReplaceAfter),
 		copyPositive("dedup-retention", f.DedupRetention, &options.DedupRetention),
 	)
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"regexp"
 	"time"
@@ -50,26 +49,20 @@ func IssueCertificates(directory, clusterID string, peers []config.Peer, validit
 
 // ListTLSNodes returns the nodes whose configs are in directory. All must use TLS.
 func ListTLSNodes(directory string) (clusterID string, peers []config.Peer, err error) {
-	entries, err := os.ReadDir(directory)
+	paths, err := ListNodeConfigs(directory)
 	if err != nil {
 		return "", nil, err
 	}
-	for _, entry := range entries {
-		if !nodeConfigName.MatchString(entry.Name()) {
-			continue
-		}
-		node, err := config.LoadNode(filepath.Join(directory, entry.Name()))
+	for _, path := range paths {
+		node, err := config.LoadNode(path)
 		if err != nil {
 			return "", nil, err
 		}
 		if !node.TLS.IsEnabled() || node.Cluster.ID != cmp.Or(clusterID, node.Cluster.ID) {
-			return "", nil, fmt.Errorf("%s does not use TLS, or belongs to another cluster than the other configs", entry.Name())
+			return "", nil, fmt.Errorf("%s does not use TLS, or belongs to another cluster than the other configs", filepath.Base(path))
 		}
 		self, _ := node.Cluster.GetPeer(node.ID)
 		clusterID, peers = node.Cluster.ID, append(peers, self)
-	}
-	if len(peers) == 0 {
-		return "", nil, fmt.Errorf("%s has no node config such as n1.json", directory)
 	}
 	return clusterID, peers, nil
 }

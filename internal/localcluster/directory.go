@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/group"
 )
 
 // The files of a cluster's directory, besides those of daemon.CreateCluster.
@@ -105,17 +105,22 @@ func (c *Cluster) createFiles() (err error) {
 	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
 	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
 	options.Gateway.LookupURL = options.Gateway.URL
-	var nodeURLs []string
+	var nodeURLs, nodeZones []string
 	scheme := "http://"
 	if options.UseTLS {
 		scheme = "https://"
 	}
 	for index := range options.NodeCount {
 		nodeURLs = append(nodeURLs, scheme+formatAddress(options.BasePort+index))
+		if options.ZoneCount > 0 {
+			nodeZones = append(nodeZones, fmt.Sprintf("z%d", 1+index%options.ZoneCount))
+		}
 	}
 	created, err := daemon.CreateCluster(daemon.ClusterOptions{
 		Directory:      c.Directory,
 		NodeURLs:       nodeURLs,
+		NodeZones:      nodeZones,
+		ReplaceAfter:   options.ReplaceAfter,
 		PartitionCount: options.PartitionCount,
 		ReplicaCount:   options.ReplicaCount,
 		DedupRetention: options.DedupRetention,
@@ -143,22 +148,22 @@ func (c *Cluster) resumeFiles() error {
 	if err != nil {
 		return err
 	}
-	if err := c.options.checkConflicts(&nodeConfigs[0].Cluster, c.state.BasePort); err != nil {
+	if err := c.options.checkConflicts(&nodeConfigs[0].Cluster, len(nodeConfigs), c.state.BasePort); err != nil {
 		return err
 	}
 	if err := checkPortsFree(c.state.BasePort-1, len(c.Nodes)+1); err != nil {
 		return fmt.Errorf("%w; stop the process that uses it, which may be a node of this cluster", err)
 	}
 	for index, nodeConfig := range nodeConfigs {
-		if err := c.updateGateway(c.Nodes[index].ConfigPath, nodeConfig); err != nil {
+		if err := c.updateNodeConfig(c.Nodes[index].ConfigPath, nodeConfig); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// updateGateway saves the limits that the options change. The name is fixed, since queued effects refer to it.
-func (c *Cluster) updateGateway(configPath string, nodeConfig *config.Node) error {
+// updateNodeConfig saves the settings that the options change. The gateway's name is fixed, since queued effects refer to it.
+func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) error {
 	if len(nodeConfig.Cluster.Gateways) == 0 {
 		return fmt.Errorf("%s has no gateway, expected the stub", configPath)
 	}
@@ -167,10 +172,11 @@ func (c *Cluster) updateGateway(configPath string, nodeConfig *config.Node) erro
 		return err
 	}
 	updated := mergeGateway(c.options.Gateway, *gateway)
-	if updated == *gateway {
+	replaceAfter := cmp.Or(config.Duration(c.options.ReplaceAfter), nodeConfig.Cluster.ReplaceAfter)
+	if updated == *gateway && replaceAfter == nodeConfig.Cluster.ReplaceAfter {
 		return nil
 	}
-	*gateway = updated
+	*gateway, nodeConfig.Cluster.ReplaceAfter = updated, replaceAfter
 	if err := nodeConfig.Validate(); err != nil {
 		return err
 	}
@@ -186,17 +192,20 @@ func (c *Cluster) updateGateway(configPath string, nodeConfig *config.Node) erro
 // loadNodeConfigs fills c.Nodes and c.PartitionCount from the nodes' config files.
 func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 	var nodeConfigs []*config.Node
-	for id := group.NodeID(1); id == 1 || int(id) <= len(nodeConfigs[0].Cluster.Nodes); id++ {
-		configPath := daemon.GetConfigPath(c.Directory, id)
+	configPaths, err := daemon.ListNodeConfigs(c.Directory)
+	if err != nil {
+		return nil, err
+	}
+	for _, configPath := range configPaths {
 		nodeConfig, err := config.LoadNode(configPath)
 		if err != nil {
 			return nil, err
 		}
-		peer, _ := nodeConfig.Cluster.GetPeer(id)
+		peer, _ := nodeConfig.Cluster.GetPeer(nodeConfig.ID)
 		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
-		node.Process = c.newProcess(id.String(), "node", "--config", configPath)
+		node.Process = c.newProcess(nodeConfig.ID.String(), "node", "--config", configPath)
 		node.cpus = c.options.NodeCPUs
-		node.shareProcessors(len(nodeConfig.Cluster.Nodes))
+		node.shareProcessors(len(configPaths))
 		c.Nodes = append(c.Nodes, node)
 		nodeConfigs = append(nodeConfigs, nodeConfig)
 	}

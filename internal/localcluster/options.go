@@ -47,6 +47,10 @@ type Options struct {
 	// UseTLS gives a new cluster https URLs and certificates.
 	UseTLS bool
 
+	// ZoneCount gives the nodes of a new cluster the zones z1, z2 and so on, in turn.
+	ZoneCount    int
+	ReplaceAfter time.Duration
+
 	// Gateway is how nodes call the stub. Its URLs are ignored.
 	Gateway config.Gateway
 	// ModuleDirectory is a module to build and deploy. If it is empty, the
@@ -79,11 +83,13 @@ func (o *Options) validatePorts() error {
 }
 
 // checkConflicts returns an error for each option that contradicts the existing cluster.
-func (o *Options) checkConflicts(existing *config.Cluster, basePort int) error {
+func (o *Options) checkConflicts(existing *config.Cluster, nodeCount, basePort int) error {
+	// The config of a node that was added later has no replica lists.
+	replicaCount := cmp.Or(len(existing.GetReplicas(0)), o.ReplicaCount)
 	err := errors.Join(
-		checkConflict("nodes", o.NodeCount, len(existing.Nodes)),
+		checkConflict("nodes", o.NodeCount, nodeCount),
 		checkConflict("partitions", o.PartitionCount, existing.Placement.PartitionCount),
-		checkConflict("replicas", o.ReplicaCount, len(existing.PartitionReplicas[0])),
+		checkConflict("replicas", o.ReplicaCount, replicaCount),
 		checkConflict("dedup-retention", o.DedupRetention, time.Duration(existing.DedupRetention)),
 		checkConflict("base-port", o.BasePort, basePort),
 		checkConflict("tls", o.UseTLS, existing.Nodes[0].UsesTLS()),

@@ -34,6 +34,7 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/receipts/{command_id}":                           access.RoleAudit,
 	"GET /metrics":                                            access.RoleMonitor,
 	"GET /v1/process":                                         access.RoleMonitor,
+	"GET /v1/nodes":                                           access.RoleMonitor,
 	"GET /v1/process/restartable":                             access.RoleMonitor,
 	"GET /v1/status":                                          access.RoleAny,
 	"GET /v1/modules":                                         access.RoleAny,

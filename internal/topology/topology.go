@@ -84,6 +84,17 @@ func CountReplicas(t *wire.Topology, id uint32) (count int) {
 	return count
 }
 
+// ListMoves returns the moves in progress, without their reasons.
+func ListMoves(t *wire.Topology) (moves []Move) {
+	for index, placement := range t.Groups {
+		outgoing, incoming := subtractIDs(placement.Replicas, placement.Target), subtractIDs(placement.Target, placement.Replicas)
+		for position := range min(len(outgoing), len(incoming)) {
+			moves = append(moves, Move{GroupIndex: index, From: outgoing[position], To: incoming[position]})
+		}
+	}
+	return moves
+}
+
 func isActive(node *wire.TopologyNode) bool {
 	return node != nil && node.State == wire.NodeState_NODE_STATE_ACTIVE
 }

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/topology"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const maxNodeAddressBytes = 1 << 10
+
+// nodeAddressFields validates a client.NodeAddress as strictly as a command.
+var nodeAddressFields = []*wire.Field{
+	{Number: 1, Name: "url", Kind: wire.FieldKind_FIELD_KIND_STRING},
+	{Number: 2, Name: "zone", Kind: wire.FieldKind_FIELD_KIND_STRING, Optional: true},
+}
+
+func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	var current *wire.Topology
+	if loaded := s.refreshCatalog(r.Context()); loaded != nil {
+		current = loaded.Wire().GetTopology()
+	}
+	if current == nil {
+		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the topology is not loaded yet")
+	}
+	list := client.NodeList{Moves: []client.ReplicaMove{}, Nodes: convertSlice(current.Nodes, func(node *wire.TopologyNode) client.NodePlacement {
+		return client.NodePlacement{
+			ID: formatNode(node.Id), NodeAddress: client.NodeAddress{URL: node.Url, Zone: node.Zone},
+			State:        client.NodeState(strings.ToLower(strings.TrimPrefix(node.State.String(), "NODE_STATE_"))),
+			ReplicaCount: topology.CountReplicas(current, node.Id),
+		}
+	})}
+	for _, move := range topology.ListMoves(current) {
+		name := strconv.Itoa(move.GroupIndex)
+		if move.GroupIndex == len(current.Groups)-1 {
+			name = "control"
+		}
+		list.Moves = append(list.Moves, client.ReplicaMove{Group: name, From: formatNode(move.From), To: formatNode(move.To)})
+	}
+	return list, nil
+}
+
+func (s *Server) postNode(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	body, failure := readBody(w, r, maxNodeAddressBytes)
+	if failure != nil {
+		return nil, failure
+	}
+	if _, err := schema.EncodeJSON(nodeAddressFields, body); err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	var address client.NodeAddress
+	if err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &address); err != nil || address.URL == "" {
+		return nil, newInvalidRequest("field url is empty, expected the node's URL")
+	}
+	describeAction(r, "url %q, zone %q", address.URL, address.Zone)
+	return s.changeNode(r, &wire.TopologyNode{Url: address.URL, Zone: address.Zone})
+}
+
+func (s *Server) postNodeState(state wire.NodeState) endpoint {
+	return func(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+		return s.changeNode(r, &wire.TopologyNode{State: state})
+	}
+}
+
+// changeNode takes the node's ID from the path.
+func (s *Server) changeNode(r *http.Request, node *wire.TopologyNode) (any, *problem) {
+	id, err := group.ParseNodeID(r.PathValue("node"))
+	if err != nil {
+		return nil, newInvalidRequest("%v", err)
+	}
+	node.Id = uint32(id)
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_ChangeNode{ChangeNode: &wire.NodeChange{Node: node}}}
+	if _, failure := s.execute(r.Context(), request, requestTimeout); failure != nil {
+		return nil, failure
+	}
+	return struct{}{}, nil
+}
