@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPunctualLeaderIsReplacedBeforeItsLeaseEnds(t *testing.T) {
+	c := startCluster(t, 5)
+	c.RunFor(punctualPeriod + time.Second)
+	c.getLeader().process.Pause()
+	elapsed := c.waitForCommit()
+	t.Log("committed after", elapsed)
+	require.Less(t, elapsed, (leaderLeaseTicks-1)*tickPeriod)
+}
+
+func TestLeaderWithFrequentStallsCausesNoElection(t *testing.T) {
+	c := startCluster(t, 5)
+	leader := c.getLeader()
+	term := leader.getStatus().Term
+	for range 20 {
+		leader.process.Pause()
+		c.RunFor(fastTimeout + 50*time.Millisecond)
+		leader.process.Resume()
+		c.RunFor(time.Second)
+	}
+	c.waitForCommit()
+	require.Equal(t, term, c.getLeader().getStatus().Term)
+}
+
+func TestStallOfAllPunctualMachinesCausesNoElection(t *testing.T) {
+	c := startCluster(t, 5)
+	term := c.getLeader().getStatus().Term
+	for stall := tickPeriod; stall < time.Second; stall += 30 * time.Millisecond {
+		c.RunFor(punctualPeriod + time.Second)
+		for _, m := range c.machines {
+			m.process.Pause()
+		}
+		c.RunFor(stall)
+		for _, m := range c.machines {
+			m.process.Resume()
+		}
+	}
+	c.waitForCommit()
+	require.Equal(t, term, c.getLeader().getStatus().Term)
+}
