@@ -1,0 +1,54 @@
+# Divergence detection
+
+## Problem
+
+Followers reported their root every 20 ms, and only to hold back payouts. A test with one wrong row on the leader
+showed what that left open: the leader returned the result 42 with a receipt, where the majority had computed 1.
+A diverged leader could also send a wrong transaction outcome, which the other partition would commit on all its replicas.
+
+## Options
+
+| Option | Catches | Cost |
+|---|---|---|
+| Compare roots periodically, and rebuild | Every difference, after wrong receipts have left | Almost none |
+| Checksum each row | Flipped bits, but no bug in the sandbox or the state machine | A hash for each read and write |
+| Followers execute before the commit, and acknowledge with their root | Everything, with no added round trip | Speculative state that can be undone; not built |
+| **Hold outputs until a majority has the same digest** | Every wrong receipt, message and intent | One round trip and one message for each follower and entry |
+
+The root alone was not enough: a replayed receipt and a channel message add no leaf. The digest covers those too,
+and is a running value, so one comparison covers all earlier entries and a lost report needs no resend.
+
+One agreeing follower would be faster than a majority. But a follower that installs a snapshot copies the leader's wrong rows, and then agrees with it.
+
+No replica tells another to rebuild. Each decides from a majority's digests, so a diverged leader cannot wipe its followers.
+
+## Cost
+
+`quorate bench --node-cpus 12-23 --rate R --duration 4s --warmup 1s --members 20000 --providers 4000`, alternating
+`9b7ff78` (before) and `3f79ae5` (after). The 32-core machine had a load average of 73 to 83 from other work, so these
+runs show no more than that CPU time did not change much. The cost in latency still needs an idle machine.
+
+| Rate | p50 before, ms | p50 after | CPU a claim before, µs | After |
+|---|---|---|---|---|
+| 1,000/s | 3.8, 5.4, 9.4 | 5.0, 9.8, 11.7 | 5,027, 4,821, 3,384 | 5,052, 4,363, 3,838 |
+| 8,000/s | 14, 418, 42 | 76, 38, 331 | 945, 739, 681 | 665, 776, 702 |
+
+Counting unconfirmed entries against the three proposal slots would have shortened the pipeline, so they have their own bound.
+
+## State that differs without changing a root
+
+| Option | Why not |
+|---|---|
+| A digest of every write | Finds no row that changes after it was written |
+| An incremental hash of the whole state | Needs the old value of every write, and has the same gap |
+| A scan protocol between replicas, at an agreed index | A second comparison protocol |
+| **Scan a bounded range inside an entry, into the digest** | Chosen. The logged checkpoint paces it, so it adds no entry. |
+
+One cursor would chase the end of the dedup records for good, as they grow faster than it moves. Five ranges have their own cursors.
+
+## Checks
+
+With the hold removed, the simulator's fixed seeds fail in the fault `divergence`.
+
+The first injector corrupted the next 64 rows. Detection took one entry, so the rest hit the rebuilt replica, and the
+test counted a second rebuild. It now corrupts one entry.
