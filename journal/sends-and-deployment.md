@@ -40,6 +40,11 @@ active version only, or the fix that follows a rollback would have to carry the 
 A rollback stages nothing, so followers first saw the version at its activation and compiled it on their apply loops.
 The leader now asks them, and waits for a majority.
 
+Staging the claims module (783 KB compressed) costs each replica's apply loop 8 ms to decompress and 3 ms for each hash.
+Answering the leader's question decompressed it a second time; that was removed after the figures in
+`docs/deployment.md` were taken, and its gain is not measured. Not tried: verifying an artifact once for each node
+instead of once for each replica, and staging fewer than 8 partitions at a time.
+
 ## Wrong guesses
 
 - The benchmark's revisions first differed in a data segment. The second "new" version was active after 0.23 s

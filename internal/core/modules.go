@@ -91,6 +91,9 @@ func (m *Machine) stageModule(stage *wire.StageModule) Result {
 	m.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
 	m.writeRecord(makeCodeDescriptionKey(codeHash[:]), execution.DescribeCode(artifact))
 	m.config.Loader.Preload(codeHash, artifact)
+	if version := m.getVersion(codeHash[:]); version != nil {
+		version.preloaded = true
+	}
 	return Result{}
 }
 
@@ -99,6 +102,8 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 	if version == nil {
 		return refuse(wire.Code_CODE_NOT_FOUND, "version %x is not staged", activation.CodeHash)
 	}
+	// The loader may evict the version before a rollback asks for it again.
+	version.preloaded = false
 	module := version.Manifest.Module
 	if current := m.modules.active[module]; current != nil &&
 		cmp.Or(cmp.Compare(activation.ControlEpoch, current.ControlEpoch), cmp.Compare(activation.ControlIndex, current.ControlIndex)) <= 0 {
