@@ -37,6 +37,8 @@ type keyFilter struct {
 	layers [][]filterBlock
 	// freeCount is the number of keys that the last layer can still take.
 	freeCount int
+	// loader is set while the filter lacks the stored keys, and so excludes none.
+	loader *filterLoader
 }
 
 func getFilterBlock(layer []filterBlock, hash uint64) *filterBlock {
@@ -58,7 +60,7 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 			(b[4] >> (selectors >> 24 & 63)) & (b[5] >> (selectors >> 30 & 63)) &
 			(b[6] >> (selectors >> 36 & 63)) & (b[7] >> (selectors >> 42 & 63))
 	}
-	return found&1 != 0
+	return found&1 != 0 || f.loader != nil
 }
 
 func (f *keyFilter) addKey(key []byte) {
@@ -95,8 +97,11 @@ func (f *keyFilter) addLayer() {
 }
 
 func (f *keyFilter) releaseLayers() {
+	if f.loader != nil && f.loader.isSettled.Swap(true) {
+		f.adoptLoadedKeys()
+	}
 	for _, layer := range f.layers {
 		f.budget.usedBytes.Add(-int64(len(layer) * filterBlockBytes))
 	}
-	f.layers, f.freeCount = nil, 0
+	f.layers, f.freeCount, f.loader = nil, 0, nil
 }

@@ -22,6 +22,8 @@ type Limits struct {
 	ReadCacheBytes int
 	// A group's key filter starts at MinFilterBytes. FilterBytes is the node's budget for their growth.
 	MinFilterBytes, FilterBytes int
+	// FilterLoadRows is how many keys of a group Open reads for its filter, and each later step.
+	FilterLoadRows int
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -37,6 +39,7 @@ func GetSmallLimits() Limits {
 		FlushInterval:   time.Second,
 		ReadCacheBytes:  8 << 10,
 		MinFilterBytes:  64,
+		FilterLoadRows:  16,
 		FilterBytes:     16 << 10,
 	}
 }
@@ -53,6 +56,7 @@ func (l Limits) applyDefaults() Limits {
 		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
 		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 256<<20),
 		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 256<<10),
+		FilterLoadRows:  cmp.Or(l.FilterLoadRows, 16<<10),
 		FilterBytes:     cmp.Or(l.FilterBytes, 512<<20),
 	}
 }

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -97,41 +98,42 @@ func (s *Store) load() error {
 	return s.reconcileLogs()
 }
 
-// loadStates reads every marker and row, which verifies it, and builds the key
-// filters. It deletes the generations that interrupted installations left behind.
+// loadStates reads each group's marker, and deletes the generations that interrupted installations left behind.
 func (s *Store) loadStates() error {
-	var (
-		prefix         statePrefix
-		filter         *keyFilter
-		unusedPrefixes []statePrefix
-		markerErr      error
-	)
-	err := s.engine.Scan([]byte{nodeTag}, []byte{stateTag + 1}, func(key, value []byte) bool {
-		if key[0] != stateTag {
-			return true
-		}
-		if len(key) == markerKeyBytes {
-			markerErr = s.loadMarker(decodeGroup(key), value)
-			return markerErr == nil
-		}
-		if keyPrefix := statePrefix(key); keyPrefix != prefix {
-			prefix = keyPrefix
-			state := s.getOrCreateGroup(prefix.getGroup()).state
-			if filter = state.filter; prefix != state.prefix {
-				filter, unusedPrefixes = nil, append(unusedPrefixes, prefix)
+	var unusedPrefixes []statePrefix
+	for start := []byte{stateTag}; ; {
+		var key, value []byte
+		err := s.engine.Scan(start, []byte{stateTag + 1}, func(firstKey, firstValue []byte) bool {
+			key, value = bytes.Clone(firstKey), bytes.Clone(firstValue)
+			return false
+		})
+		switch {
+		case err != nil:
+			return err
+		case key == nil:
+			return s.deleteGenerations(unusedPrefixes)
+		case len(key) == markerKeyBytes:
+			if err := s.loadMarker(decodeGroup(key), value); err != nil {
+				return err
 			}
+			start = append(key, 0)
+		default:
+			prefix := statePrefix(key)
+			if prefix != s.getOrCreateGroup(prefix.getGroup()).state.prefix {
+				unusedPrefixes = append(unusedPrefixes, prefix)
+			}
+			start = prefix.getEnd()
 		}
-		if filter != nil {
-			filter.addKey(key[statePrefixBytes:])
-		}
-		return true
-	})
-	if err = errors.Join(err, markerErr); err != nil || len(unusedPrefixes) == 0 {
-		return err
+	}
+}
+
+func (s *Store) deleteGenerations(prefixes []statePrefix) error {
+	if len(prefixes) == 0 {
+		return nil
 	}
 	stepDeleteUnusedGeneration.Record()
 	batch := s.engine.NewBatch(0)
-	for _, unused := range unusedPrefixes {
+	for _, unused := range prefixes {
 		unused.deleteAll(batch)
 	}
 	return s.commitBatch(batch)
@@ -142,8 +144,9 @@ func (s *Store) loadMarker(id group.ID, encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("%w: state marker of group %d: %w", ErrCorrupt, id, err)
 	}
-	s.getOrCreateGroup(id).state.loadMarker(marker)
-	return nil
+	state := s.getOrCreateGroup(id).state
+	state.loadMarker(marker)
+	return state.loadFilter()
 }
 
 // reconcileLogs makes each log continue its group's state. It checks all

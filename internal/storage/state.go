@@ -159,6 +159,9 @@ func (s *State) writeRow(key, value []byte) {
 	case row != nil:
 		s.dirty.updateRow(row, value)
 	case isLedgerKey(key) || s.filter.mayContain(hash):
+		if s.filter.loader != nil {
+			s.filter.addKey(key)
+		}
 		s.dirty.addRow(key, hash, value, false)
 	case value != nil:
 		isNew = true

@@ -57,6 +57,7 @@ func (s *State) Close() {
 // reach the disk only up to such a mark, atomically with its position.
 func (s *State) FinishEntry(position Position) {
 	s.applied, s.isInEntry = position, false
+	s.filter.adoptLoadedKeys()
 	s.releaseFrozen()
 	s.cache.settleBudget()
 	if s.dirty.size >= s.store.limits.DirtyBytes || len(s.dirty.ranges) >= maxDirtyRanges {
@@ -76,6 +77,7 @@ func (s *State) runDeferredFlushes() {
 func (s *State) hasUnfrozenEntries() bool { return s.dirty.size > 0 || s.stateMarker != s.frozenMarker }
 
 func (s *State) writeOldRows() {
+	s.filter.adoptLoadedKeys()
 	s.releaseFrozen()
 	s.cache.settleBudget()
 	switch {

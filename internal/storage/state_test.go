@@ -63,6 +63,31 @@ func TestAbsentAndCachedKeysAvoidEngine(t *testing.T) {
 	require.Less(t, f.store.GetStatistics().EngineReadCount, uint64(rowCount/100))
 }
 
+func TestKeysWrittenWhileFilterLoadsStayReadable(t *testing.T) {
+	const rowCount = 1000
+	f := newSimulatedFixture(t, 1)
+	f.limits = Limits{FilterLoadRows: 10}
+	f.openStore()
+	_, state := f.openGroup(0)
+	setRows(state, rowCount, Position{1, 1})
+	f.closeStore()
+	f.openStore()
+	_, state = f.openGroup(0)
+	require.NotNil(t, state.filter.loader)
+	state.Set([]byte("early"), []byte("value"))
+	state.FinishEntry(Position{2, 1})
+	require.NotNil(t, state.Get([]byte("row000999")))
+	for state.filter.loader != nil {
+		f.waitForCallback(state.Flush)
+		state.FinishEntry(Position{2, 1})
+	}
+	require.NotNil(t, state.Get([]byte("early")))
+	for index := range rowCount {
+		require.NotNil(t, state.Get(fmt.Appendf(nil, "row%06d", index)))
+	}
+	require.False(t, state.filter.mayContain(hashKey([]byte("absent"))))
+}
+
 func TestInterruptedInstallIsCleanedUp(t *testing.T) {
 	runOnBothDisks(t, func(t *testing.T, newFixture fixtureFactory) {
 		f := newFixture(t, 1)
