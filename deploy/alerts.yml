@@ -126,6 +126,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot record operator actions in partition 0 and the control group."
           runbook: docs/runbook.md#lost-quorum
+      - alert: QuorateArchiveLagging
+        expr: min by (job, group) (quorate_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger of partition {{ $labels.group }} does not reach the archive."
+          runbook: docs/runbook.md#archive-lag
       - alert: QuorateMixedBuilds
         expr: count by (job) (count by (job, version) (quorate_build_info)) > 1
         for: 6h

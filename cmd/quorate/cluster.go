@@ -74,9 +74,6 @@ func (c *clusterCreateCommand) createFromFlags() error {
 	if err != nil {
 		return err
 	}
-	if archive.URL == "" && countHosts(c.NodeURL) > 1 {
-		return newUsageError("nodes on several hosts require --archive: an S3 bucket, or a directory that all of them mount")
-	}
 	return c.createCluster(daemon.ClusterOptions{
 		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
 		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, Gateways: gateways,
@@ -85,6 +82,9 @@ func (c *clusterCreateCommand) createFromFlags() error {
 }
 
 func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) error {
+	if options.Archive.URL == "" && countHosts(options.NodeURLs) > 1 {
+		return newUsageError("nodes on several hosts require --archive, or archive.url in --config: an S3 bucket, or a directory that all of them mount")
+	}
 	options.Directory = c.Directory
 	options.PartitionCount = cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount)
 	options.ReplicaCount = cmp.Or(options.ReplicaCount, min(len(options.NodeURLs), localcluster.DefaultReplicaCount))
