@@ -46,7 +46,7 @@ Two failures were the checks' own:
 
 - A 4-minute run reported `unknown_member` for three session reads. They reached cut-off replicas, in a session that had
   never seen the member, so they were right. Such a read now counts as one of the empty set, and has the same bounds as any other.
-- Seeds 20194 and 20209 gave one attempt number to two commands. I had assumed that a rollback leaves a prefix of the
+- Four of 1,611 seeds gave one attempt number to two commands. I had assumed that a rollback leaves a prefix of the
   history. It can also commit an old leader's tail that the lost history had replaced. The channels' hashes cover that, so the
   check now applies to attempts that begin after the rollback.
 
@@ -66,3 +66,10 @@ Each was enabled alone.
 
 With the comparison in place I know of no wrong answer that a reused attempt number could cause. The simulator therefore checks the
 invariant itself, on every channel message.
+
+## Runs
+
+At commit `e88bf14`, on a shared 32-core VM under other load:
+
+- Seeds 20,000 to 22,437 passed, 27 simulated hours. The run was stopped after 13 minutes, short of its 10,000 seeds.
+- `quorate check --duration 120s --rate 2000 --seed 6` passed with every fault: 269,323 receipts and 243,044 gateway calls.
