@@ -99,6 +99,19 @@ groups:
         annotations:
           summary: "Intents of gateway {{ $labels.gateway }} wait for an operator."
           runbook: docs/runbook.md#gateway-outage
+      - alert: QuorateArchiveLagging
+        expr: max by (job, group) (quorate_archive_lag_seconds) > 300
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger of partition {{ $labels.group }} has not been archived for 5 minutes."
+          runbook: docs/runbook.md#archive-outage
+      - alert: QuorateReplicaDiverged
+        expr: increase(quorate_replica_divergences_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} computed a wrong result for partition {{ $labels.group }}."
+          runbook: docs/runbook.md#diverged-replica
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
