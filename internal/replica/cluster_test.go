@@ -27,6 +27,8 @@ type testCluster struct {
 	*simloop.Scheduler
 	t        testing.TB
 	machines []*machine
+	// founders are the machines with which the group was created. Any others are spares.
+	founders []group.NodeID
 	history  history
 	// trace digests every message and its send time.
 	trace hash.Hash64
@@ -46,6 +48,7 @@ type machine struct {
 	disk           *simdisk.Disk
 	isCreated      bool
 	isClockTrusted bool
+	target         []group.NodeID
 	// isDamaged is true from a wipe, rollback or rebuild until the replica has caught up.
 	isDamaged bool
 	// fault is what the replica or its storage reported.
@@ -62,6 +65,7 @@ func newCluster(t testing.TB, seed uint64, machineCount int) *testCluster {
 	c.history = newHistory()
 	for index := range machineCount {
 		c.machines = append(c.machines, &machine{cluster: c, id: group.NodeID(index + 1), disk: simdisk.New(c.Scheduler), isClockTrusted: true})
+		c.founders = append(c.founders, group.NodeID(index+1))
 	}
 	return c
 }
@@ -103,9 +107,7 @@ func (m *machine) startProcess() {
 		OnCreated:        func() { m.isCreated = true },
 		OnFault:          recordFault,
 	}
-	for _, other := range c.machines {
-		config.Nodes = append(config.Nodes, other.id)
-	}
+	config.Nodes, config.Target = c.founders, m.target
 	config.Log, config.State = store.OpenGroup(0, config.RaftLoop, config.ApplyLoop)
 	m.replica = New(config)
 	m.application = &testApplication{machine: m, replica: m.replica, store: config.State, startIndex: c.history.lastIndex}

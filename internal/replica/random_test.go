@@ -234,7 +234,7 @@ func (f *faultInjector) damageMachine(m *machine) {
 			damagedCount++
 		}
 	}
-	if damagedCount > len(f.machines)/2 {
+	if damagedCount > len(f.founders)/2 {
 		return
 	}
 	switch choice := f.GetRandom().IntN(4); {

@@ -22,7 +22,7 @@ type loopKey struct {
 // stallApplyLoop blocks the apply loop of one replica, while its raft loop keeps running.
 func (s *simulation) stallApplyLoop(m *machine) bool {
 	partition := s.drawPartition()
-	if m.node == nil || !slices.Contains(s.cluster.GetReplicas(partition), m.id) {
+	if m.node == nil || !slices.Contains(s.getVoters(partition), m.id) {
 		return false
 	}
 	s.nemesis.loopToStall = loopKey{m.process, "apply-" + strconv.Itoa(int(partition))}

@@ -39,7 +39,8 @@ func (s *simulation) divergeReplica(m *machine) bool {
 			return other.damage != damageNone
 		})
 	}
-	if s.mode != ModeMinority || s.nemesis.onReceipt != nil {
+	// A move sends a snapshot, and can retire the replica before the fault is detected.
+	if s.mode != ModeMinority || s.nemesis.onReceipt != nil || s.areMovesEnabled() {
 		return false
 	}
 	if s.runUntil(2*maxFaultDuration, isHealthy); !isHealthy() || s.nemesis.onReceipt != nil {

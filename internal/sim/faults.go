@@ -35,6 +35,9 @@ var faults = []fault{
 	{"corruption_at_rest", (*simulation).corruptStoppedDisk},
 	{"corruption_at_run_time", (*simulation).corruptRunningDisk},
 	{"divergence", (*simulation).divergeReplica},
+	{"drain", (*simulation).drainNode},
+	{"replaced_node_returns", (*simulation).killUntilReplaced},
+	{"power_loss_during_move", (*simulation).cutPowerDuringMove},
 	{"slow_disk", (*simulation).slowDownDisk},
 	{"stuck_disk", (*simulation).blockDisk},
 	{"full_disk", (*simulation).fillDisk},
@@ -137,7 +140,7 @@ func (s *simulation) rollBackDisk(m *machine) bool {
 // rollBackDiskWithLaggingPeers commits on a bare majority, and then lets one of
 // its machines return with an old disk to a side that holds none of those commits.
 func (s *simulation) rollBackDiskWithLaggingPeers(m *machine) bool {
-	replicas := s.cluster.GetReplicas(s.drawPartition())
+	replicas := s.getVoters(s.drawPartition())
 	if m.damage != damageNone || m.isCorrupt || !slices.Contains(replicas, m.id) {
 		return false
 	}

@@ -90,6 +90,7 @@ func (s *simulation) createCluster() {
 	for range s.cluster.Placement.PartitionCount {
 		s.cluster.PartitionReplicas = append(s.cluster.PartitionReplicas, drawReplicas())
 	}
+	s.enableMoves(nodeCount > replicaCount)
 	s.placeEntities()
 	s.keys = audittest.NewKeys(s.cluster.ID)
 	s.createArchive()
@@ -242,7 +243,7 @@ func (m *machine) resumeProcess() {
 // updateDamage ends the damage once every replica has caught up.
 func (m *machine) updateDamage() {
 	isBehind := func(report node.ReplicaReport) bool { return !report.Status.CaughtUp || !report.Details.Complete }
-	if m.node != nil && !m.hasLatentCorruption && !slices.ContainsFunc(m.node.ListReplicas(), isBehind) {
+	if m.node != nil && !m.hasLatentCorruption && m.hostsAllItsVotes() && !slices.ContainsFunc(m.node.ListReplicas(), isBehind) {
 		m.damage = damageNone
 	}
 }

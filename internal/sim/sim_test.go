@@ -30,12 +30,7 @@ const (
 )
 
 // optionalSteps gives the reason why a step's count may be zero.
-var optionalSteps = map[string]string{
-	"control.move_started":             "no fault moves a replica yet",
-	"replica.replace_machine":          "no fault moves a replica yet",
-	"replica.retire":                   "no fault moves a replica yet",
-	"replica.learn_machines_from_peer": "no fault moves a replica yet",
-}
+var optionalSteps = map[string]string{}
 
 func TestSimulator(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -60,15 +61,14 @@ func (s *simulation) verifyPromises() {
 // verifyRoots compares the newest root, which covers every earlier position.
 func (s *simulation) verifyRoots(status *wire.PartitionStatus) {
 	request := &wire.Request{Group: status.Partition, Operation: &wire.Request_Root{Root: &wire.RootRequest{TreeSize: status.TreeSize}}}
-	for _, id := range s.cluster.PartitionReplicas[status.Partition] {
-		var root *wire.Root
-		s.waitUntil("a replica's root", func() bool {
-			root = s.waitForResponse(s.machines[id-1], request).GetRoot()
-			return root != nil
+	s.waitUntil("the root of each voter", func() bool {
+		return !slices.ContainsFunc(s.getVoters(group.ID(status.Partition)), func(id group.NodeID) bool {
+			root := s.waitForResponse(s.machines[id-1], request).GetRoot()
+			s.require(root == nil || bytes.Equal(root.AuditRoot, status.AuditRoot),
+				"P6: node %s has another root than the leader for partition %d at tree size %d", id, status.Partition, status.TreeSize)
+			return root == nil
 		})
-		s.require(bytes.Equal(root.AuditRoot, status.AuditRoot),
-			"P6: node %s has another root than the leader for partition %d at tree size %d", id, status.Partition, status.TreeSize)
-	}
+	})
 }
 
 // fetchProof asks the preferred leader. It returns nil if the tree is smaller than treeSize.

@@ -55,10 +55,10 @@ func (p *placer) countByZone(ids []uint32) map[string]int {
 // chooseNode returns the least loaded candidate outside excluded that keeps its
 // zone within the limit when it joins kept, or else the one that exceeds it least.
 // excess is the number of replicas by which its zone then exceeds the limit.
-func (p *placer) chooseNode(kept, excluded []uint32, replicaCount int, isEligible func(id uint32) bool) (chosen *wire.TopologyNode, excess int) {
+func (p *placer) chooseNode(kept, excluded []uint32, replicaCount int) (chosen *wire.TopologyNode, excess int) {
 	zoneCounts, limit := p.countByZone(kept), p.getZoneLimit(replicaCount)
 	for _, node := range p.candidates {
-		if slices.Contains(excluded, node.Id) || !isEligible(node.Id) {
+		if slices.Contains(excluded, node.Id) {
 			continue
 		}
 		nodeExcess := max(zoneCounts[node.Zone]+1-limit, 0)
@@ -105,9 +105,17 @@ func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount in
 			count = controlReplicaCount
 		}
 		for range count {
-			node, _ := p.chooseNode(placement.Target, placement.Target, count, acceptAnyNode)
+			node, _ := p.chooseNode(placement.Target, placement.Target, count)
 			placement.Target = append(placement.Target, node.Id)
 			p.replicaCounts[node.Id]++
+		}
+	}
+	// The greedy choice can leave the last groups only loaded nodes in the zones that they need.
+	corrector := &planner{placer: p, incomingCounts: map[uint32]int{}}
+	for index := 0; index < len(t.Groups); index++ {
+		clear(corrector.incomingCounts)
+		if corrector.planMove(index, &GroupReport{CurrentNodes: t.Groups[index].Target}, ReasonBalance) {
+			index = -1
 		}
 	}
 	// Leaders begin on the nodes with the fewest replicas, and spread over the zones.

@@ -78,6 +78,8 @@ type planner struct {
 	moveCount      int
 	incomingCounts map[uint32]int
 	silentCount    int
+	// minReplicaCount is at most the count of any candidate at the start of the round.
+	minReplicaCount int
 }
 
 // Plan updates t with the observed voters, begins the moves that are due and
@@ -88,6 +90,10 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 		p.followGroup(t, placement, observation.Groups[index])
 	}
 	p.placer = newPlacer(t, p.isAlive)
+	p.minReplicaCount = len(t.Groups)
+	for _, node := range p.candidates {
+		p.minReplicaCount = min(p.minReplicaCount, p.replicaCounts[node.Id])
+	}
 	activeCount := 0
 	for _, node := range t.Nodes {
 		hasReplicas := CountReplicas(t, node.Id) > 0
@@ -106,7 +112,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	for _, reason := range []Reason{ReasonDead, ReasonDrain, ReasonZone, ReasonBalance} {
 		for index := range t.Groups {
 			if p.moveCount < moveLimit && p.canMove(index) {
-				p.planMove(index, reason)
+				p.planMove(index, p.Groups[index], reason)
 			}
 		}
 	}
@@ -155,19 +161,19 @@ func (p *planner) canMove(index int) bool {
 }
 
 // planMove moves the first replica of the group for which reason holds and a destination exists.
-func (p *planner) planMove(index int, reason Reason) {
-	target, report := p.topology.Groups[index].Target, p.Groups[index]
+func (p *planner) planMove(index int, report *GroupReport, reason Reason) (hasMoved bool) {
+	target := p.topology.Groups[index].Target
 	isOptional := reason == ReasonZone || reason == ReasonBalance
 	if isOptional && (p.DisableBalancing || p.silentCount > 0 || len(report.CurrentNodes) < len(target)) {
-		return
+		return false
 	}
 	// The preferred leader is considered last.
 	for position, from := range slices.Backward(target) {
-		if !p.isDue(from, report, reason) {
+		if !p.isDue(from, target, report, reason) {
 			continue
 		}
 		kept := slices.Delete(slices.Clone(target), position, position+1)
-		to, excess := p.chooseNode(kept, target, len(target), acceptAnyNode)
+		to, excess := p.chooseNode(kept, target, len(target))
 		// A busy destination is awaited, because a worse one would have to be corrected later.
 		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
 			continue
@@ -178,26 +184,34 @@ func (p *planner) planMove(index int, reason Reason) {
 		p.incomingCounts[to.Id]++
 		p.moveCount++
 		p.Moves = append(p.Moves, Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
-		return
+		return true
 	}
+	return false
 }
 
-func (p *planner) isDue(id uint32, report *GroupReport, reason Reason) bool {
+func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason Reason) bool {
 	switch reason {
 	case ReasonDead:
 		// A node that only the control leader cannot hear keeps its replicas.
 		return !p.IsMassOutage && p.GetLiveness(id) == Dead && !slices.Contains(report.CurrentNodes, id)
 	case ReasonDrain:
 		return !isActive(FindNode(p.topology, id))
+	case ReasonZone:
+		return p.getZoneExcess(target, id) > 0
 	default:
-		return true
+		return p.replicaCounts[id] > p.minReplicaCount+1
 	}
+}
+
+// getZoneExcess returns the number of replicas by which the zone of id exceeds the limit in target.
+func (p *planner) getZoneExcess(target []uint32, id uint32) int {
+	return p.countByZone(target)[FindNode(p.topology, id).GetZone()] - p.getZoneLimit(len(target))
 }
 
 // isImprovement reports whether a move that nothing forces serves its reason. excess is that of the destination's zone.
 func (p *planner) isImprovement(target []uint32, from, to uint32, excess int, reason Reason) bool {
 	if reason == ReasonZone {
-		return p.countByZone(target)[FindNode(p.topology, from).GetZone()]-p.getZoneLimit(len(target)) > excess
+		return p.getZoneExcess(target, from) > excess
 	}
 	return excess == 0 && p.replicaCounts[from] > p.replicaCounts[to]+1
 }

@@ -20,10 +20,12 @@ const (
 // clusterBackend is the Backend of a real cluster.
 type clusterBackend struct {
 	client *client.Client
-	// topology is the status at creation; only its nodes and replica lists are used.
+	// topology is the status at creation; only its number of partitions is used.
 	topology *client.Status
 	// runningNodeURLs gives the URL of each node that answered when the roots of partition 0 were last read.
 	runningNodeURLs map[string]string
+	// placement is the status at that time, because replicas move.
+	placement *client.Status
 }
 
 // NewClusterRun prepares a run that sends through clusterClient.
@@ -96,9 +98,11 @@ func (b *clusterBackend) VerifyProof(ctx context.Context, receipt client.Receipt
 // ReadRoots implements Backend. It is not safe for concurrent use.
 func (b *clusterBackend) ReadRoots(ctx context.Context, partition int, treeSize uint64) (map[string]client.Hash, error) {
 	if b.runningNodeURLs == nil || (partition == 0 && treeSize == 0) {
-		b.findRunningNodes(ctx)
+		if err := b.findRunningNodes(ctx); err != nil {
+			return nil, err
+		}
 	}
-	replicas := slices.DeleteFunc(slices.Clone(b.topology.Partitions[partition].Replicas),
+	replicas := slices.DeleteFunc(slices.Clone(b.placement.Partitions[partition].Replicas),
 		func(node string) bool { return b.runningNodeURLs[node] == "" })
 	if treeSize == 0 {
 		for _, node := range replicas {
@@ -120,15 +124,19 @@ func (b *clusterBackend) ReadRoots(ctx context.Context, partition int, treeSize 
 	return roots, nil
 }
 
-func (b *clusterBackend) findRunningNodes(ctx context.Context) {
+func (b *clusterBackend) findRunningNodes(ctx context.Context) (err error) {
+	if b.placement, err = b.client.GetStatus(ctx); err != nil {
+		return fmt.Errorf("get the cluster's status: %w", err)
+	}
 	b.runningNodeURLs = map[string]string{}
-	for _, node := range b.topology.Nodes {
+	for _, node := range b.placement.Nodes {
 		nodeContext, cancel := context.WithTimeout(ctx, livenessTimeout)
 		if _, err := b.client.GetLocalStatus(nodeContext, node.URL); err == nil {
 			b.runningNodeURLs[node.ID] = node.URL
 		}
 		cancel()
 	}
+	return nil
 }
 
 func (b *clusterBackend) waitForRoot(ctx context.Context, node string, partition int, treeSize uint64) (client.Root, error) {
