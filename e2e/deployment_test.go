@@ -212,7 +212,8 @@ func runWithLostReply(t *testing.T, cluster *localcluster.Cluster, operation fun
 
 func TestAdminOperationsRunOnceAfterALostReply(t *testing.T) {
 	artifact := buildClaimsWithBonus(t, "11,bonus_count")
-	l := startPairLoad(t, localcluster.Options{PartitionCount: 2})
+	// A node can be drained only if the others suffice for a group.
+	l := startPairLoad(t, localcluster.Options{PartitionCount: 2, NodeCount: 6})
 	ctx, cluster, admin := t.Context(), l.cluster, l.cluster.Client
 	firstHash := l.listReceipts()[0].receipt.CodeHash
 	restartControlLeader := func() error {
@@ -252,6 +253,13 @@ func TestAdminOperationsRunOnceAfterALostReply(t *testing.T) {
 		require.Equal(t, actions[1] == client.EffectPause, status.Partitions[1].Outboxes[0].Paused)
 	}
 
+	lastNode := cluster.Nodes[len(cluster.Nodes)-1].Name
+	runWithLostReply(t, cluster, func(lossy *client.Client) error { return lossy.DrainNode(ctx, lastNode) },
+		func() error { return errors.Join(admin.ActivateNode(ctx, lastNode), restartControlLeader()) })
+	nodes, err := admin.ListNodes(ctx)
+	require.NoError(t, err)
+	require.Equal(t, client.NodeActive, nodes.Nodes[len(nodes.Nodes)-1].State)
+
 	listTokens := func() []client.Token {
 		tokens, err := admin.ListTokens(ctx)
 		require.NoError(t, err)
@@ -285,7 +293,7 @@ func TestAdminOperationsRunOnceAfterALostReply(t *testing.T) {
 	// These two have no operation ID: a repeat finds nothing to do.
 	epoch := l.listReceipts()[0].receipt.Epoch
 	for range 2 {
-		require.NoError(t, errors.Join(admin.ForceRecovery(ctx, cluster.Nodes[0].URL, "0"), admin.ConfirmClock(ctx, cluster.Nodes[0].URL)))
+		require.NoError(t, errors.Join(admin.ForceRecovery(ctx, l.getReplicas(0)[0].URL, "0"), admin.ConfirmClock(ctx, cluster.Nodes[0].URL)))
 		require.Equal(t, epoch, l.requireReceiptsOf(firstHash)[0].receipt.Epoch)
 	}
 	current, err := admin.GetProcess(ctx, cluster.Nodes[0].URL)

@@ -76,7 +76,7 @@ func (m *machine) applyData(entry group.Entry) error {
 		m.completeDeployment(change.Complete)
 	case *controlpb.Entry_Topology:
 		m.catalog.Topology = &wire.Topology{}
-		return m.catalog.Topology.UnmarshalVT(change.Topology)
+		return errors.Join(m.catalog.Topology.UnmarshalVT(change.Topology), m.recordNodeChanges(decoded.NodeChanges))
 	case *controlpb.Entry_Administration:
 		return m.applyAdministration(change.Administration)
 	default:

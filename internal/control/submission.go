@@ -70,7 +70,7 @@ func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
 		return
 	}
 	if change := request.GetChangeNode(); change != nil {
-		c.postRequest(respond, func(respond func(*wire.Response)) { c.queueNodeChange(change.Node, respond) })
+		c.postRequest(respond, func(respond func(*wire.Response)) { c.queueNodeChange(change, respond) })
 		return
 	}
 	deploy := request.GetDeploy()

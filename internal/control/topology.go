@@ -45,7 +45,7 @@ type GroupReport struct {
 
 // nodeChange is an operator's request that has not been answered.
 type nodeChange struct {
-	node    *wire.TopologyNode
+	*wire.NodeChange
 	respond func(*wire.Response)
 }
 
@@ -112,7 +112,10 @@ func (c *Control) advancePlacement() {
 	case len(p.queuedChanges) > 0:
 		next := current.CloneVT()
 		for _, change := range p.queuedChanges {
-			switch err := topology.ChangeNode(next, change.node); {
+			if c.handleRepeatedChange(change) {
+				continue
+			}
+			switch err := topology.ChangeNode(next, change.Node); {
 			case err == nil:
 				p.proposedChanges = append(p.proposedChanges, change)
 			case errors.Is(err, topology.ErrUnknownNode):
@@ -169,7 +172,7 @@ func (c *Control) planMoves(p *placementState) {
 
 func (c *Control) proposeTopology(next *wire.Topology) {
 	c.placement.isProposing = true
-	c.propose(&controlpb.Entry{Change: &controlpb.Entry_Topology{Topology: wire.Marshal(next)}})
+	c.propose(&controlpb.Entry{Change: &controlpb.Entry_Topology{Topology: wire.Marshal(next)}, NodeChanges: c.encodeProposedChanges()})
 }
 
 // finishTopologyProposal follows the application of a topology. A leader has
@@ -183,7 +186,7 @@ func (c *Control) finishTopologyProposal() {
 	}
 }
 
-func (c *Control) queueNodeChange(node *wire.TopologyNode, respond func(*wire.Response)) {
+func (c *Control) queueNodeChange(change *wire.NodeChange, respond func(*wire.Response)) {
 	if !c.status.Leading {
 		respond(wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage))
 		return
@@ -192,11 +195,11 @@ func (c *Control) queueNodeChange(node *wire.TopologyNode, respond func(*wire.Re
 		respond(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "the control group has not recorded the topology yet"))
 		return
 	}
-	if err := c.validateNode(node); err != nil {
+	if err := c.validateNode(change.Node); err != nil {
 		respond(wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err))
 		return
 	}
-	c.placement.queuedChanges = append(c.placement.queuedChanges, nodeChange{node, respond})
+	c.placement.queuedChanges = append(c.placement.queuedChanges, nodeChange{change, respond})
 	c.advancePlacement()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -76,7 +77,14 @@ func (s *Server) changeNode(r *http.Request, node *wire.TopologyNode) (any, *pro
 		return nil, newInvalidRequest("%v", err)
 	}
 	node.Id = uint32(id)
-	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_ChangeNode{ChangeNode: &wire.NodeChange{Node: node}}}
+	change, input := &wire.NodeChange{Node: node}, parameters{request: r}
+	if r.Header.Get(protocol.HeaderIdempotencyKey) != "" {
+		change.OperationId = input.getIdempotencyKey()
+	}
+	if input.failure != nil {
+		return nil, input.failure
+	}
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_ChangeNode{ChangeNode: change}}
 	if _, failure := s.execute(r.Context(), request, requestTimeout); failure != nil {
 		return nil, failure
 	}

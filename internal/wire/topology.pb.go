@@ -256,7 +256,9 @@ func (x *GroupPlacement) GetTarget() []uint32 {
 type NodeChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// url and zone are set only to add the node.
-	Node          *TopologyNode `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Node *TopologyNode `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// If set, a repeat does not undo a later change either.
+	OperationId   []byte `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,13 @@ func (x *NodeChange) GetNode() *TopologyNode {
 	return nil
 }
 
+func (x *NodeChange) GetOperationId() []byte {
+	if x != nil {
+		return x.OperationId
+	}
+	return nil
+}
+
 var File_internal_wire_topology_proto protoreflect.FileDescriptor
 
 const file_internal_wire_topology_proto_rawDesc = "" +
@@ -314,10 +323,11 @@ const file_internal_wire_topology_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\"D\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
-	"\x06target\x18\x02 \x03(\rR\x06target\":\n" +
+	"\x06target\x18\x02 \x03(\rR\x06target\"]\n" +
 	"\n" +
 	"NodeChange\x12,\n" +
-	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node*k\n" +
+	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node\x12!\n" +
+	"\foperation_id\x18\x02 \x01(\fR\voperationId*k\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +

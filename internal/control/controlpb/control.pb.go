@@ -31,7 +31,9 @@ type Entry struct {
 	//	*Entry_Complete
 	//	*Entry_Topology
 	//	*Entry_Administration
-	Change        isEntry_Change `protobuf_oneof:"change"`
+	Change isEntry_Change `protobuf_oneof:"change"`
+	// With topology: the encoded NodeChanges with an operation ID that it includes.
+	NodeChanges   [][]byte `protobuf:"bytes,30,rep,name=node_changes,json=nodeChanges,proto3" json:"node_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *Entry) GetAdministration() []byte {
 		if x, ok := x.Change.(*Entry_Administration); ok {
 			return x.Administration
 		}
+	}
+	return nil
+}
+
+func (x *Entry) GetNodeChanges() [][]byte {
+	if x != nil {
+		return x.NodeChanges
 	}
 	return nil
 }
@@ -406,14 +415,15 @@ var File_internal_control_controlpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xdb\x01\n" +
+	"(internal/control/controlpb/control.proto\x12\x12quorate.control.v1\"\xfe\x01\n" +
 	"\x05Entry\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\x05begin\x18\x02 \x01(\v2#.quorate.control.v1.BeginDeploymentH\x00R\x05begin\x12\x1c\n" +
 	"\bcomplete\x18\x03 \x01(\fH\x00R\bcomplete\x12\x1c\n" +
 	"\btopology\x18\n" +
 	" \x01(\fH\x00R\btopology\x12(\n" +
-	"\x0eadministration\x18\x14 \x01(\fH\x00R\x0eadministrationB\b\n" +
+	"\x0eadministration\x18\x14 \x01(\fH\x00R\x0eadministration\x12!\n" +
+	"\fnode_changes\x18\x1e \x03(\fR\vnodeChangesB\b\n" +
 	"\x06change\"\x7f\n" +
 	"\x0fBeginDeployment\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x18\n" +
