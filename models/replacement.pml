@@ -37,7 +37,7 @@
 #define COMPLETE 2
 
 byte logs[MACHINE_COUNT];
-bool isRetired[MACHINE_COUNT];
+bool isRetired[MACHINE_COUNT], isAborted;
 byte lastIndex, commitIndex;
 /* The parameters of one step; 0 between steps. */
 byte selected, configuration, faultCount, bestLog, answers[MACHINE_COUNT];
@@ -82,7 +82,7 @@ inline checkColdStart() {
   select(configuration : 0 .. MAX(COMMITTED_CONFIGURATION(commitIndex), APPENDED_CONFIGURATION(lastIndex)));
   for (selected : FIRST_SET .. (configuration + 1) / 2 + VOTER_COUNT - 1) {
     if
-    :: REFUSES(selected)
+    :: REFUSES(selected) -> isAborted = true /* handleReport. A refusal that is lost counts as silence. */
     :: !REFUSES(selected) ->
        answers[selected] = (isRetired[selected] || selected >= VOTER_COUNT && logs[selected] == 0 -> INCOMPLETE : COMPLETE);
        bestLog = MAX(bestLog, logs[selected])
@@ -94,7 +94,7 @@ inline checkColdStart() {
   }
   selected = 0;
   d_step {
-    isSatisfied = true;
+    isSatisfied = !isAborted;
     requireQuorum(FIRST_SET);
     requireQuorum((configuration + 1) / 2);
     isEntryLost = isSatisfied && bestLog < commitIndex;
@@ -129,7 +129,7 @@ active proctype runGroup() {
        fi
     :: checkColdStart()
     fi;
-    selected = 0; configuration = 0; faultCount = 0; bestLog = 0
+    selected = 0; configuration = 0; faultCount = 0; bestLog = 0; isAborted = false
   }
   od
 }

@@ -107,7 +107,10 @@ func (m *machine) startProcess() {
 		OnCreated:        func() { m.isCreated = true },
 		OnFault:          recordFault,
 	}
-	config.Nodes, config.Target = c.founders, m.target
+	// Like a node that was added later, a spare does not know the founders.
+	if config.Target = m.target; slices.Contains(c.founders, m.id) {
+		config.Nodes = c.founders
+	}
 	config.Log, config.State = store.OpenGroup(0, config.RaftLoop, config.ApplyLoop)
 	m.replica = New(config)
 	m.application = &testApplication{machine: m, replica: m.replica, store: config.State, startIndex: c.history.lastIndex}

@@ -130,6 +130,7 @@ func (r *Replica) tickLeader(m *member) {
 			currentNodes = append(currentNodes, peer.node)
 		}
 		r.tickUpload(m, peer, isCurrent)
+		r.inviteMachine(m, peer.node)
 	}
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
 		l.currentNodes = append([]group.NodeID(nil), currentNodes...)

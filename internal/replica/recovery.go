@@ -171,7 +171,7 @@ func (r *Replica) handlePrepare(envelope *replicapb.Envelope) {
 	r.learnFromPeer(envelope.Prepare.Known)
 	if envelope.To != r.raftID || r.hasLeader() || r.isReplacingState ||
 		getRound(ballot) <= getRound(r.getHighestBallot()) || !hasSameMachines(envelope.Prepare.Known, r.metadata.Configuration) {
-		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{Report: &replicapb.Report{Ballot: ballot}})
+		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{Report: &replicapb.Report{Ballot: ballot, Known: r.metadata.Configuration}})
 		return
 	}
 	stepFreeze.Record()

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
@@ -39,6 +40,13 @@ func (r *Replica) updatePeers(m *member) {
 		}
 	}
 	l.peers = peers
+}
+
+// inviteMachine tells a machine of the target whom to ask for admission.
+func (r *Replica) inviteMachine(m *member, node group.NodeID) {
+	if !hasMachine(m.configuration, node) {
+		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Known: r.metadata.Configuration}})
+	}
 }
 
 // planReplacement removes a learner whose machine has left the target, or

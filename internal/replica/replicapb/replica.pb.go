@@ -1290,7 +1290,9 @@ type Report struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ballot uint64                 `protobuf:"fixed64,1,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	// Unset if the replica refuses.
-	Inventory     *Inventory `protobuf:"bytes,2,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	Inventory *Inventory `protobuf:"bytes,2,opt,name=inventory,proto3" json:"inventory,omitempty"`
+	// With a refusal, the sender's Metadata.configuration. A later one ends the attempt.
+	Known         *Configuration `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1335,6 +1337,13 @@ func (x *Report) GetBallot() uint64 {
 func (x *Report) GetInventory() *Inventory {
 	if x != nil {
 		return x.Inventory
+	}
+	return nil
+}
+
+func (x *Report) GetKnown() *Configuration {
+	if x != nil {
+		return x.Known
 	}
 	return nil
 }
@@ -1657,10 +1666,11 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\"Z\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x127\n" +
-	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"]\n" +
+	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x96\x01\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x12;\n" +
-	"\tinventory\x18\x02 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\"!\n" +
+	"\tinventory\x18\x02 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\x127\n" +
+	"\x05known\x18\x03 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"!\n" +
 	"\aConfirm\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\"&\n" +
 	"\fConfirmation\x12\x16\n" +
@@ -1736,13 +1746,14 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	4,  // 23: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
 	4,  // 24: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
 	14, // 25: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	4,  // 26: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 27: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	4,  // 26: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	4,  // 27: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 28: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
