@@ -27,6 +27,17 @@ func (m *machine) findReplica(partition group.ID) (node.ReplicaReport, bool) {
 	return node.ReplicaReport{}, false
 }
 
+// haveEqualAppliedIndexes reports whether all replicas of partition have the same applied index, so that none needs a snapshot.
+func (s *simulation) haveEqualAppliedIndexes(partition group.ID) bool {
+	var indexes []uint64
+	for _, m := range s.machines {
+		if report, isHosted := m.findReplica(partition); isHosted {
+			indexes = append(indexes, report.Details.AppliedIndex)
+		}
+	}
+	return len(slices.Compact(indexes)) == 1
+}
+
 // divergeReplica corrupts the rows of one entry on one replica, and waits for
 // its rebuild. Other faults pause meanwhile: a snapshot
 // from that replica would spread the fault, which the fault model counts twice.
@@ -34,7 +45,7 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	// The entities of family 0 are on this partition, so the workload writes to it.
 	partition := s.cluster.Placement.NamedGroups[member(0).getID()]
 	isHealthy := func() bool {
-		return s.nemesis.activeCount == 0 && s.areAllReady() && !slices.ContainsFunc(s.machines, func(other *machine) bool {
+		return s.nemesis.activeCount == 0 && s.areAllReady() && s.haveEqualAppliedIndexes(partition) && !slices.ContainsFunc(s.machines, func(other *machine) bool {
 			other.updateDamage()
 			return other.damage != damageNone
 		})
