@@ -2,7 +2,7 @@
 
 ## Problem
 
-Entries, leaves and tree nodes were rows in Pebble for good: 190 bytes of leaf and about 250 of entry for
+Entries, leaves and tree nodes were rows in Pebble for good: 190 bytes of leaf and the request for
 each command, on five replicas, rewritten by every compaction. 10 million leaves alone are 1.9 GB a replica.
 They had to move to object storage without a moment in which a proof fails or a single disk has the only copy,
 for about 1 to 2 µs of CPU a claim and replica.
