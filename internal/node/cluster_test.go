@@ -55,23 +55,30 @@ type testCluster struct {
 	scheduler *simloop.Scheduler
 	config    *config.Cluster
 	// machines is indexed by node ID.
-	machines [6]*machine
+	machines []*machine
 	// isDropped, if set, selects messages to lose.
 	isDropped func(to group.NodeID, message network.Message) bool
+	// observeMessage, if set, sees each message that is not lost.
+	observeMessage func(from, to group.NodeID, message network.Message)
 }
 
 func startCluster(t *testing.T, seed uint64) *testCluster {
-	c := &testCluster{t: t, scheduler: simloop.NewScheduler(seed), config: &config.Cluster{
+	return startConfiguredCluster(t, seed, &config.Cluster{
+		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
 		ID:                "test",
 		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0}},
 		PartitionReplicas: [][]group.NodeID{{1, 2, 3}, {4, 2, 3}},
 		DisableBalancing:  true,
 		ControlReplicas:   []group.NodeID{5, 1, 2},
 		DedupRetention:    config.Duration(time.Hour),
-	}}
-	for id := group.NodeID(1); id <= 5; id++ {
-		c.config.Nodes = append(c.config.Nodes, config.Peer{ID: id})
-		c.machines[id] = &machine{cluster: c, id: id, disk: simdisk.New(c.scheduler)}
+	})
+}
+
+// startConfiguredCluster requires node IDs from 1 without gaps.
+func startConfiguredCluster(t *testing.T, seed uint64, cluster *config.Cluster) *testCluster {
+	c := &testCluster{t: t, scheduler: simloop.NewScheduler(seed), config: cluster, machines: []*machine{nil}}
+	for _, peer := range cluster.Nodes {
+		c.machines = append(c.machines, &machine{cluster: c, id: peer.ID, disk: simdisk.New(c.scheduler)})
 	}
 	for _, m := range c.machines[1:] {
 		m.startProcess()
@@ -107,6 +114,9 @@ func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message)
 	c := m.cluster
 	if to != m.id && !m.isConnected || c.isDropped != nil && c.isDropped(to, message) {
 		return true
+	}
+	if c.observeMessage != nil {
+		c.observeMessage(m.id, to, message)
 	}
 	c.scheduler.Schedule(time.Millisecond, func() {
 		if destination := c.machines[to]; destination.isConnected || to == m.id {
