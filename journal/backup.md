@@ -27,7 +27,7 @@ groups on one machine. If that becomes the limit, the third option is the way ou
 - **A backup's entries always precede the archive's.** After an earlier restore from the same backup, the archive's
   newest epoch can begin inside them. The restore now drops the entries that the archive's lineage has discarded.
 - **An empty archive is the wrong archive.** The simulator lost a cluster 1.9 s after its creation, before a partition's
-  first segment. It is now an error only if the backup says that something was archived.
+  first segment. It is now an error only if the backup says that something was archived, or if every partition's archive is empty.
 - **New credentials shut the old cluster out.** They protect the new one. The old nodes can still cold-start among
   themselves, accept commands, and put a newer epoch in the shared archive. Hence the marker in the archive.
 - **A passing roll-forward check has rolled forward.** The first run of `quorate check --faults restore` passed with an
@@ -45,4 +45,6 @@ Each in 40 seeds of the mode `restore`, from seed 1,000:
 | Each partition is sealed right after its own snapshot | 20 |
 | Later deployments are not added to the catalog | 0 at first; 5 with a check of the catalog |
 | No wait for an acknowledgement's sender | 1 |
-| No reconciliation | 0: the simulator's clients never resubmit under a new ID. `quorate check` does. |
+| No reconciliation | 0: the simulator's clients never resubmit under a new ID. `quorate check --faults restore` does, and found a claim paid twice. |
+
+Without a planted bug, 300 seeds from 5,000, all forced to this mode, passed.
