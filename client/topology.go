@@ -69,15 +69,20 @@ func (c *Client) getTopology(ctx context.Context) (*topology, error) {
 	return c.topology.Load(), err
 }
 
-// refreshTopology returns once a description that was requested after this call is loaded.
-func (c *Client) refreshTopology(ctx context.Context) *Error {
+// startRefresh returns the refresh that has yet to begin, or nil if the client is closed.
+func (c *Client) startRefresh() *refresh {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.nextRefresh == nil && c.lifetime.Err() == nil {
 		c.nextRefresh = &refresh{done: make(chan struct{})}
 		c.goroutines.Go(c.runRefresh)
 	}
-	joined := c.nextRefresh
-	c.mutex.Unlock()
+	return c.nextRefresh
+}
+
+// refreshTopology returns once a description that was requested after this call is loaded.
+func (c *Client) refreshTopology(ctx context.Context) *Error {
+	joined := c.startRefresh()
 	if joined == nil {
 		return newError(CodeUnavailable, "%v", ErrClosed)
 	}
@@ -267,5 +272,18 @@ func (c *Client) runMonitor() {
 			}
 		}
 		c.clock.updateOffset()
+		if tickCount%int(time.Second/monitorInterval) == 0 && !c.config.DisableDirectRouting && c.topology.Load().hasUnknownLeader() {
+			c.startRefresh()
+		}
 	}
+}
+
+// hasUnknownLeader reports whether a node that was added after t was loaded leads a partition. t may be nil.
+func (t *topology) hasUnknownLeader() bool {
+	for index := 0; t != nil && index < len(t.leaders); index++ {
+		if leader := t.leaders[index].Load(); leader != 0 && t.nodesByID[leader] == nil {
+			return true
+		}
+	}
+	return false
 }

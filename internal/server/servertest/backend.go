@@ -77,7 +77,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		description.PlacementGroups[name] = uint32(partition)
 	}
 	var replicas []uint32
-	for index, node := range n.cluster.Nodes {
+	for index, node := range n.cluster.Nodes[:len(n.cluster.Nodes)-int(n.cluster.UnlistedCount.Load())] {
 		replicas = append(replicas, uint32(index+1))
 		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: uint32(index + 1), Url: node.URL})
 	}

@@ -36,6 +36,8 @@ type Cluster struct {
 	Nodes []*Node
 	// Leaders holds each partition's leader: an index into Nodes, plus 1.
 	Leaders [PartitionCount]atomic.Uint32
+	// UnlistedCount is how many of the last Nodes are omitted from descriptions, as before they were added.
+	UnlistedCount atomic.Int32
 	// Catalog is the control group's.
 	Catalog atomic.Pointer[catalog.Catalog]
 
