@@ -5,6 +5,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -75,10 +76,11 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 	c.runClusterCommand(0, "remove", "n1")
 	require.Contains(t, c.runClusterCommand(1, "activate", "n1").stderr, "n1 was removed")
 	waitUntil(t, func() error {
-		if log, err := os.ReadFile(c.Nodes[0].LogPath); err != nil || !strings.Contains(string(log), "the node has been removed") {
-			return fmt.Errorf("n1 has not been refused (error: %v)", err)
+		log, err := os.ReadFile(c.Nodes[0].LogPath)
+		if err == nil && !strings.Contains(string(log), "the node has been removed") {
+			return errors.New("no peer has refused n1")
 		}
-		return nil
+		return err
 	})
 	c.Nodes[0].Kill()
 	c.waitUntilHealed("an addition and a removal", 2, "n1")
@@ -159,8 +161,11 @@ func (c *healingCluster) waitUntilHealed(event string, zoneLimit int, excluded .
 			return err
 		}
 		status, err := c.Client.GetStatus(c.t.Context())
-		if err != nil || len(list.Moves) > 0 {
-			return fmt.Errorf("after %s: moves %v, error %v", event, list.Moves, err)
+		if err != nil {
+			return err
+		}
+		if len(list.Moves) > 0 {
+			return fmt.Errorf("after %s: moves %v", event, list.Moves)
 		}
 		zones, groups := map[string]string{}, [][]string{status.Control.Replicas}
 		minCount, maxCount := len(status.Partitions), 0
