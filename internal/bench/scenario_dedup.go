@@ -150,19 +150,29 @@ func (h *Harness) retryProbes(ctx context.Context, summary *dedupSummary, end ti
 	for index := 0; err == nil && time.Now().Before(end); index, err = index+1, sleepFor(ctx, probeInterval) {
 		added := probe{stampTime: time.Now(), command: client.Command{ID: h.Client.NewCommandID(), Module: workload.ModuleName, Name: "register_provider"}}
 		added.command.Request = map[string]string{"provider_id": "probe-" + added.command.ID.String(), "bank_account": "ACCT-0"}
-		result, err := h.Client.Submit(ctx, added.command)
+		result, err := h.submitUntilFinal(ctx, added.command)
 		if err != nil {
 			return fmt.Errorf("submit probe %d: %w", index, err)
 		}
 		added.receipt = result.Receipt
 		probes = append(probes, added)
 		retried := probes[random.IntN(len(probes))]
-		result, err = h.Client.Submit(ctx, retried.command)
+		result, err = h.submitUntilFinal(ctx, retried.command)
 		if err := summary.checkRetry(retried.receipt, time.Since(retried.stampTime), result, err); err != nil {
 			return err
 		}
 	}
 	return err
+}
+
+// submitUntilFinal repeats command as the workload does, because a refusal under overload says nothing about dedup.
+func (h *Harness) submitUntilFinal(ctx context.Context, command client.Command) (*client.Result, error) {
+	for {
+		result, err := h.Client.Submit(ctx, command)
+		if !client.GetCode(err).IsRetryable() || sleepFor(ctx, probeInterval) != nil {
+			return result, err
+		}
+	}
 }
 
 // checkRetry accepts the first receipt at any age, and too_old only past the retention.
