@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/bench"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/workload"
 )
 
@@ -34,8 +35,7 @@ type benchCommand struct {
 
 	Scenario scenarioFlags `embed:"" group:"Scenario"`
 
-	Cluster   string    `placeholder:"FILE" group:"Existing cluster" help:"The cluster.json of a running cluster. Without it, a temporary cluster is started."`
-	CallLog   string    `placeholder:"FILE" group:"Existing cluster" help:"The gateway stub's call log, if cluster.json does not name it."`
+	existingClusterFlags
 	Size      sizeFlags `embed:"" group:"Temporary cluster"`
 	NodeCPUs  string    `name:"node-cpus" placeholder:"LIST" group:"Temporary cluster" help:"Pin the nodes to these CPUs, such as 0-11 or 0,2,4 (Linux)."`
 	DataDir   string    `placeholder:"DIR" group:"Temporary cluster" help:"Keep the cluster's files and logs in this directory."`
@@ -46,7 +46,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",backup,deployment,failover,overload,interference,outage,stranded,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, outage, stranded or dedup. --rate then defaults to 25000."`
+	Scenario       string        `enum:",backup,deployment,failover,overload,interference,outage,stranded,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, outage, stranded, timeline or dedup. --rate then defaults to 25000."`
 	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
@@ -57,6 +57,9 @@ type scenarioFlags struct {
 	GatewayRate    int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
 	GatewayLatency time.Duration `default:"200ms" help:"outage: duration of a gateway call."`
 	KillInterval   time.Duration `default:"5s" help:"outage: time between two kills of a leader."`
+	Rates          []int         `placeholder:"N" help:"timeline: rates to offer in turn, instead of --rate."`
+	Interval       time.Duration `default:"1s" help:"timeline: length of each reported interval."`
+	StartAt        time.Time     `placeholder:"TIME" help:"timeline: when the load starts (RFC 3339), so that several generators run together."`
 	LiveIDs        int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
 }
 
@@ -78,6 +81,11 @@ func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) erro
 		}.Configure(options)
 	case "stranded":
 		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)
+	case "timeline":
+		if len(f.Rates) == 0 {
+			f.Rates = []int{rate}
+		}
+		return bench.Timeline{Rates: f.Rates, Interval: f.Interval, StartTime: f.StartAt}.Configure(options)
 	case "backup":
 		return bench.Backup{Rate: rate}.Configure(options)
 	case "dedup":
@@ -159,15 +167,27 @@ func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling || c.TLS {
 		return newUsageError("--cluster cannot be combined with the flags of a temporary cluster")
 	}
-	if options.ClusterFile, err = client.LoadClusterFile(c.Cluster); err != nil {
-		return err
+	options.ClusterFile, err = c.loadClusterFile()
+	return err
+}
+
+// existingClusterFlags select a running cluster whose gateway is the stub.
+type existingClusterFlags struct {
+	Cluster string `placeholder:"FILE" group:"Existing cluster" help:"The cluster.json of a running cluster. Without it, a temporary cluster is started."`
+	CallLog string `placeholder:"FILE" group:"Existing cluster" help:"The gateway stub's call log, if cluster.json does not name it: a path, or http://HOST:PORT/calls."`
+}
+
+func (f *existingClusterFlags) loadClusterFile() (*client.ClusterFile, error) {
+	file, err := client.LoadClusterFile(f.Cluster)
+	if err != nil {
+		return nil, err
 	}
-	gateway := &options.ClusterFile.Gateway
-	gateway.CallLog = cmp.Or(c.CallLog, gateway.CallLog)
-	if _, err := os.Stat(gateway.CallLog); err != nil {
-		return fmt.Errorf("checking the payouts requires the gateway stub's call log; set --call-log: %w", err)
+	file.Gateway.CallLog = cmp.Or(f.CallLog, file.Gateway.CallLog)
+	callLog, err := gatewaystub.OpenCallLog(file.Gateway.CallLog)
+	if err != nil {
+		return nil, fmt.Errorf("checking the payouts requires the gateway stub's call log; set --call-log: %w", err)
 	}
-	return nil
+	return file, callLog.Close()
 }
 
 // parseCPUList parses the list format of taskset, such as "0-3,8".

@@ -18,13 +18,14 @@ const historyFileName = "history.jsonl.gz"
 type checkCommand struct {
 	Duration       time.Duration `default:"60s" help:"Least time under load. The load also lasts until each fault has run once."`
 	Rate           int           `default:"1000" help:"Operations a second."`
-	Faults         []string      `default:"all" help:"all, none, or a list of: ${fault_names}."`
+	Faults         []string      `default:"all" help:"all, none, or a list of: ${fault_names}. None with --cluster."`
 	FaultDuration  time.Duration `default:"3s" help:"Longest time for which a fault is held."`
 	RefusalTimeout time.Duration `default:"2s" help:"Time within which a minority must answer a write."`
 	DedupRetention time.Duration `placeholder:"DURATION" help:"The cluster's dedup retention. By default it outlasts the run."`
 	DataDirectory  string        `name:"data-dir" placeholder:"DIR" help:"Empty directory that keeps the history, logs and data. By default a temporary one, which is kept only if a check fails."`
 	History        string        `placeholder:"FILE" help:"Check this saved history instead of running a cluster."`
 	seedFlag
+	existingClusterFlags
 }
 
 func getCheckVariables() map[string]string {
@@ -41,6 +42,11 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 		return checkHistory(history)
 	}
 	options := c.buildOptions()
+	if c.Cluster != "" {
+		if options.ClusterFile, err = c.loadClusterFile(); err != nil {
+			return err
+		}
+	}
 	if err := options.Validate(); err != nil {
 		return exitError{err, exitUsage}
 	}
@@ -70,10 +76,11 @@ func (c *checkCommand) buildOptions() checker.Options {
 		Seed: c.chooseSeed(), Duration: c.Duration, Rate: c.Rate, Faults: c.Faults, FaultDuration: c.FaultDuration,
 		RefusalTimeout: c.RefusalTimeout, DedupRetention: c.DedupRetention, Directory: c.DataDirectory, Output: os.Stdout,
 	}
-	if slices.Equal(c.Faults, []string{"all"}) {
-		options.Faults = checker.GetFaultNames()
-	} else if slices.Equal(c.Faults, []string{"none"}) {
+	isDefault := slices.Equal(c.Faults, []string{"all"})
+	if slices.Equal(c.Faults, []string{"none"}) || isDefault && c.Cluster != "" {
 		options.Faults = nil
+	} else if isDefault {
+		options.Faults = checker.GetFaultNames()
 	}
 	return options
 }

@@ -102,8 +102,8 @@ func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
 	if err := h.setUpWorkload(ctx); err != nil {
 		return nil, err
 	}
-	if h.options.PayoutsPaused {
-		// An existing cluster must not be left paused.
+	if h.options.PayoutsPaused && !result.Environment.isDeliveryPaused {
+		// An existing cluster must not be left paused, unless it was paused before.
 		defer func() { err = errors.Join(err, h.resumePayouts(ctx)) }()
 		if err := h.operateEffects(ctx, client.EffectPause); err != nil {
 			return nil, err

@@ -10,7 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
 const (
@@ -34,6 +38,9 @@ type Environment struct {
 	Fsync Latency `json:"fsync"`
 	// RoundTrip is the time of GET /healthz on an open connection.
 	RoundTrip Latency `json:"round_trip"`
+
+	// isDeliveryPaused is set if every partition's payouts were paused before the run.
+	isDeliveryPaused bool
 }
 
 func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
@@ -50,6 +57,11 @@ func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
 		PartitionCount:    len(status.Partitions),
 		ReplicaCount:      len(status.Partitions[0].Replicas),
 	}
+	environment.isDeliveryPaused = !slices.ContainsFunc(status.Partitions, func(partition client.PartitionStatus) bool {
+		return !slices.ContainsFunc(partition.Outboxes, func(outbox client.Outbox) bool {
+			return outbox.Gateway == localcluster.DefaultGatewayName && outbox.Paused
+		})
+	})
 	if environment.Fsync, err = measureFsync(filepath.Dir(h.ClusterFile.Nodes[0].DataDirectory)); err != nil {
 		h.options.ReportProgress("Cannot measure the fsync time: " + err.Error())
 	}

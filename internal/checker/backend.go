@@ -26,11 +26,12 @@ type recordingBackend struct {
 	// routingClient sends to leaders, and nodeClients[i] only to node i.
 	routingClient *client.Client
 	nodeClients   []*client.Client
+	// replicas holds the nodes of each partition. It changes only while no load runs.
+	replicas [][]*localcluster.Node
 }
 
 // connect creates the clients. Call close even if it fails.
-func (b *recordingBackend) connect(ctx context.Context) (err error) {
-	config := b.cluster.GetClusterFile().GetConfig()
+func (b *recordingBackend) connect(ctx context.Context, config client.Config) (err error) {
 	config.DisableRetries = true
 	if b.routingClient, err = client.New(config); err != nil {
 		return err
@@ -46,6 +47,31 @@ func (b *recordingBackend) connect(ctx context.Context) (err error) {
 		err = errors.Join(err, nodeClient.Connect(ctx))
 	}
 	return err
+}
+
+func (b *recordingBackend) readReplicas(ctx context.Context) error {
+	status, err := b.cluster.Client.GetStatus(ctx)
+	if err != nil {
+		return fmt.Errorf("get the cluster's status: %w", err)
+	}
+	b.replicas = make([][]*localcluster.Node, len(status.Partitions))
+	for index, partition := range status.Partitions {
+		if len(partition.Replicas) == 0 {
+			return fmt.Errorf("the status lists no replica of partition %d: %s", index, partition.Error)
+		}
+		for _, name := range partition.Replicas {
+			node := b.cluster.GetNode(name)
+			if node == nil {
+				return fmt.Errorf("partition %d has a replica on %s, which the cluster file does not list", index, name)
+			}
+			b.replicas[index] = append(b.replicas[index], node)
+		}
+	}
+	return nil
+}
+
+func (b *recordingBackend) drawReplica(partition int) *localcluster.Node {
+	return b.replicas[partition][rand.IntN(len(b.replicas[partition]))]
 }
 
 func (b *recordingBackend) close() {
@@ -109,10 +135,10 @@ func (b *recordingBackend) VerifyProof(ctx context.Context, receipt client.Recei
 	return nil
 }
 
-// ReadRoots implements workload.Backend. Every node must answer.
+// ReadRoots implements workload.Backend. Every replica must answer.
 func (b *recordingBackend) ReadRoots(ctx context.Context, partition int, treeSize uint64) (map[string]client.Hash, error) {
 	roots, greatestSize := map[string]client.Hash{}, treeSize
-	for _, node := range b.cluster.Nodes {
+	for _, node := range b.replicas[partition] {
 		record := &RootRecord{Node: node.Name, Partition: partition}
 		err := retryUntilRecovered(ctx, func() (err error) {
 			record.Root, err = b.cluster.Client.GetRoot(ctx, node.URL, partition, treeSize)

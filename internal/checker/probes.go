@@ -43,8 +43,9 @@ func (r *registerLoad) waitForCommits(ctx context.Context, node *localcluster.No
 // sampleRoots records the latest root of random replicas while commits continue.
 func (r *runner) sampleRoots(ctx context.Context) {
 	for sleepFor(ctx, rootSampleInterval) {
-		node := r.registers.drawNode()
-		record := &RootRecord{Node: node.Name, Partition: rand.IntN(r.cluster.PartitionCount), IsUnderLoad: true}
+		partition := rand.IntN(r.cluster.PartitionCount)
+		node := r.backend.drawReplica(partition)
+		record := &RootRecord{Node: node.Name, Partition: partition, IsUnderLoad: true}
 		requestContext, cancel := context.WithTimeout(ctx, shortTimeout)
 		var err error
 		if record.Root, err = r.cluster.Client.GetRoot(requestContext, node.URL, record.Partition, 0); err == nil && record.TreeSize != 0 {
@@ -61,7 +62,7 @@ func (r *runner) confirmSampledRoots(ctx context.Context) error {
 			continue
 		}
 		var root client.Root
-		node := r.registers.drawNode()
+		node := r.backend.drawReplica(sampled.Partition)
 		if err := retryUntilRecovered(ctx, func() (err error) {
 			root, err = r.cluster.Client.GetRoot(ctx, node.URL, sampled.Partition, sampled.TreeSize)
 			return err

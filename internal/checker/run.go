@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -56,6 +56,8 @@ type Options struct {
 	DedupRetention time.Duration
 	// Directory receives the cluster's files. It must be empty.
 	Directory string
+	// ClusterFile, if set, names a running cluster with the claims module, whose faults come from another tool.
+	ClusterFile *client.ClusterFile
 	// Executable is the quorate binary. The default is the running program.
 	Executable string
 	// Output receives progress lines, from several goroutines.
@@ -79,6 +81,9 @@ func (o *Options) Validate() error {
 	if operationCount := float64(o.Rate) * o.Duration.Seconds(); operationCount > MaxOperationCount {
 		return fmt.Errorf("rate times duration is %.0f operations, expected at most %d", operationCount, MaxOperationCount)
 	}
+	if o.ClusterFile != nil && len(o.Faults) > 0 {
+		return fmt.Errorf("faults are %v, expected none for an existing cluster", o.Faults)
+	}
 	for _, name := range o.Faults {
 		if !slices.Contains(GetFaultNames(), name) {
 			return fmt.Errorf("fault is %q, expected one of %v", name, GetFaultNames())
@@ -89,6 +94,8 @@ func (o *Options) Validate() error {
 
 type runner struct {
 	Options
+	// isAttached is set if the run did not start its cluster.
+	isAttached  bool
 	outputMutex sync.Mutex
 	recorder    *recorder
 	network     localcluster.Network
@@ -112,7 +119,7 @@ func Run(ctx context.Context, options Options) (*History, error) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	r := &runner{Options: options, recorder: &recorder{}}
+	r := &runner{Options: options, isAttached: options.ClusterFile != nil, recorder: &recorder{}}
 	defer r.close()
 	if err := r.setUp(ctx, cancel); err != nil {
 		return nil, err
@@ -140,7 +147,7 @@ func (r *runner) addFinding(check, message string) {
 	appendRecord(r.recorder, &r.recorder.history.Findings, &Violation{Check: check, Message: message})
 }
 
-func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err error) {
+func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error)) (err error) {
 	r.printLine("Starting %d nodes and the gateway stub (seed %d)", localcluster.DefaultNodeCount, r.Seed)
 	gateway := config.Gateway{RequestTimeout: config.Duration(gatewayTimeout)}
 	if slices.Contains(r.Faults, faultGatewayForget) {
@@ -160,28 +167,47 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 	if err := errors.Join(err, r.network.GetError()); err != nil {
 		return err
 	}
-	if err := r.cluster.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": time.Duration(gateway.KeyRetention).Milliseconds()}); err != nil {
+	r.ClusterFile = r.cluster.GetClusterFile()
+	return r.cluster.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": time.Duration(gateway.KeyRetention).Milliseconds()})
+}
+
+func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err error) {
+	if r.isAttached {
+		r.cluster, err = localcluster.Attach(ctx, r.ClusterFile)
+	} else {
+		err = r.startCluster(ctx, onUnexpectedExit)
+	}
+	if err != nil {
 		return err
 	}
-	trustRoot, err := os.ReadFile(r.cluster.GetClusterFile().TrustRoot)
+	trustRoot, err := os.ReadFile(r.ClusterFile.TrustRoot)
 	if err != nil {
 		return err
 	}
 	r.recorder.history.Header = Header{
 		FormatVersion: historyFormatVersion, Seed: r.Seed, StartTime: time.Now(), TrustRoot: string(trustRoot),
-		ReplicaCount: localcluster.DefaultReplicaCount, RefusalTimeout: r.RefusalTimeout, DedupRetention: r.DedupRetention,
+		RefusalTimeout: r.RefusalTimeout, DedupRetention: r.DedupRetention,
 	}
 	r.backend = &recordingBackend{cluster: r.cluster, recorder: r.recorder}
-	if err := r.backend.connect(ctx); err != nil {
+	if err := r.backend.connect(ctx, r.ClusterFile.GetConfig()); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	if r.workload, err = workload.NewRun(r.backend, r.getWorkloadParameters()); err != nil {
 		return err
 	}
-	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+	if err := r.backend.readReplicas(ctx); err != nil {
+		return err
+	}
+	// A replica that moves is listed on both nodes.
+	r.recorder.history.Header.ReplicaCount = len(slices.MinFunc(r.backend.replicas, func(a, b []*localcluster.Node) int { return len(a) - len(b) }))
+	httpClient, err := r.ClusterFile.NewHTTPClient()
+	if err != nil {
+		return err
+	}
 	r.registers = &registerLoad{
-		httpSender:    httpSender{recorder: r.recorder, token: r.cluster.GetClusterFile().Token, httpClient: httpClient},
+		httpSender:    httpSender{recorder: r.recorder, token: r.ClusterFile.Token, httpClient: httpClient},
 		cluster:       r.cluster,
+		runID:         r.workload.GetGenerator().GetRunID(),
 		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
 	}
 	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx))
@@ -262,6 +288,7 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		description string
 		run         func(context.Context) error
 	}{
+		{"Waiting for every replica", r.waitForReplicas},
 		{"Sending the workload's commands again", r.workload.ResendCommands},
 		{"Sending the registers' writes again", r.registers.resendWrites},
 		{"Comparing accounts, statements and holds", r.verifyTransfers},
@@ -280,8 +307,24 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// waitForReplicas waits until no replica is behind or moving, and notes where each is.
+func (r *runner) waitForReplicas(ctx context.Context) error {
+	return errors.Join(retryUntilRecovered(ctx, func() error {
+		status, err := r.cluster.Client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, partition := range status.Partitions {
+			if expected := r.recorder.history.Header.ReplicaCount; len(partition.CurrentReplicas) != expected || len(partition.Replicas) != expected {
+				return fmt.Errorf("partition %d has the replicas %v, of which %v are current, expected %d", partition.ID, partition.Replicas, partition.CurrentReplicas, expected)
+			}
+		}
+		return nil
+	}), r.backend.readReplicas(ctx))
+}
+
 func (r *runner) verifyWorkload(ctx context.Context) error {
-	_, err := r.workload.Verify(ctx, workload.VerifyOptions{CallLogPath: r.cluster.GetClusterFile().Gateway.CallLog})
+	_, err := r.workload.Verify(ctx, workload.VerifyOptions{CallLogPath: r.ClusterFile.Gateway.CallLog})
 	if violations, found := errors.AsType[*workload.ViolationError](err); found {
 		r.addFinding(CheckModel, violations.Error())
 		return nil
@@ -317,7 +360,11 @@ func (r *runner) recordAudit(ctx context.Context) error {
 }
 
 func (r *runner) recordGatewayCalls() error {
-	return gatewaystub.ReadCallLog(r.cluster.GetClusterFile().Gateway.CallLog, func(call *gatewaystub.Call) error {
+	return gatewaystub.ReadCallLog(r.ClusterFile.Gateway.CallLog, func(call *gatewaystub.Call) error {
+		// An existing cluster also pays the claims of other runs.
+		if r.isAttached && !strings.HasSuffix(parseClaimKey(call.Body).MemberID, "-"+r.registers.runID) {
+			return nil
+		}
 		copied := *call
 		copied.Body = slices.Clone(call.Body)
 		appendRecord(r.recorder, &r.recorder.history.Calls, &copied)

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -18,6 +20,8 @@ const (
 	CallLogName = "calls.jsonl"
 	// maxLineBytes exceeds the line of the largest request.
 	maxLineBytes = MaxBodyBytes + 4096
+	// downloadTimeout bounds reading the call log from a URL.
+	downloadTimeout = 30 * time.Minute
 )
 
 // Call is one line of the call log.
@@ -61,21 +65,36 @@ func (l *MemoryLog) ReadBody(location Location) ([]byte, error) {
 	return l.Calls[location.Offset].Body, nil
 }
 
-// ReadCallLog streams the call log at path to visit, and stops at visit's first
+// ReadCallLog streams the call log at source to visit, and stops at visit's first
 // error. It ignores an incomplete last line, so the stub may be running.
-func ReadCallLog(path string, visit func(*Call) error) error {
-	file, err := os.Open(path)
+func ReadCallLog(source string, visit func(*Call) error) error {
+	content, err := OpenCallLog(source)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	_, err = scanCalls(file, func(call *Call, _ Location) error { return visit(call) })
+	defer content.Close()
+	_, err = scanCalls(content, source, func(call *Call, _ Location) error { return visit(call) })
 	return err
 }
 
-// scanCalls returns the size of the complete lines of file.
-func scanCalls(file *os.File, visit func(*Call, Location) error) (int64, error) {
-	reader := bufio.NewReaderSize(file, maxLineBytes)
+// OpenCallLog opens source, which is a path or the URL of a stub's CallLogURLPath.
+func OpenCallLog(source string) (io.ReadCloser, error) {
+	if !strings.HasPrefix(source, "http://") {
+		return os.Open(source)
+	}
+	response, err := (&http.Client{Timeout: downloadTimeout}).Get(source)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.Join(fmt.Errorf("%s answered status %d, expected 200", source, response.StatusCode), response.Body.Close())
+	}
+	return response.Body, nil
+}
+
+// scanCalls returns the size of the complete lines of content.
+func scanCalls(content io.Reader, name string, visit func(*Call, Location) error) (int64, error) {
+	reader := bufio.NewReaderSize(content, maxLineBytes)
 	var offset int64
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := reader.ReadSlice('\n')
@@ -87,7 +106,7 @@ func scanCalls(file *os.File, visit func(*Call, Location) error) (int64, error) 
 			err = json.Unmarshal(line, call)
 		}
 		if err != nil {
-			return offset, fmt.Errorf("%s line %d: %w", file.Name(), lineNumber, err)
+			return offset, fmt.Errorf("%s line %d: %w", name, lineNumber, err)
 		}
 		if err := visit(call, Location{offset + int64(bytes.Index(line, call.Body)), int32(len(call.Body))}); err != nil {
 			return offset, err
@@ -116,7 +135,7 @@ type fileLog struct {
 
 // restoreCalls passes the file's calls to bank and truncates a torn last line.
 func (l *fileLog) restoreCalls(bank *Bank) error {
-	size, err := scanCalls(l.file, func(call *Call, location Location) error {
+	size, err := scanCalls(l.file, l.file.Name(), func(call *Call, location Location) error {
 		bank.RestoreCall(call, location)
 		return nil
 	})

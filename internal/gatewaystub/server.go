@@ -23,6 +23,9 @@ const (
 	// PayoutsPath receives payouts and look-ups.
 	PayoutsPath = "/v1/payouts"
 
+	// CallLogURLPath serves the call log.
+	CallLogURLPath = "/calls"
+
 	controlPath     = "/control"
 	maxControlBytes = 4096
 	readTimeout     = 30 * time.Second
@@ -104,6 +107,9 @@ func (s *server) newHandler() http.Handler {
 	mux.HandleFunc("POST "+PayoutsPath, s.handleCall)
 	mux.HandleFunc("GET "+PayoutsPath, s.handleCall)
 	mux.HandleFunc("POST "+controlPath, s.handleControl)
+	mux.HandleFunc("GET "+CallLogURLPath, func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFile(writer, request, s.log.file.Name())
+	})
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	return mux
 }

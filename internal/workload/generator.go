@@ -87,6 +87,9 @@ type Generator struct {
 	serviceDates         []string
 }
 
+// GetRunID returns the suffix of every entity ID.
+func (g *Generator) GetRunID() string { return g.runID }
+
 // NewGenerator returns the generator of a workload. runID must consist of letters and digits.
 func NewGenerator(parameters Parameters, runID string, placement Placement, fees model.FeeSchedule) (*Generator, error) {
 	if err := parameters.Validate(); err != nil {

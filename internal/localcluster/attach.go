@@ -1,0 +1,27 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+// Attach returns a view of a cluster that runs already, on any hosts. It owns
+// no process or file: its nodes have only a name and a URL, and Gateway is nil.
+func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
+	clusterClient, err := client.New(file.GetConfig())
+	if err != nil {
+		return nil, err
+	}
+	status, err := clusterClient.GetStatus(ctx)
+	if err != nil {
+		clusterClient.Close()
+		return nil, fmt.Errorf("get the cluster's status: %w", err)
+	}
+	c := &Cluster{PartitionCount: len(status.Partitions), Client: clusterClient}
+	for _, node := range file.Nodes {
+		c.Nodes = append(c.Nodes, &Node{Process: &Process{Name: node.ID}, URL: node.URL})
+	}
+	return c, nil
+}
