@@ -54,6 +54,8 @@ type Harness struct {
 	// LocalCluster injects faults. It is nil if the run uses an existing cluster.
 	LocalCluster *localcluster.Cluster
 
+	// peer, if set, is measured instead of a cluster.
+	peer    Peer
 	options Options
 	run     *workload.Run
 	trials  []*Trial
@@ -65,12 +67,16 @@ type Harness struct {
 	failedAttemptCounts map[client.Code]int
 }
 
+func (o *Options) validate() error {
+	if o.Duration <= 0 || o.Warmup < 0 {
+		return fmt.Errorf("duration is %s and warmup is %s, expected a duration above 0 and a warmup of at least 0", o.Duration, o.Warmup)
+	}
+	return o.Workload.Validate()
+}
+
 // Run measures a cluster. If the measurement completed, it returns a Result even when a check of the answers fails.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
-	if options.Duration <= 0 || options.Warmup < 0 {
-		return nil, fmt.Errorf("duration is %s and warmup is %s, expected a duration above 0 and a warmup of at least 0", options.Duration, options.Warmup)
-	}
-	if err := options.Workload.Validate(); err != nil {
+	if err := options.validate(); err != nil {
 		return nil, err
 	}
 	h := &Harness{options: options, ClusterFile: options.ClusterFile, failedAttemptCounts: map[client.Code]int{}}
@@ -109,6 +115,10 @@ func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
 			return nil, err
 		}
 	}
+	return h.measureAndVerify(ctx, result)
+}
+
+func (h *Harness) measureAndVerify(ctx context.Context, result *Result) (_ *Result, err error) {
 	if result.Best, err = h.options.Scenario(ctx, h); err != nil {
 		return nil, err
 	}
@@ -120,6 +130,9 @@ func (h *Harness) runScenario(ctx context.Context) (result *Result, err error) {
 }
 
 func (h *Harness) getVerifyOptions() workload.VerifyOptions {
+	if h.peer != nil {
+		return workload.VerifyOptions{CallLogPath: h.peer.GetCallLogPath(), PayoutsPaused: h.options.PayoutsPaused, HasNoAuditTree: true}
+	}
 	return workload.VerifyOptions{CallLogPath: h.ClusterFile.Gateway.CallLog, PayoutsPaused: h.options.PayoutsPaused}
 }
 
@@ -138,8 +151,7 @@ func (h *Harness) openBackend(ctx context.Context, disableRetries bool) (backend
 	return backend, opened.Close, nil
 }
 
-func (h *Harness) setUpWorkload(ctx context.Context) (err error) {
-	parameters := h.options.Workload
+func (h *Harness) setUpWorkload(ctx context.Context) error {
 	backend, err := workload.NewClusterBackend(ctx, h.Client)
 	if err != nil {
 		return err
@@ -147,6 +159,11 @@ func (h *Harness) setUpWorkload(ctx context.Context) (err error) {
 	if h.options.wrapBackend != nil {
 		backend = h.options.wrapBackend(backend)
 	}
+	return h.setUpEntities(ctx, backend)
+}
+
+func (h *Harness) setUpEntities(ctx context.Context, backend workload.Backend) (err error) {
+	parameters := h.options.Workload
 	if h.run, err = workload.NewRun(backend, parameters); err != nil {
 		return err
 	}

@@ -182,6 +182,12 @@ func (h *Harness) measureWindow(ctx context.Context, recorder *recorder, trial *
 }
 
 func (h *Harness) sampleUsage() (sample usageSample) {
+	generatorUsage, _ := localcluster.ReadUsage(os.Getpid())
+	sample.generatorCPUTime = generatorUsage.CPUTime
+	if h.peer != nil {
+		sample.serverCPUTime = h.peer.ReadCPUTime()
+		return sample
+	}
 	for index, node := range h.ClusterFile.Nodes {
 		var usage localcluster.Usage
 		if h.LocalCluster != nil {
@@ -192,12 +198,13 @@ func (h *Harness) sampleUsage() (sample usageSample) {
 		sample.serverCPUTime += usage.CPUTime
 		sample.maxNodeResidentBytes = max(sample.maxNodeResidentBytes, usage.ResidentBytes)
 	}
-	usage, _ := localcluster.ReadUsage(os.Getpid())
-	sample.generatorCPUTime = usage.CPUTime
 	return sample
 }
 
 func (h *Harness) countPendingPayouts(ctx context.Context) (count uint64, err error) {
+	if h.peer != nil {
+		return h.peer.CountPendingPayouts(ctx)
+	}
 	status, err := h.Client.GetStatus(ctx)
 	if err != nil {
 		return 0, fmt.Errorf("get the cluster's status: %w", err)

@@ -13,7 +13,8 @@ import (
 // feeSchedulePath names the reference data of the claims module, the only thing that the model shares with it.
 const feeSchedulePath = "examples/claims/adjudication/fee_schedule.csv"
 
-func loadFeeSchedule() (model.FeeSchedule, error) {
+// LoadFeeSchedule returns the fees of the claims module.
+func LoadFeeSchedule() (model.FeeSchedule, error) {
 	content, err := quorate.ModuleSources.ReadFile(feeSchedulePath)
 	if err != nil {
 		return nil, fmt.Errorf("read the fee schedule: %w", err)

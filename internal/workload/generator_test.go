@@ -24,7 +24,7 @@ func newPlacement(partitionCount int) Placement {
 }
 
 func newTestGenerator(t testing.TB, parameters Parameters, partitionCount int) *Generator {
-	fees, err := loadFeeSchedule()
+	fees, err := LoadFeeSchedule()
 	require.NoError(t, err)
 	generator, err := NewGenerator(parameters, "test", newPlacement(partitionCount), fees)
 	require.NoError(t, err)

@@ -57,7 +57,7 @@ type Run struct {
 // NewRun prepares a run whose entities are new to the cluster.
 func NewRun(backend Backend, parameters Parameters) (*Run, error) {
 	placement := backend.GetPlacement()
-	fees, err := loadFeeSchedule()
+	fees, err := LoadFeeSchedule()
 	if err != nil {
 		return nil, err
 	}

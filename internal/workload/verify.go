@@ -20,6 +20,8 @@ type VerifyOptions struct {
 	CallLogPath string
 	// PayoutsPaused states that delivery was paused for the whole run, so no payout may have been sent.
 	PayoutsPaused bool
+	// HasNoAuditTree states that the backend has no proofs or roots, and that a leaf index orders only one member's commands.
+	HasNoAuditTree bool
 	// DeliveryTimeout bounds the time in which no payout of the run gets a result. The default is two minutes.
 	DeliveryTimeout time.Duration
 }
@@ -149,6 +151,9 @@ func (v *verifier) queryAll(ctx context.Context, operations []Operation, handle 
 }
 
 func (v *verifier) checkProofs(ctx context.Context) error {
+	if v.options.HasNoAuditTree {
+		return nil
+	}
 	var tasks errgroup.Group
 	tasks.SetLimit(proofConcurrency)
 	for _, receipt := range slices.Concat(v.sampledReceipts, v.latestReceipts) {
@@ -168,6 +173,9 @@ func (v *verifier) checkProofs(ctx context.Context) error {
 
 // checkRoots compares the replicas' roots with the latest receipt, and with each other at the latest size.
 func (v *verifier) checkRoots(ctx context.Context) error {
+	if v.options.HasNoAuditTree {
+		return nil
+	}
 	for partition, receipt := range v.latestReceipts {
 		roots, err := v.backend.ReadRoots(ctx, partition, 0)
 		if err != nil {

@@ -135,7 +135,7 @@ func (v *verifier) groupOperations() (partitionCommands [][]int, unorderedComman
 		if record.state == stateTooOld {
 			continue
 		}
-		provider.isOrderUnknown = provider.isOrderUnknown || operation.CrossPartition || isUnordered
+		provider.isOrderUnknown = provider.isOrderUnknown || operation.CrossPartition || isUnordered || v.options.HasNoAuditTree
 		if operation.Kind == KindReversal {
 			v.reversalTargets[operation.ClaimIndex] = true
 		}

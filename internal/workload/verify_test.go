@@ -29,7 +29,7 @@ type verifyScenario struct {
 
 // runAndVerify sends operations in order, so that each scenario meets the same history.
 func (s verifyScenario) runAndVerify(t *testing.T) (Report, error) {
-	fees, err := loadFeeSchedule()
+	fees, err := LoadFeeSchedule()
 	require.NoError(t, err)
 	backend := newFakeBackend(fees)
 	parameters := GetStandardParameters(7)
