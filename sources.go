@@ -5,5 +5,5 @@ import "embed"
 
 // ModuleSources holds go.mod, the SDK and the examples, at their paths in the repository.
 //
-//go:embed go.mod sdk examples/claims examples/transfers
+//go:embed go.mod sdk examples/claims examples/starter examples/transfers
 var ModuleSources embed.FS

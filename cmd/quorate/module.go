@@ -13,10 +13,12 @@ import (
 )
 
 type moduleCommand struct {
-	Build    moduleBuildCommand    `cmd:"" help:"Compile a module and print its code hash."`
-	Deploy   moduleDeployCommand   `cmd:"" help:"Build a module and activate it on every partition."`
-	Rollback moduleRollbackCommand `cmd:"" help:"Activate an earlier version of a module on every partition."`
-	List     moduleListCommand     `cmd:"" help:"List the deployed modules and their versions."`
+	New       moduleNewCommand       `cmd:"" help:"Create a project with handlers, tests and a copy of the SDK."`
+	UpdateSDK moduleUpdateSDKCommand `cmd:"" name:"update-sdk" help:"Replace a project's copy of the SDK with the one in this binary."`
+	Build     moduleBuildCommand     `cmd:"" help:"Compile a module and print its code hash."`
+	Deploy    moduleDeployCommand    `cmd:"" help:"Build a module and activate it on every partition."`
+	Rollback  moduleRollbackCommand  `cmd:"" help:"Activate an earlier version of a module on every partition."`
+	List      moduleListCommand      `cmd:"" help:"List the deployed modules and their versions."`
 }
 
 type moduleBuildCommand struct {

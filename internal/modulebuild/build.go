@@ -4,12 +4,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"github.com/nivara-health/quorate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/sandbox"
@@ -99,23 +97,7 @@ func BuildExample(ctx context.Context, directory string, revision int) (*wire.Ar
 // returns a hash of everything that determines the artifact built from them.
 func extractSources(ctx context.Context, directory string) (cacheKey []byte, err error) {
 	hash := sha256.New()
-	err = fs.WalkDir(quorate.ModuleSources, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || strings.HasSuffix(path, "_test.go") {
-			return err
-		}
-		if entry.IsDir() {
-			return os.MkdirAll(filepath.Join(directory, path), 0o700)
-		}
-		content, err := quorate.ModuleSources.ReadFile(path)
-		if err != nil {
-			return err
-		}
-		if path == "go.mod" {
-			content = removeRequirements(content)
-		}
-		fmt.Fprintf(hash, "%q %d %s", path, len(content), content)
-		return os.WriteFile(filepath.Join(directory, path), content, 0o600)
-	})
+	err = extractTree(directory, ".", func(path string, content []byte) { fmt.Fprintf(hash, "%q %d %s", path, len(content), content) })
 	if err != nil {
 		return nil, fmt.Errorf("extract the claims sources: %w", err)
 	}

@@ -34,12 +34,8 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	if !info.IsDir() {
 		return nil, fmt.Errorf("module directory %s is not a directory", directory)
 	}
-	packageName, err := runGo(ctx, directory, "list", "-find", "-f", "{{.Name}}", ".")
-	if err != nil {
+	if err := checkPackages(ctx, directory); err != nil {
 		return nil, err
-	}
-	if packageName != "main" {
-		return nil, fmt.Errorf("module directory %s contains package %s, expected package main", directory, packageName)
 	}
 	outputDirectory, err := os.MkdirTemp("", "quorate-build-")
 	if err != nil {

@@ -126,9 +126,9 @@ func convertPanic(value any) *Rejection {
 	case abortSignal:
 		return &Rejection{CodeHandlerError, value.message}
 	case string:
-		return &Rejection{CodeHandlerPanic, value}
+		return describePanic(value)
 	case error:
-		return &Rejection{CodeHandlerPanic, value.Error()}
+		return describePanic(value.Error())
 	}
-	return &Rejection{CodeHandlerPanic, "the panic value is neither a string nor an error"}
+	return describePanic("the panic value is neither a string nor an error")
 }
