@@ -47,10 +47,12 @@ type EffectResult[Payload any] struct {
 // kept until an operator runs the callback again.
 func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectResult[Payload]) error) Handler {
 	requestPlan, err := codec.NewPlan(reflect.TypeFor[guest.CallbackRequest]())
+	guest.DefineStruct(requestPlan, "", "")
 	run := func(call *guest.Call, encoded []byte) ([]byte, error) {
 		var request guest.CallbackRequest
 		var payload Payload
-		if !requestPlan.Decode(encoded, unsafe.Pointer(&request)) || !e.plan.Decode(request.Payload, unsafe.Pointer(&payload)) {
+		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&request)) ||
+			!guest.Decode(e.plan, request.Payload, unsafe.Pointer(&payload)) {
 			return nil, errors.New("the intent's payload does not match the effect's payload type")
 		}
 		return nil, function((*Context)(unsafe.Pointer(call)), EffectResult[Payload]{

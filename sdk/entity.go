@@ -39,6 +39,7 @@ type binding struct {
 
 func (e *EntityType) addTable(name string, rowType reflect.Type) binding {
 	plan, err := codec.NewRowPlan(rowType)
+	guest.DefineStruct(plan, e.name+":", name)
 	e.recordError("table", name, err)
 	e.tables = append(e.tables, guest.Table{Name: name, Row: plan})
 	return binding{e.name, e.name + ":", name, plan}
@@ -46,6 +47,7 @@ func (e *EntityType) addTable(name string, rowType reflect.Type) binding {
 
 func (e *EntityType) addEffect(name, gateway string, payloadType reflect.Type) binding {
 	plan, err := codec.NewPlan(payloadType)
+	guest.DefineStruct(plan, e.name+":", name)
 	e.recordError("effect", name, err)
 	e.effects = append(e.effects, guest.Effect{Name: name, Gateway: gateway, Payload: plan})
 	return binding{e.name, e.name + ":", name, plan}

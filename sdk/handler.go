@@ -53,9 +53,11 @@ func newHandler[Request, Result any](
 	handler := Handler{compiled: guest.Handler{Name: name, Kind: kind}}
 	handler.err = handler.setSignature(reflect.TypeFor[Request](), reflect.TypeFor[Result](), entities)
 	requestPlan, resultPlan := handler.compiled.Request, handler.compiled.Result
+	guest.DefineStruct(requestPlan, "", "")
+	guest.DefineStruct(resultPlan, "", "")
 	handler.compiled.Run = func(call *guest.Call, encoded []byte) ([]byte, error) {
 		var request Request
-		if !requestPlan.Decode(encoded, unsafe.Pointer(&request)) {
+		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&request)) {
 			return nil, errors.New("the request does not match the handler's request type")
 		}
 		result, err := function((*Context)(unsafe.Pointer(call)), request)

@@ -26,6 +26,7 @@ type AnyTarget interface {
 // the receiver's. Assign the result to a package-level variable and list it in [Module.Targets].
 func NewTarget[Request any](module, command string) *Target[Request] {
 	plan, err := codec.NewPlan(reflect.TypeFor[Request]())
+	guest.DefineStruct(plan, "", "")
 	return &Target[Request]{guest.Target{Module: module, Handler: command, Name: module + "/" + command, Request: plan}, err}
 }
 

@@ -39,7 +39,7 @@ func (t *Table[Row]) Declare(keyTemplate string) RowDeclaration {
 
 // Get returns a row, or the zero Row and false. It sees the handler's own writes.
 func (t *Table[Row]) Get(ctx *Context, entityID, key string) (row Row, found bool) {
-	found = t.readRow(ctx, entityID, key, unsafe.Pointer(&row))
+	found = ctx.call.Get(t.entityPrefix, entityID, t.name, key, t.plan, unsafe.Pointer(&row))
 	return row, found
 }
 
@@ -83,7 +83,7 @@ func (t *Table[Row]) Scan(ctx *Context, entityID string, keys Range) Page[Row] {
 		entry := &page.Entries[index]
 		var value []byte
 		entry.Key, value, encoded = guest.CutRow(encoded)
-		t.decodeRow(value, unsafe.Pointer(&entry.Row))
+		guest.DecodeRow(t.name, t.plan, value, unsafe.Pointer(&entry.Row))
 	}
 	return page
 }
@@ -101,7 +101,7 @@ func (r *Record[Row]) Declare() RowDeclaration { return RowDeclaration{r.entityT
 
 // Get returns the entity's row, or the zero Row and false. It sees the handler's own writes.
 func (r *Record[Row]) Get(ctx *Context, entityID string) (row Row, found bool) {
-	found = r.readRow(ctx, entityID, "", unsafe.Pointer(&row))
+	found = ctx.call.Get(r.entityPrefix, entityID, r.name, "", r.plan, unsafe.Pointer(&row))
 	return row, found
 }
 
@@ -113,20 +113,6 @@ func (r *Record[Row]) Put(ctx *Context, entityID string, row Row) {
 // Delete removes the entity's row if it exists.
 func (r *Record[Row]) Delete(ctx *Context, entityID string) {
 	ctx.call.Delete(r.entityPrefix, entityID, r.name, "")
-}
-
-func (b *binding) readRow(ctx *Context, entityID, key string, row unsafe.Pointer) bool {
-	value, found := ctx.call.Get(b.entityPrefix, entityID, b.name, key)
-	if found {
-		b.decodeRow(value, row)
-	}
-	return found
-}
-
-func (b *binding) decodeRow(value []byte, row unsafe.Pointer) {
-	if !b.plan.Decode(value, row) {
-		guest.Abort(`a stored row of table "` + b.name + `" does not match the row type`)
-	}
 }
 
 // scanRows returns encoded rows, of which the first rowCount form the page.

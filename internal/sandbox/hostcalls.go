@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
-	"math"
 	"strings"
 
 	"github.com/tetratelabs/wazero"
@@ -46,16 +45,21 @@ type hostFunction struct {
 var abiFunctions = map[string]hostFunction{
 	"read_input":   {"i:", (*instance).handleReadInput},
 	"read_pending": {"i:", (*instance).handleReadPending},
-	"get":          {"iiiiiiii:i", (*instance).handleGet},
 	"scan":         {"iiiiiiiiiii:i", (*instance).handleScan},
-	"put":          {"iiiiiiii:", (*instance).handlePut},
 	"delete":       {"iiiiii:", (*instance).handleDelete},
-	"emit":         {"iiiiiiii:", (*instance).handleEmit},
 	"send":         {"iiii:", (*instance).handleSend},
 	"set_timer":    {"iiiiiiiiI:", (*instance).handleSetTimer},
 	"cancel_timer": {"iiii:i", (*instance).handleCancelTimer},
 	"log":          {"ii:", (*instance).handleLog},
 	"finish":       {"iiiii:", (*instance).handleFinish},
+
+	"define_struct": {"iiiiii:i", (*instance).handleDefineStruct},
+	"get_struct":    {"iiiiiiii:i", (*instance).handleGetStruct},
+	"put_struct":    {"iiiiii:", (*instance).handlePutStruct},
+	"emit_struct":   {"iiiiii:", (*instance).handleEmitStruct},
+	"finish_struct": {"ii:", (*instance).handleFinishStruct},
+	"encode_struct": {"iiii:i", (*instance).handleEncodeStruct},
+	"decode_struct": {"iiii:i", (*instance).handleDecodeStruct},
 }
 
 // guestModules is everything that a module may import.
@@ -121,16 +125,6 @@ func (in *instance) handleReadPending(stack []uint64) {
 	copy(in.writeGuest(stack[0], len(in.pending)), in.pending)
 }
 
-func (in *instance) handleGet(stack []uint64) {
-	value, found, err := in.accessHost().Get(in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2))
-	in.abortOnError(err)
-	if !found {
-		stack[0] = math.MaxUint32
-		return
-	}
-	stack[0] = in.deliverAnswer(value, stack[6], stack[7])
-}
-
 func (in *instance) handleScan(stack []uint64) {
 	rows, err := in.accessHost().Scan(
 		in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3), int(uint32(stack[8])))
@@ -159,16 +153,8 @@ func (in *instance) deliverAnswer(answer []byte, address, capacity uint64) (leng
 	return uint64(len(answer))
 }
 
-func (in *instance) handlePut(stack []uint64) {
-	in.abortOnError(in.accessHost().Put(in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3)))
-}
-
 func (in *instance) handleDelete(stack []uint64) {
 	in.abortOnError(in.accessHost().Delete(in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2)))
-}
-
-func (in *instance) handleEmit(stack []uint64) {
-	in.abortOnError(in.accessHost().Emit(in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3)))
 }
 
 // handleLog uses the debug level, because a module's messages may contain patient data.
@@ -181,7 +167,10 @@ func (in *instance) handleLog(stack []uint64) {
 }
 
 func (in *instance) handleFinish(stack []uint64) {
-	status, code, data := uint32(stack[0]), in.readPair(stack[1:], 0), in.readPair(stack[1:], 1)
+	in.finishCall(uint32(stack[0]), in.readPair(stack[1:], 0), in.readPair(stack[1:], 1))
+}
+
+func (in *instance) finishCall(status uint32, code, data []byte) {
 	switch {
 	case in.isFinished:
 		in.abort(execution.RejectionHandlerError, "module called finish twice")

@@ -48,6 +48,7 @@ type instance struct {
 	context.Context
 	callState
 	wasiState
+	structState
 
 	module       *compiledModule
 	engineModule api.Module
@@ -81,6 +82,7 @@ func newInstance(module *compiledModule) (*instance, error) {
 		fuel:         engineModule.ExportedGlobal(rewrite.FuelExport).(api.MutableGlobal),
 		invokeExport: engineModule.ExportedFunction(exportInvoke),
 	}
+	in.codec.MarkWritten, in.codec.MaxOutputBytes = memory.markWritten, len(memory.mapping)
 	for _, name := range module.globalExports {
 		in.globals = append(in.globals, engineModule.ExportedGlobal(name).(api.MutableGlobal))
 	}
@@ -126,7 +128,7 @@ func isTrap(err error) bool {
 // reset returns the instance to the image, and reports whether it can be reused.
 func (in *instance) reset() bool {
 	image := &in.module.image
-	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes || cap(in.pending) > maxRetainedBytes {
+	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes || cap(in.pending)+cap(in.entity)+cap(in.encoded) > maxRetainedBytes {
 		return false
 	}
 	if in.module.options.useFullReset {

@@ -151,9 +151,9 @@ func TestVerifyRefusesInvalidArtifacts(t *testing.T) {
 		require.False(t, sharedLoader.IsLoaded(execution.ComputeCodeHash(artifact)))
 	}
 	for expectedMessage, modify := range map[string]func(*wire.Artifact){
-		"export quorate_warm is missing":                      replaceText("quorate_warm", "quorate_cold"),
-		`import "get" of module "quorate" has the wrong type`: replaceText("\x07quorate\x03put", "\x07quorate\x03get"),
-		"quorate_describe failed":                             replaceText("use_globals", "use globals"),
+		"export quorate_warm is missing":                             replaceText("quorate_warm", "quorate_cold"),
+		`import "get_struct" of module "quorate" has the wrong type`: replaceText("\x07quorate\x0aput_struct", "\x07quorate\x0aget_struct"),
+		"quorate_describe failed":                                    replaceText("use_globals", "use globals"),
 	} {
 		artifact, _ := buildVariant(t, modify)()
 		_, err := sandbox.BuildArtifact(context.Background(), artifact.Wasm, sandbox.Limits{})

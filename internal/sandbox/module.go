@@ -52,6 +52,9 @@ type compiledModule struct {
 	fuelLimit        uint64
 	manifest         []byte
 	image            image
+	// definitions holds the results of define_struct, whose arguments had definitionBytes.
+	definitions     []definition
+	definitionBytes int
 }
 
 // compileModule instruments, compiles and initializes artifact.Wasm.

@@ -2,7 +2,6 @@ package codec
 
 import (
 	"math"
-	"reflect"
 	"unsafe"
 )
 
@@ -20,24 +19,9 @@ func (p *Plan) Decode(data []byte, value unsafe.Pointer) bool {
 }
 
 func (p *Plan) decode(data string, value unsafe.Pointer) bool {
-	offset, fields := 0, p.Fields
-	for index := 0; uint(offset) < uint(len(data)); index++ {
-		if uint(index) >= uint(len(fields)) || fields[index].fastTag != uint64(data[offset]) {
-			offset, index = p.decodeField(data, offset, index, value)
-			continue
-		}
-		field := &fields[index]
-		var number uint64
-		number, offset = readVarint(data, offset+1)
-		if field.fastTag&7 == wireVarint {
-			*(*uint64)(unsafe.Add(value, field.Offset)) = number>>1 ^ -(number & 1)
-			continue
-		}
-		if uint(offset) > uint(len(data)) || number > uint64(len(data)-offset) {
-			return false
-		}
-		*(*string)(unsafe.Add(value, field.Offset)) = data[offset:][:number]
-		offset += int(number)
+	offset := 0
+	for index := 0; offset < len(data); index++ {
+		offset, index = p.decodeField(data, offset, index, value)
 	}
 	return offset == len(data)
 }
@@ -83,27 +67,11 @@ func (f *Field) decodeList(data string, offset int, list *sliceHeader) int {
 	if end > len(data) {
 		return invalidOffset
 	}
-	var elements unsafe.Pointer
-	if count <= f.spareCount {
-		f.spareCount -= count
-		elements = unsafe.Add(f.spareElements, uintptr(f.spareCount)*f.Size)
-	} else {
-		elements = reflect.MakeSlice(f.sliceType, count, count).UnsafePointer()
-	}
+	elements := f.takeElements(count)
 	*list = sliceHeader{elements, count, count}
 	for index := range count {
 		_, offset = readVarint(data, offset)
-		element := unsafe.Add(elements, uintptr(index)*f.Size)
-		if f.Kind != KindStruct {
-			offset = f.decodeValue(data, offset, element)
-			continue
-		}
-		// countElements has checked the length.
-		length, start := readVarint(data, offset)
-		offset = start + int(length)
-		if !f.Struct.decode(data[start:offset], element) {
-			return invalidOffset
-		}
+		offset = f.decodeValue(data, offset, unsafe.Add(elements, uintptr(index)*f.Size))
 	}
 	return offset
 }
@@ -205,11 +173,6 @@ func skipField(data string, offset int) (tag uint64, end int) {
 // countElements counts the consecutive fields with listTag from offset, and returns the offset after them.
 func countElements(data string, offset int, listTag uint64) (count, end int) {
 	for offset < len(data) {
-		if offset+1 < len(data) && uint64(data[offset]) == listTag && listTag&0x87 == wireBytes && data[offset+1] < 0x80 {
-			// The common element has a one-byte tag and a one-byte length.
-			count, offset = count+1, offset+2+int(data[offset+1])
-			continue
-		}
 		tag, next := skipField(data, offset)
 		if tag != listTag {
 			break

@@ -5,9 +5,6 @@ import (
 	"unsafe"
 )
 
-// maxFastFieldBytes bounds a field of appendFastFields, with its tag and length.
-const maxFastFieldBytes = 64
-
 // sliceHeader is the layout of a slice of any element type.
 type sliceHeader struct {
 	data             unsafe.Pointer
@@ -15,73 +12,11 @@ type sliceHeader struct {
 }
 
 // Append appends the canonical form of the struct at value to buffer.
-// It may overwrite the capacity of buffer beyond the bytes that it appends.
 func (p *Plan) Append(buffer []byte, value unsafe.Pointer) []byte {
-	if p.isRow && (*UnknownFields)(unsafe.Add(value, p.unknownOffset)).encoded != "" {
-		return p.appendWithUnknown(buffer, value)
+	var unknown string
+	if p.isRow {
+		unknown = (*UnknownFields)(unsafe.Add(value, p.unknownOffset)).encoded
 	}
-	for fields := p.Fields; len(fields) > 0; fields = fields[1:] {
-		buffer, fields = appendFastFields(buffer, fields, value)
-		if len(fields) == 0 {
-			break
-		}
-		buffer = fields[0].appendField(buffer, value)
-	}
-	return buffer
-}
-
-// appendFastFields appends the leading fields that have a fastTag, are short and
-// fit in buffer's capacity, and returns the other fields. It makes no call: in
-// Wasm, a call spills every variable, and a memmove leaves the compiled code.
-func appendFastFields(buffer []byte, fields []Field, value unsafe.Pointer) ([]byte, []Field) {
-	base, length, index := unsafe.Pointer(unsafe.SliceData(buffer)), len(buffer), 0
-	for ; index < len(fields) && fields[index].fastTag != noFastTag && length+maxFastFieldBytes <= cap(buffer); index++ {
-		tag, pointer := fields[index].fastTag, unsafe.Add(value, fields[index].Offset)
-		output := (*[maxFastFieldBytes]byte)(unsafe.Add(base, length))
-		output[0] = byte(tag)
-		if tag&7 == wireVarint {
-			if signed := *(*int64)(pointer); signed != 0 {
-				length += writeVarintField(output, uint64(signed<<1^signed>>63))
-			}
-			continue
-		}
-		text := *(*string)(pointer)
-		if len(text) > maxFastFieldBytes-2 {
-			break
-		}
-		if text != "" {
-			output[1] = byte(len(text))
-			copyShortString(unsafe.Pointer(&output[2]), text)
-			length += 2 + len(text)
-		}
-	}
-	return buffer[:length], fields[index:]
-}
-
-// writeVarintField writes number after the tag in output, and returns the length of both.
-func writeVarintField(output *[maxFastFieldBytes]byte, number uint64) int {
-	index := 1
-	for ; number >= 0x80; number >>= 7 {
-		output[index%maxFastFieldBytes] = byte(number) | 0x80
-		index++
-	}
-	output[index%maxFastFieldBytes] = byte(number)
-	return index + 1
-}
-
-func copyShortString(destination unsafe.Pointer, text string) {
-	source, index := unsafe.Pointer(unsafe.StringData(text)), 0
-	for ; index+8 <= len(text); index += 8 {
-		*(*uint64)(unsafe.Add(destination, index)) = *(*uint64)(unsafe.Add(source, index))
-	}
-	for ; index < len(text); index++ {
-		*(*byte)(unsafe.Add(destination, index)) = text[index]
-	}
-}
-
-// appendWithUnknown merges the unknown fields into the known ones, in ascending order.
-func (p *Plan) appendWithUnknown(buffer []byte, value unsafe.Pointer) []byte {
-	unknown := (*UnknownFields)(unsafe.Add(value, p.unknownOffset)).encoded
 	for index := range p.Fields {
 		buffer, unknown = appendUnknownBelow(buffer, unknown, p.Fields[index].Number)
 		buffer = p.Fields[index].appendField(buffer, value)

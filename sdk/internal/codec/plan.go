@@ -1,8 +1,8 @@
 // Package codec converts tagged Go structs to and from their canonical binary form.
 //
 // Reflection runs once per type and produces a Plan of field offsets; encoding
-// and decoding follow the Plan through unsafe pointers. Generated codecs were
-// rejected because they add a build step and code that every node must compile.
+// and decoding follow the Plan through unsafe pointers. In Wasm the sandbox
+// follows it instead (layout.go), and only decodes unusual data with this package.
 package codec
 
 import (
@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unsafe"
 )
 
 // Limits of a struct type.
@@ -42,11 +41,6 @@ const (
 	wireBytes   = 2
 )
 
-const spareElementCount = 16
-
-// noFastTag equals no byte.
-const noFastTag = 0x100
-
 // UnknownFields holds the encoded fields that a Plan does not list, in ascending order.
 type UnknownFields struct{ encoded string }
 
@@ -62,14 +56,9 @@ type Field struct {
 	// Struct is set for KindStruct.
 	Struct *Plan
 
-	tag uint64
-	// fastTag equals tag for a single string or 64-bit signed integer with a
-	// one-byte tag, which the codecs handle without a call. Otherwise it is noFastTag.
-	fastTag   uint64
+	tag       uint64
 	sliceType reflect.Type
-	// spareElements is an array of zero elements, of which the first spareCount are unused.
-	spareElements unsafe.Pointer
-	spareCount    int
+	pool      elementPool
 }
 
 // Plan describes the layout of a struct type. It is safe for concurrent use until ReserveLists.
@@ -77,6 +66,8 @@ type Plan struct {
 	Type reflect.Type
 	// Fields are sorted by number.
 	Fields []Field
+	// HostIndex identifies the plan to the sandbox.
+	HostIndex uint32
 
 	// isRow selects whether unknown fields are preserved, at unknownOffset, or dropped.
 	isRow            bool
@@ -110,21 +101,6 @@ func (p *Plan) GetField(name string) *Field {
 		}
 	}
 	return nil
-}
-
-// ReserveLists allocates the elements of the first short lists that the plan
-// decodes. Memory images that are captured afterwards decode them without allocating.
-func (p *Plan) ReserveLists() {
-	for index := range p.Fields {
-		field := &p.Fields[index]
-		if field.Repeated {
-			field.spareCount = spareElementCount
-			field.spareElements = reflect.MakeSlice(field.sliceType, spareElementCount, spareElementCount).UnsafePointer()
-		}
-		if field.Kind == KindStruct {
-			field.Struct.ReserveLists()
-		}
-	}
 }
 
 func buildPlan(structType reflect.Type, isRow bool, depth int) (*Plan, error) {
@@ -234,10 +210,7 @@ func (f *Field) setType(fieldType reflect.Type) error {
 		return errors.New("type " + fieldType.String() +
 			" is not supported, expected a bool, integer, float, string, []byte, tagged struct or a slice of these")
 	}
-	f.Size, f.tag, f.fastTag = valueType.Size(), f.Number<<3|wireType, noFastTag
-	if !f.Repeated && f.tag < 0x80 && (f.Kind == KindString || f.Kind == KindInt && f.Size == 8) {
-		f.fastTag = f.tag
-	}
+	f.Size, f.tag = valueType.Size(), f.Number<<3|wireType
 	return nil
 }
 

@@ -26,14 +26,11 @@ type Call struct {
 	free []byte
 }
 
-// Get returns the value of a row. entityPrefix is "type:".
-func (c *Call) Get(entityPrefix, id, table, key string) (value []byte, found bool) {
-	entity, buffer := c.formatEntity(entityPrefix, id)
-	length := c.Host.Get(entity, table, key, buffer)
-	if length < 0 {
-		return nil, false
+// DecodeRow decodes a row of table, or ends the handler.
+func DecodeRow(table string, plan *codec.Plan, value []byte, row unsafe.Pointer) {
+	if !Decode(plan, value, row) {
+		Abort(`a stored row of table "` + table + `" does not match the row type`)
 	}
-	return c.takeAnswer(buffer, length), true
 }
 
 // Scan returns the encoded rows with keys in [start, end). CutRow splits them.
@@ -49,27 +46,10 @@ func CutRow(rows []byte) (key string, value, remaining []byte) {
 	return asString(rows[8:keyEnd]), rows[keyEnd:valueEnd], rows[valueEnd:]
 }
 
-// Put encodes and writes a row.
-func (c *Call) Put(entityPrefix, id, table, key string, plan *codec.Plan, row unsafe.Pointer) {
-	entity, buffer := c.formatEntity(entityPrefix, id)
-	c.Host.Put(entity, table, key, asString(plan.Append(buffer[:0], row)))
-}
-
 // Delete removes a row.
 func (c *Call) Delete(entityPrefix, id, table, key string) {
 	entity, _ := c.formatEntity(entityPrefix, id)
 	c.Host.Delete(entity, table, key)
-}
-
-// Emit encodes payload and adds an intent.
-func (c *Call) Emit(entityPrefix, id, effect, businessKey string, plan *codec.Plan, payload unsafe.Pointer) {
-	entity, buffer := c.formatEntity(entityPrefix, id)
-	c.Host.Emit(entity, effect, businessKey, asString(plan.Append(buffer[:0], payload)))
-}
-
-// EncodeResult encodes result. The bytes are valid until the next use of c.
-func (c *Call) EncodeResult(plan *codec.Plan, result unsafe.Pointer) []byte {
-	return plan.Append(c.free[:0], result)
 }
 
 // formatEntity builds "type:id" in the free space, and returns the space after it.

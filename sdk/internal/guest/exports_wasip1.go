@@ -27,8 +27,10 @@ var (
 
 	// arena needs no clearing: the sandbox restores memory before each invocation.
 	arena struct {
-		call  Call
-		bytes [arenaBytes]byte
+		call Call
+		// isFinished is set once the sandbox has the result.
+		isFinished bool
+		bytes      [arenaBytes]byte
 	}
 )
 
@@ -105,5 +107,7 @@ func invokeHandler(handlerIndex, requestLength uint32) {
 		hostFinish(statusRejection, rejection.Code, rejection.Message)
 		return
 	}
-	hostFinish(statusResult, "", asString(result))
+	if !arena.isFinished {
+		hostFinish(statusResult, "", asString(result))
+	}
 }

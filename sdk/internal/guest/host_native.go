@@ -2,7 +2,7 @@
 
 package guest
 
-// Host mirrors the sandbox's imports. Arguments are valid only during a call.
+// Host mirrors the sandbox's imports, with encoded values instead of structs. Arguments are valid only during a call.
 type Host interface {
 	// Get returns -1 if the row is absent, else the value's length. It copies
 	// the value to buffer if it fits, and otherwise keeps it for ReadPending.

@@ -14,13 +14,13 @@ type Target struct {
 
 // Send encodes request and sends it to target.
 func (c *Call) Send(target *Target, request unsafe.Pointer) {
-	c.Host.Send(target.Name, asString(target.Request.Append(c.free[:0], request)))
+	c.Host.Send(target.Name, encodeStruct(c.free, target.Request, request))
 }
 
 // SetTimer encodes request and stores it in the entity's timer with key.
 func (c *Call) SetTimer(entityPrefix, id, key string, delayNanos int64, target *Target, request unsafe.Pointer) {
 	entity, buffer := c.formatEntity(entityPrefix, id)
-	c.Host.SetTimer(entity, key, target.Name, asString(target.Request.Append(buffer[:0], request)), delayNanos)
+	c.Host.SetTimer(entity, key, target.Name, encodeStruct(buffer, target.Request, request), delayNanos)
 }
 
 // CancelTimer removes the entity's timer with key, and reports whether it was pending.

@@ -1,0 +1,123 @@
+package guest
+
+// The sandbox encodes and decodes structs in the guest's memory. struct_native.go documents the functions.
+
+import (
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+)
+
+// Results of decode_struct.
+const (
+	decodeComplete     = 0
+	decodePoolTooSmall = 1
+)
+
+// maxDecodeAttempts bounds the refills of list pools, after which the guest decodes the value itself.
+const maxDecodeAttempts = 4
+
+var (
+	// definedPlans keeps the pools alive whose addresses the sandbox knows.
+	definedPlans []*codec.Plan
+	// decodedData exists for its write barrier. The sandbox stores pointers without one, so a
+	// collection in progress must learn of their targets: the data from here, and list elements from their pool.
+	decodedData *byte
+)
+
+// DefineStruct ignores the nil plan of an invalid type.
+func DefineStruct(plan *codec.Plan, entityPrefix, name string) {
+	if plan == nil {
+		return
+	}
+	for index := range plan.Fields {
+		DefineStruct(plan.Fields[index].Struct, "", "")
+	}
+	descriptor := plan.EncodeLayout(func(pool unsafe.Pointer) uint32 { return uint32(uintptr(pool)) })
+	plan.HostIndex = hostDefineStruct(entityPrefix, name, asString(descriptor))
+	definedPlans = append(definedPlans, plan)
+}
+
+// Decode leaves unknown fields and malformed data to the guest's decoder.
+func Decode(plan *codec.Plan, data []byte, value unsafe.Pointer) bool {
+	for range maxDecodeAttempts {
+		status := hostDecodeStruct(plan.HostIndex, value, asString(data))
+		decodedData = unsafe.SliceData(data)
+		if status == decodeComplete {
+			return true
+		}
+		if status != decodePoolTooSmall {
+			break
+		}
+		plan.ReserveLists()
+	}
+	return plan.Decode(data, value)
+}
+
+// Get usually finds the row decoded. Its strings then alias the arena, which is not in the heap.
+func (c *Call) Get(_, id, table, key string, plan *codec.Plan, row unsafe.Pointer) bool {
+	answer := int(hostGetStruct(plan.HostIndex, id, key, row, asString(c.free)))
+	if answer < 0 {
+		return false
+	}
+	if answer&1 != 0 {
+		c.free = c.free[answer>>1:]
+	} else {
+		DecodeRow(table, plan, c.takeAnswer(c.free, answer>>1), row)
+	}
+	return true
+}
+
+// Put relies on the entity prefix and the table that DefineStruct has passed.
+func (c *Call) Put(_, id, _, key string, plan *codec.Plan, row unsafe.Pointer) {
+	hostPutStruct(plan.HostIndex, id, key, row)
+}
+
+// Emit relies on the entity prefix and the effect that DefineStruct has passed.
+func (c *Call) Emit(_, id, _, businessKey string, plan *codec.Plan, payload unsafe.Pointer) {
+	hostEmitStruct(plan.HostIndex, id, businessKey, payload)
+}
+
+// EncodeResult passes the result to the sandbox, and returns nothing.
+func (c *Call) EncodeResult(plan *codec.Plan, result unsafe.Pointer) []byte {
+	hostFinishStruct(plan.HostIndex, result)
+	arena.isFinished = true
+	return nil
+}
+
+func encodeStruct(buffer []byte, plan *codec.Plan, value unsafe.Pointer) string {
+	length := int(hostEncodeStruct(plan.HostIndex, value, asString(buffer)))
+	if length > len(buffer) {
+		buffer = make([]byte, length)
+		Host{}.ReadPending(buffer)
+	}
+	return asString(buffer[:length])
+}
+
+//go:wasmimport quorate define_struct
+//go:noescape
+func hostDefineStruct(entityPrefix, name, descriptor string) uint32
+
+//go:wasmimport quorate get_struct
+//go:noescape
+func hostGetStruct(structIndex uint32, id, key string, row unsafe.Pointer, buffer string) int32
+
+//go:wasmimport quorate put_struct
+//go:noescape
+func hostPutStruct(structIndex uint32, id, key string, row unsafe.Pointer)
+
+//go:wasmimport quorate emit_struct
+//go:noescape
+func hostEmitStruct(structIndex uint32, id, businessKey string, payload unsafe.Pointer)
+
+//go:wasmimport quorate finish_struct
+//go:noescape
+func hostFinishStruct(structIndex uint32, result unsafe.Pointer)
+
+//go:wasmimport quorate encode_struct
+//go:noescape
+func hostEncodeStruct(structIndex uint32, value unsafe.Pointer, buffer string) uint32
+
+//go:wasmimport quorate decode_struct
+//go:noescape
+func hostDecodeStruct(structIndex uint32, value unsafe.Pointer, data string) uint32
