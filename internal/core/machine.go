@@ -200,6 +200,10 @@ func (m *Machine) applyItem(item *corepb.Item) Result {
 		m.applyArchiveMark(mark)
 		return Result{}
 	}
+	if item.GetFullScrubStep() != nil {
+		m.advanceFullScrub()
+		return Result{}
+	}
 	m.requireArchiving()
 	if m.IsHalted() && item.GetChannelBatch() == nil {
 		return refuse(wire.Code_CODE_UNAVAILABLE, "%s", m.GetHaltReason())

@@ -38,17 +38,17 @@ func (m *Machine) scrubState() {
 		if len(start) == 0 {
 			start = scrubBounds[index][:1]
 		}
-		progress.Cursors[index] = m.hashRange(digest, start, end)
+		progress.Cursors[index] = m.hashRange(digest, start, end, maxScrubbedKeys, maxScrubbedBytes)
 	}
 	m.metadata.OutputDigest = digest.Sum64()
 	m.writeRecord(key, progress)
 }
 
 // hashRange returns the first key that it has not hashed, or nil at end.
-func (m *Machine) hashRange(digest *xxhash.Digest, start, end []byte) (nextKey []byte) {
+func (m *Machine) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, maxBytes int) (nextKey []byte) {
 	keyCount, byteCount := 0, 0
 	m.store.Scan(start, end, func(key, value []byte) bool {
-		if keyCount++; keyCount > maxScrubbedKeys || byteCount > maxScrubbedBytes {
+		if keyCount++; keyCount > maxKeys || byteCount > maxBytes {
 			nextKey = bytes.Clone(key)
 			return false
 		}

@@ -15,6 +15,7 @@ import (
 // The second byte of keys under signedNotePrefix.
 const (
 	checkpointSuffix = 'c' // -> the newest SignedNote that is a checkpoint
+	fullScrubSuffix  = 'f' // -> FullScrub
 	membershipSuffix = 'm' // count of earlier memberships -> signed membership
 	scrubSuffix      = 's' // -> ScrubProgress
 	codeSuffix       = 'x' // code hash -> CodeDescription

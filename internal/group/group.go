@@ -83,6 +83,13 @@ type VoterGate interface {
 	MayChangeVoters(nextVoters []NodeID) bool
 }
 
+// SnapshotGate is an Application that checks its state before another replica installs a copy.
+type SnapshotGate interface {
+	// VerifySnapshot calls release once receiver may install the state at index, the
+	// applied one. It runs on the apply loop, and replaces an earlier call for receiver.
+	VerifySnapshot(receiver NodeID, index uint64, release func())
+}
+
 // Replica is what an Application may ask of its replica, from the apply loop.
 type Replica interface {
 	// Propose appends data to the log if this replica still leads in term.

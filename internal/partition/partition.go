@@ -104,6 +104,7 @@ type Partition struct {
 
 	agreement     agreement
 	heldOutputs   []heldOutput
+	heldSnapshots []*heldSnapshot
 	triggerReport func()
 	notary        notary
 
@@ -149,7 +150,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 func (p *Partition) dropMachine() {
 	p.stopLeading()
 	p.machine, p.sessionToken = nil, nil
-	p.agreement, p.heldOutputs, p.notary = agreement{}, nil, notary{}
+	p.agreement, p.heldOutputs, p.heldSnapshots, p.notary = agreement{}, nil, nil, notary{}
 	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
 	for _, pending := range p.unanswered {
@@ -305,11 +306,11 @@ func (p *Partition) runBusyTick() {
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
-	awaitsAgreement := p.tickAgreement()
+	awaitsAgreement, holdsSnapshots := p.tickAgreement(), p.tickHeldSnapshots()
 	if !p.checkMachine() {
 		return
 	}
-	if leaderIsBusy || awaitsAgreement || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
+	if leaderIsBusy || awaitsAgreement || holdsSnapshots || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
 		p.armBusyTick()
 	}
 }

@@ -106,6 +106,8 @@ type Replica struct {
 	details atomic.Pointer[Details]
 	// voterGate is nil unless the application is one.
 	voterGate group.VoterGate
+	// snapshotGate is nil unless the application is one.
+	snapshotGate group.SnapshotGate
 
 	// The remaining fields belong to the raft loop.
 	phase    Phase
@@ -162,6 +164,7 @@ func New(config Config) *Replica {
 func (r *Replica) Start(application group.Application) {
 	position := r.config.State.GetApplied()
 	r.voterGate, _ = application.(group.VoterGate)
+	r.snapshotGate, _ = application.(group.SnapshotGate)
 	r.config.ApplyLoop.Post(func() { r.applier.application = application })
 	r.post(func() { r.open(position) })
 }

@@ -39,6 +39,9 @@ type upload struct {
 	window     []*replicapb.SnapshotChunk
 	ackedCount uint64
 	hasReadAll bool
+	// isVerified is true once the application lets the peer install the snapshot. Until then heldChunk, the last one, is not sent.
+	isVerified bool
+	heldChunk  *replicapb.SnapshotChunk
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
 	probeID     uint64
 	silentTicks int
@@ -57,7 +60,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 	r.finishUpload(m, peer, raft.SnapshotFailure)
 	stepSendSnapshot.Record()
 	l.lastTransferID++
-	u := &upload{id: l.lastTransferID, raftID: to, probeID: 1}
+	u := &upload{id: l.lastTransferID, raftID: to, probeID: 1, isVerified: r.snapshotGate == nil}
 	peer.upload, peer.retainedIndex = u, r.applied.Index
 	r.config.ApplyLoop.Post(func() {
 		if !r.applier.isUsable() {
@@ -76,6 +79,16 @@ func (r *Replica) startUpload(m *member, to uint64) {
 			u.snapshot, u.configuration = snapshot, m.configuration
 			r.sendProbe(m, u)
 		})
+		if r.snapshotGate != nil {
+			r.snapshotGate.VerifySnapshot(getNodeID(to), snapshot.Position.Index, func() {
+				r.post(func() {
+					if peer.upload == u {
+						u.isVerified = true
+						r.sendHeldChunk(u)
+					}
+				})
+			})
+		}
 	})
 }
 
@@ -123,6 +136,7 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 		r.finishUpload(m, peer, raft.SnapshotFailure)
 		return
 	}
+	r.sendHeldChunk(u)
 	if !u.hasProgress {
 		r.sendProbe(m, u)
 	}
@@ -168,7 +182,20 @@ func (r *Replica) advanceUpload(m *member, u *upload, ack *replicapb.SnapshotAck
 		}
 		chunk := u.newChunk(m.term)
 		chunk.Sequence, chunk.Data, chunk.IsLast = u.ackedCount+uint64(len(u.window))+1, data, isLast
-		u.window, u.hasReadAll = append(u.window, chunk), isLast
+		if isLast {
+			u.heldChunk, u.hasReadAll = chunk, true
+			break
+		}
+		u.window = append(u.window, chunk)
+		r.sendChunk(u, chunk)
+	}
+	r.sendHeldChunk(u)
+}
+
+// sendHeldChunk sends the last chunk if the snapshot is verified, or if an operator has forced a recovery.
+func (r *Replica) sendHeldChunk(u *upload) {
+	if chunk := u.heldChunk; chunk != nil && (u.isVerified || r.tickCount < r.poll.forcedUntilTick) {
+		u.window, u.heldChunk = append(u.window, chunk), nil
 		r.sendChunk(u, chunk)
 	}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
@@ -9,7 +10,10 @@ import (
 	"github.com/nivara-health/quorate/internal/node"
 )
 
-const counterDivergedLeader = "outcome.diverged_leader"
+const (
+	counterDivergedLeader      = "outcome.diverged_leader"
+	counterUndecidedDivergence = "outcome.undecided_divergence"
+)
 
 func (m *machine) wrapState(id group.ID, state kv.Store) kv.Store {
 	if m.faultStores == nil {
@@ -20,6 +24,9 @@ func (m *machine) wrapState(id group.ID, state kv.Store) kv.Store {
 }
 
 func (m *machine) findReplica(partition group.ID) (node.ReplicaReport, bool) {
+	if m.node == nil {
+		return node.ReplicaReport{}, false
+	}
 	reports := m.node.ListReplicas()
 	if index := slices.IndexFunc(reports, func(report node.ReplicaReport) bool { return report.Group == partition }); index >= 0 {
 		return reports[index], true
@@ -27,37 +34,41 @@ func (m *machine) findReplica(partition group.ID) (node.ReplicaReport, bool) {
 	return node.ReplicaReport{}, false
 }
 
-// haveEqualAppliedIndexes reports whether all replicas of partition have the same applied index, so that none needs a snapshot.
-func (s *simulation) haveEqualAppliedIndexes(partition group.ID) bool {
-	var indexes []uint64
-	for _, m := range s.machines {
-		if report, isHosted := m.findReplica(partition); isHosted {
-			indexes = append(indexes, report.Details.AppliedIndex)
-		}
-	}
-	return len(slices.Compact(indexes)) == 1
+// getDivergingPartition returns the partition of family 0, to which the workload writes.
+func (s *simulation) getDivergingPartition() group.ID {
+	return s.cluster.Placement.NamedGroups[member(0).getID()]
 }
 
-// divergeReplica corrupts the rows of one entry on one replica, and waits for
-// its rebuild. Other faults pause meanwhile: a snapshot
-// from that replica would spread the fault, which the fault model counts twice.
+// mayReadDivergedReplica reports whether one replica of a partition that has
+// a corrupt one answers r alone. A query over several partitions is logged and confirmed.
+func (s *simulation) mayReadDivergedReplica(r *read) bool {
+	return s.nemesis.divergedMachine != nil && s.cluster.Placement.NamedGroups[r.member.getFamilyID()] == s.getDivergingPartition() &&
+		(!r.isSummary || !s.isCrossPartition(r.member))
+}
+
+// divergeReplica corrupts the rows of one entry on one replica, and waits for its
+// rebuild. Meanwhile a follower may need a snapshot, and one other fault may occur.
+// No process ends, because that could discard the corruption before it is detected.
 func (s *simulation) divergeReplica(m *machine) bool {
-	// The entities of family 0 are on this partition, so the workload writes to it.
-	partition := s.cluster.Placement.NamedGroups[member(0).getID()]
+	partition := s.getDivergingPartition()
 	isHealthy := func() bool {
-		return s.nemesis.activeCount == 0 && s.areAllReady() && s.haveEqualAppliedIndexes(partition) && !slices.ContainsFunc(s.machines, func(other *machine) bool {
+		return s.nemesis.activeCount == 0 && s.areAllReady() && !slices.ContainsFunc(s.machines, func(other *machine) bool {
 			other.updateDamage()
 			return other.damage != damageNone
 		})
 	}
-	// A move sends a snapshot, and can retire the replica before the fault is detected.
-	if s.mode != ModeMinority || s.nemesis.onReceipt != nil || s.areMovesEnabled() {
+	if s.mode != ModeMinority || s.nemesis.onReceipt != nil {
 		return false
 	}
 	if s.runUntil(2*maxFaultDuration, isHealthy); !isHealthy() || s.nemesis.onReceipt != nil {
 		return false
 	}
 	if s.drawChance(0.5) {
+		repair := s.isolateMachines([]*machine{drawElement(s, s.machines...)})
+		s.runFor(s.drawDuration(maxFaultDuration))
+		s.Schedule(s.drawDuration(time.Second), repair)
+	}
+	if m.node != nil && s.drawChance(0.5) {
 		m = s.machines[max(m.node.GetLeader(partition), 1)-1]
 	}
 	before, isHosted := m.findReplica(partition)
@@ -67,14 +78,53 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	if before.Status.Leading {
 		s.counts[counterDivergedLeader]++
 	}
-	s.nemesis.isReplicaDiverged = true
+	s.nemesis.divergedMachine = m
 	m.faultStores[partition].CorruptNextRows()
-	s.waitUntil("the detection of a diverged replica", func() bool {
-		report, _ := m.findReplica(partition)
-		return report.Divergence.Count > before.Divergence.Count
-	})
+	if s.drawChance(0.5) {
+		drawElement(s, s.pauseNode, s.splitNetwork, s.cutOneDirection, s.cutRandomLinks, s.slowDownDisk, s.stallApplyLoop)(s.drawTarget())
+	}
+	s.waitForDetection(m, before.Divergence.Count)
 	s.waitUntil("the rebuild of a diverged replica", s.areAllReady)
 	s.runFor(clientTimeout)
-	s.nemesis.isReplicaDiverged = false
+	s.nemesis.divergedMachine = nil
 	return true
+}
+
+// waitForDetection waits until m has found its divergence or lost its replica to a move.
+// If the replicas that need no snapshot hold no agreeing majority, it acts as the operator of docs/divergence.md.
+func (s *simulation) waitForDetection(m *machine, previousCount uint64) {
+	partition, operatorTime := s.getDivergingPartition(), s.GetElapsed()+forcedRecoveryDelay
+	isDetected := func() bool {
+		report, isHosted := m.findReplica(partition)
+		return !isHosted || report.Divergence.Count > previousCount
+	}
+	s.waitUntil("the detection of a diverged replica", func() bool {
+		return isDetected() || s.GetElapsed() > operatorTime && s.isDivergenceUndecided(m)
+	})
+	if isDetected() {
+		return
+	}
+	s.counts[counterUndecidedDivergence]++
+	s.require(s.beginDamage(m, damageAbsent), "node %s may not be wiped", m.id)
+	m.killProcess()
+	m.disk.Wipe()
+	for _, other := range s.machines {
+		if _, isHosted := other.findReplica(partition); isHosted {
+			s.require(other.node.ForceRecovery(partition) == nil, "node %s refused to recover group %d", other.id, partition)
+		}
+	}
+	m.startProcess()
+}
+
+// isDivergenceUndecided reports whether fewer than a majority of the voters, without diverged, have applied as much as it has.
+func (s *simulation) isDivergenceUndecided(diverged *machine) bool {
+	partition := s.getDivergingPartition()
+	own, _ := diverged.findReplica(partition)
+	witnessCount := 0
+	for _, id := range own.Status.Voters {
+		if report, _ := s.machines[id-1].findReplica(partition); id != diverged.id && report.Details.AppliedIndex >= own.Details.AppliedIndex {
+			witnessCount++
+		}
+	}
+	return witnessCount <= len(own.Status.Voters)/2
 }

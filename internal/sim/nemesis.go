@@ -28,8 +28,8 @@ type nemesis struct {
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
 	onReceipt func()
 	rollback  rollback
-	// isReplicaDiverged suspends the check of reads, which one replica answers alone.
-	isReplicaDiverged bool
+	// divergedMachine, if set, has a corrupt replica of getDivergingPartition.
+	divergedMachine *machine
 }
 
 // rollback describes the replacement of all disks. Its zero value means that there was none.

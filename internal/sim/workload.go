@@ -275,7 +275,7 @@ func (s *simulation) sendRead(c *client, done func(*wire.Response)) {
 	s.sendRequest(target, request, func(response *wire.Response) {
 		switch response.Code {
 		case wire.Code_CODE_OK:
-			if s.nemesis.isReplicaDiverged {
+			if s.mayReadDivergedReplica(r) {
 				break
 			}
 			s.decodeResult(handlerName, response, destination)

@@ -241,6 +241,7 @@ type Item struct {
 	//	*Item_Reservation
 	//	*Item_SignedNote
 	//	*Item_ArchiveMark
+	//	*Item_FullScrubStep
 	Operation     isItem_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -373,6 +374,15 @@ func (x *Item) GetArchiveMark() *ArchiveMark {
 	return nil
 }
 
+func (x *Item) GetFullScrubStep() *FullScrubStep {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_FullScrubStep); ok {
+			return x.FullScrubStep
+		}
+	}
+	return nil
+}
+
 type isItem_Operation interface {
 	isItem_Operation()
 }
@@ -418,6 +428,10 @@ type Item_ArchiveMark struct {
 	ArchiveMark *ArchiveMark `protobuf:"bytes,40,opt,name=archive_mark,json=archiveMark,proto3,oneof"`
 }
 
+type Item_FullScrubStep struct {
+	FullScrubStep *FullScrubStep `protobuf:"bytes,41,opt,name=full_scrub_step,json=fullScrubStep,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -437,6 +451,8 @@ func (*Item_Reservation) isItem_Operation() {}
 func (*Item_SignedNote) isItem_Operation() {}
 
 func (*Item_ArchiveMark) isItem_Operation() {}
+
+func (*Item_FullScrubStep) isItem_Operation() {}
 
 // ArchiveMark states that the archive durably has the entries in (after_index, last_index] and their leaves.
 type ArchiveMark struct {
@@ -1678,6 +1694,105 @@ func (x *ScrubProgress) GetCursors() [][]byte {
 	return nil
 }
 
+// FullScrubStep hashes the next keys of a FullScrub into the output digest.
+type FullScrubStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FullScrubStep) Reset() {
+	*x = FullScrubStep{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FullScrubStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FullScrubStep) ProtoMessage() {}
+
+func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
+func (*FullScrubStep) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+}
+
+// FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
+type FullScrub struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log indexes of the first and the last step. last_index is 0 while the pass is in progress.
+	FirstIndex    uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FullScrub) Reset() {
+	*x = FullScrub{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FullScrub) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FullScrub) ProtoMessage() {}
+
+func (x *FullScrub) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
+func (*FullScrub) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FullScrub) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *FullScrub) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *FullScrub) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type Epoch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1693,7 +1808,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1820,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1833,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -1777,7 +1892,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1904,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1917,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -1845,7 +1960,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1972,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1985,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -1907,7 +2022,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2034,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2047,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2002,7 +2117,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2129,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2142,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2066,7 +2181,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2193,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2206,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -2174,7 +2289,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2301,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2314,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -2221,7 +2336,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2348,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2361,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -2282,7 +2397,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2409,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2422,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -2343,7 +2458,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\x8a\x05\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xd4\x05\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -2355,7 +2470,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservation\x12>\n" +
 	"\vsigned_note\x18\x0f \x01(\v2\x1b.quorate.core.v1.SignedNoteH\x00R\n" +
 	"signedNote\x12A\n" +
-	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMarkB\v\n" +
+	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
+	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStepB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -2467,7 +2583,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rScrubProgress\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x04R\tstepCount\x12\x18\n" +
-	"\acursors\x18\x02 \x03(\fR\acursors\"\xc6\x01\n" +
+	"\acursors\x18\x02 \x03(\fR\acursors\"\x0f\n" +
+	"\rFullScrubStep\"c\n" +
+	"\tFullScrub\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xc6\x01\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2547,7 +2670,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(Hop)(0),                     // 1: quorate.core.v1.Hop
@@ -2567,75 +2690,78 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Outcome)(nil),              // 15: quorate.core.v1.Outcome
 	(*Metadata)(nil),             // 16: quorate.core.v1.Metadata
 	(*ScrubProgress)(nil),        // 17: quorate.core.v1.ScrubProgress
-	(*Epoch)(nil),                // 18: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 19: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 20: quorate.core.v1.Hold
-	(*Channel)(nil),              // 21: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 22: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 23: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 24: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 25: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 26: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 27: quorate.v1.Command
-	(*wire.Query)(nil),           // 28: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 29: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 30: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 31: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 32: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 33: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 34: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 35: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 36: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 37: quorate.v1.Receipt
+	(*FullScrubStep)(nil),        // 18: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 19: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 20: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 21: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 22: quorate.core.v1.Hold
+	(*Channel)(nil),              // 23: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 24: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 25: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 26: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 27: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 28: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 29: quorate.v1.Command
+	(*wire.Query)(nil),           // 30: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 31: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 32: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 33: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 34: quorate.v1.ActivateModule
+	(*wire.Rejection)(nil),       // 35: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 36: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 37: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 38: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 39: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	27, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	28, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	29, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	30, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	8,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	29, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	30, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	31, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	32, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	31, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	32, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	33, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	34, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
 	5,  // 9: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	4,  // 10: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	7,  // 11: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 12: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	11, // 13: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	15, // 14: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	10, // 15: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	27, // 16: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	27, // 17: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	13, // 18: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	13, // 19: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	12, // 20: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	14, // 21: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 22: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	13, // 23: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	33, // 24: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	14, // 25: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	34, // 26: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	12, // 27: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	10, // 28: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	35, // 29: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	36, // 30: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	37, // 31: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	33, // 32: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	11, // 33: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	7,  // 34: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 35: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 36: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 37: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 38: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	26, // 39: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	24, // 40: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	25, // 41: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	18, // 11: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	7,  // 12: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 13: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	11, // 14: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	15, // 15: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	10, // 16: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	29, // 17: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	29, // 18: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	13, // 19: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	13, // 20: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	12, // 21: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	14, // 22: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 23: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	13, // 24: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	35, // 25: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	14, // 26: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	36, // 27: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	12, // 28: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	10, // 29: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	37, // 30: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	38, // 31: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	39, // 32: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	35, // 33: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 34: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 35: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 36: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 37: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 38: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 39: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	28, // 40: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	26, // 41: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	27, // 42: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2654,6 +2780,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_Reservation)(nil),
 		(*Item_SignedNote)(nil),
 		(*Item_ArchiveMark)(nil),
+		(*Item_FullScrubStep)(nil),
 	}
 	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
@@ -2666,7 +2793,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

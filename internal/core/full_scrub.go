@@ -1,0 +1,36 @@
+package core
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+)
+
+// One step of a full scrub ends after this many keys or bytes.
+const (
+	maxFullScrubKeys  = 4096
+	maxFullScrubBytes = 2 << 20
+)
+
+// advanceFullScrub mixes the next keys of a pass over the whole state, except
+// the ledger, into the output digest. It begins a pass if none is in progress.
+func (m *Machine) advanceFullScrub() {
+	pass := m.ReadFullScrub()
+	if pass.FirstIndex == 0 || pass.LastIndex != 0 {
+		pass = &corepb.FullScrub{FirstIndex: m.appliedIndex, Cursor: []byte{kv.LedgerPrefix + 1}}
+	}
+	digest := xxhash.NewWithSeed(m.metadata.OutputDigest)
+	if pass.Cursor = m.hashRange(digest, pass.Cursor, []byte{0xFF}, maxFullScrubKeys, maxFullScrubBytes); pass.Cursor == nil {
+		pass.LastIndex = m.appliedIndex
+	}
+	m.metadata.OutputDigest = digest.Sum64()
+	m.writeRecord([]byte{signedNotePrefix, fullScrubSuffix}, pass)
+}
+
+// ReadFullScrub returns the newest pass, or the zero value. Check Err afterwards.
+func (m *Machine) ReadFullScrub() *corepb.FullScrub {
+	pass := &corepb.FullScrub{}
+	m.readRecord([]byte{signedNotePrefix, fullScrubSuffix}, pass)
+	return pass
+}
