@@ -12,7 +12,6 @@ const (
 	dirtyRowOverheadBytes = 64
 	// maxDirtyRanges is the number of range deletions at which a buffer is full; reads search them linearly.
 	maxDirtyRanges = 64
-	scanTreeDegree = 16
 	// Chunks grow with the buffer up to maxChunkBytes.
 	maxChunkBytes = 32 << 10
 	// minTableSlots is a power of two.
@@ -45,11 +44,6 @@ type tableSlot struct {
 
 type keyRange struct{ start, end []byte }
 
-type orderedKey struct {
-	key      []byte
-	rowIndex int
-}
-
 // writeBuffer holds writes that the engine does not have yet. Its rows take
 // precedence over its ranges. Once frozen, only its scan order changes.
 type writeBuffer struct {
@@ -66,6 +60,8 @@ type writeBuffer struct {
 	// It covers the first orderedCounts[class] rows.
 	order         *btree.BTreeG[orderedKey]
 	orderedCounts [256]uint32
+	// selectionCount counts the scans that did without order.
+	selectionCount int
 
 	// marker is set when the buffer is frozen.
 	marker      stateMarker
@@ -176,60 +172,4 @@ func (b *writeBuffer) deleteRange(start, end []byte) {
 	}
 	b.ranges = append(b.ranges, keyRange{bytes.Clone(start), bytes.Clone(end)})
 	b.size += len(start) + len(end) + dirtyRowOverheadBytes
-}
-
-// orderRange makes order hold at least the rows in [start, end).
-func (b *writeBuffer) orderRange(start, end []byte) {
-	if b.order == nil {
-		b.order = btree.NewG(scanTreeDegree, func(x, y orderedKey) bool { return bytes.Compare(x.key, y.key) < 0 })
-	}
-	for class, lastClass := getClassRange(start, end); class <= lastClass; class++ {
-		for index := int(b.orderedCounts[class]); index < len(b.rows); index++ {
-			if key := b.rows[index].getKey(); getKeyClass(key) == class {
-				b.order.ReplaceOrInsert(orderedKey{key, index})
-			}
-		}
-		b.orderedCounts[class] = uint32(len(b.rows))
-	}
-}
-
-// seekRow returns the first row in [start, end) other than excluded, or nil.
-func (b *writeBuffer) seekRow(start, end []byte, excluded *dirtyRow) (row *dirtyRow) {
-	b.order.AscendRange(orderedKey{key: start}, orderedKey{key: end}, func(item orderedKey) bool {
-		if candidate := &b.rows[item.rowIndex]; candidate != excluded {
-			row = candidate
-		}
-		return row == nil
-	})
-	return row
-}
-
-type visitFunc = func(key, value []byte) bool
-
-// scanOver visits [start, end) of the buffer merged over the older rows that scanOlder visits.
-func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder func(visitFunc) error) error {
-	b.orderRange(start, end)
-	next, shouldContinue := b.seekRow(start, end, nil), true
-	visitNext := func() {
-		key, value := next.getKey(), next.getValue()
-		next = b.seekRow(key, end, next)
-		shouldContinue = value == nil || visit(key, value)
-	}
-	err := scanOlder(func(key, value []byte) bool {
-		for shouldContinue && next != nil {
-			order := bytes.Compare(next.getKey(), key)
-			if order > 0 {
-				break
-			}
-			if visitNext(); order == 0 {
-				return shouldContinue
-			}
-		}
-		shouldContinue = shouldContinue && (b.isInDeletedRange(key) || visit(key, value))
-		return shouldContinue
-	})
-	for err == nil && shouldContinue && next != nil {
-		visitNext()
-	}
-	return err
 }
