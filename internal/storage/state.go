@@ -103,8 +103,12 @@ func (s *State) Get(key []byte) []byte {
 		return value
 	}
 	value := s.readOlderValue(key, hash)
-	s.cache.addRow(key, hash, value)
-	s.cache.settleBudget()
+	// writeRow does not update the cache for a key that the filter excludes,
+	// and a filter that is loading may exclude an absent key later.
+	if value != nil || s.filter.loader == nil {
+		s.cache.addRow(key, hash, value)
+		s.cache.settleBudget()
+	}
 	return value
 }
 

@@ -88,6 +88,28 @@ func TestKeysWrittenWhileFilterLoadsStayReadable(t *testing.T) {
 	require.False(t, state.filter.mayContain(hashKey([]byte("absent"))))
 }
 
+func TestKeyReadAsAbsentWhileFilterLoadsIsReadableOnceWritten(t *testing.T) {
+	f := newSimulatedFixture(t, 1)
+	f.limits = Limits{FilterLoadRows: 10}
+	f.openStore()
+	_, state := f.openGroup(0)
+	setRows(state, 1000, Position{1, 1})
+	f.closeStore()
+	f.openStore()
+	_, state = f.openGroup(0)
+	require.NotNil(t, state.filter.loader)
+	key := []byte("late")
+	require.Nil(t, state.Get(key))
+	for state.filter.loader != nil {
+		f.waitForCallback(state.Flush)
+		state.FinishEntry(Position{1, 1})
+	}
+	state.Set(key, []byte("value"))
+	state.FinishEntry(Position{2, 1})
+	f.waitForCallback(state.Flush)
+	require.Equal(t, []byte("value"), state.Get(key))
+}
+
 func TestInterruptedInstallIsCleanedUp(t *testing.T) {
 	runOnBothDisks(t, func(t *testing.T, newFixture fixtureFactory) {
 		f := newFixture(t, 1)
