@@ -60,6 +60,9 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 			}
 		}()
 	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return err
+	}
 	history, err := checker.Run(ctx, options)
 	if err != nil || ctx.Err() != nil {
 		return errors.Join(err, context.Cause(ctx))

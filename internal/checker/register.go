@@ -89,7 +89,8 @@ func (l *lane) buildWrite(id client.CommandID) (Attempt, bool) {
 type registerLoad struct {
 	httpSender
 	cluster *localcluster.Cluster
-	// runID ends every entity ID, so that runs on one cluster are independent.
+	// runID ends every entity ID, so that runs on one cluster are independent. It follows
+	// a dot, since the workload takes every ID that ends in a hyphen and runID for its own.
 	runID string
 	// writeInterval separates the writes of a lane. Reads are twice as frequent.
 	writeInterval time.Duration
@@ -101,8 +102,8 @@ func (r *registerLoad) createRegister(ctx context.Context, laneIndex, position i
 	number := position*laneCount + laneIndex + 1
 	created := &register{
 		number:     number,
-		memberID:   fmt.Sprintf("r%02d/register-member-%d-%s", laneIndex, number, r.runID),
-		providerID: fmt.Sprintf("r%02d/register-provider-%d-%s", laneIndex+(laneIndex+position)%4, number, r.runID),
+		memberID:   fmt.Sprintf("r%02d/register-member-%d.%s", laneIndex, number, r.runID),
+		providerID: fmt.Sprintf("r%02d/register-provider-%d.%s", laneIndex+(laneIndex+position)%4, number, r.runID),
 	}
 	for handler, request := range map[string]any{
 		"register_provider": map[string]string{"provider_id": created.providerID, "bank_account": "ACCT-1"},

@@ -362,7 +362,7 @@ func (r *runner) recordAudit(ctx context.Context) error {
 func (r *runner) recordGatewayCalls() error {
 	return gatewaystub.ReadCallLog(r.ClusterFile.Gateway.CallLog, func(call *gatewaystub.Call) error {
 		// An existing cluster also pays the claims of other runs.
-		if r.isAttached && !strings.HasSuffix(parseClaimKey(call.Body).MemberID, "-"+r.registers.runID) {
+		if r.isAttached && !strings.HasSuffix(parseClaimKey(call.Body).MemberID, r.registers.runID) {
 			return nil
 		}
 		copied := *call
