@@ -103,6 +103,8 @@ type runner struct {
 	backend     *recordingBackend
 	workload    *workload.Run
 	registers   *registerLoad
+	// divergedReplicas holds each node and group that has been reported.
+	divergedReplicas map[[2]string]bool
 	// transfers is nil without the fault "deploy".
 	transfers *transferRun
 }
@@ -119,7 +121,7 @@ func Run(ctx context.Context, options Options) (*History, error) {
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	r := &runner{Options: options, isAttached: options.ClusterFile != nil, recorder: &recorder{}}
+	r := &runner{Options: options, isAttached: options.ClusterFile != nil, recorder: &recorder{}, divergedReplicas: map[[2]string]bool{}}
 	defer r.close()
 	if err := r.setUp(ctx, cancel); err != nil {
 		return nil, err
@@ -245,6 +247,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	load.Go(func() { r.registers.sendLoad(loadContext) })
 	load.Go(func() { r.sendTransfers(ctx, loadContext) })
 	load.Go(func() { r.sampleRoots(loadContext) })
+	load.Go(func() { r.watchDivergences(loadContext) })
 	deadline := time.Now().Add(r.Duration)
 	for _, isBackground := range []bool{false, true} {
 		faults.Go(func() {
@@ -297,6 +300,7 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		{"Reading proofs and roots", r.recordAudit},
 		{"Reading the roots that were sampled under load again", r.confirmSampledRoots},
 		{"Reading the partitions' times and locks", r.verifyPartitions},
+		{"Reading the counts of divergences", r.verifyNoDivergence},
 	} {
 		r.printLine("%6.1f s  %s", r.recorder.getElapsed().Seconds(), step.description)
 		if err := step.run(ctx); err != nil {

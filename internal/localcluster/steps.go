@@ -7,10 +7,22 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+
+	"github.com/nivara-health/quorate/client"
 )
 
 // ReadStepCounts returns how often the running process of node has reached each protocol step.
 func (c *Cluster) ReadStepCounts(ctx context.Context, node *Node) (map[string]int, error) {
+	return c.readCounter(ctx, node, "quorate_protocol_steps_total", "step")
+}
+
+// ReadDivergenceCounts returns, by group, how often a replica in the running process of node has differed from the majority.
+func (c *Cluster) ReadDivergenceCounts(ctx context.Context, node *Node) (map[string]int, error) {
+	return c.readCounter(ctx, node, "quorate_replica_divergences_total", "group")
+}
+
+// readCounter returns the values of a counter by its only label.
+func (c *Cluster) readCounter(ctx context.Context, node *Node, name, label string) (map[string]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.URL+"/metrics", nil)
@@ -19,7 +31,11 @@ func (c *Cluster) ReadStepCounts(ctx context.Context, node *Node) (map[string]in
 	}
 	request.Close = true
 	request.Header.Set("Authorization", "Bearer "+c.state.Token)
-	response, err := http.DefaultClient.Do(request)
+	httpClient, err := (&client.ClusterFile{CertificateAuthority: c.authorityPath}).NewHTTPClient()
+	if err != nil {
+		return nil, err
+	}
+	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -29,13 +45,13 @@ func (c *Cluster) ReadStepCounts(ctx context.Context, node *Node) (map[string]in
 	}
 	counts, lines := map[string]int{}, bufio.NewScanner(response.Body)
 	for lines.Scan() {
-		if sample, isStep := strings.CutPrefix(lines.Text(), `quorate_protocol_steps_total{step="`); isStep {
-			step, value, _ := strings.Cut(sample, `"} `)
+		if sample, isFound := strings.CutPrefix(lines.Text(), name+"{"+label+`="`); isFound {
+			labelValue, value, _ := strings.Cut(sample, `"} `)
 			count, err := strconv.ParseFloat(value, 64)
 			if err != nil {
-				return nil, fmt.Errorf("the count of step %s on %s: %w", step, node.Name, err)
+				return nil, fmt.Errorf("%s of %s %s on %s: %w", name, label, labelValue, node.Name, err)
 			}
-			counts[step] = int(count)
+			counts[labelValue] = int(count)
 		}
 	}
 	return counts, lines.Err()
