@@ -78,7 +78,7 @@ type call struct {
 
 // system is a running peer.
 type system interface {
-	// executeCalls sets the response of each call. It may reorder calls.
+	// executeCalls sets the response of each call. It may reorder calls, of which there are at most peer.batchSize.
 	executeCalls(ctx context.Context, calls []*call) error
 	CountPendingPayouts(ctx context.Context) (uint64, error)
 	closeClient()

@@ -15,6 +15,7 @@ func main() {
 	var commands struct {
 		Compare         compareCommand  `cmd:"" default:"withargs" help:"Measure a peer and Quorate alternately."`
 		DispatchPayouts dispatchCommand `cmd:"" hidden:""`
+		ServeHandlers   serveCommand    `cmd:"" hidden:""`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -228,7 +228,7 @@ func queueStatement(batch *pgx.Batch, r *request, result *response) error {
 		).QueryRow(scanInto(&ledger.ClaimCount, &ledger.PayableCents, &ledger.PayoutIssuedCents,
 			&ledger.PayoutSettledCents, &ledger.PayoutFailedCents, &ledger.OverpaymentCents))
 	default:
-		return fmt.Errorf("the handler %q is not implemented", r.Handler)
+		return newHandlerError(r)
 	}
 	return nil
 }
