@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/group"
@@ -116,7 +117,7 @@ func (s *Store) loadStates() error {
 			if err := s.loadMarker(decodeGroup(key), value); err != nil {
 				return err
 			}
-			start = append(key, 0)
+			start = slices.Concat(key, []byte{0})
 		default:
 			prefix := statePrefix(key)
 			if prefix != s.getOrCreateGroup(prefix.getGroup()).state.prefix {
