@@ -49,10 +49,10 @@ func (m *Machine) recordEffectOutcome(intent *wire.Intent, outcome wire.EffectOu
 
 // describeEffectResult returns the leaf of a result without a callback run.
 func (m *Machine) describeEffectResult(intent *wire.Intent) *leafInput {
-	idHash := m.digester.AddString(intent.Key).Sum()
+	id := audit.MakeEffectResultID(intent)
 	return &leafInput{
 		kind:        audit.KindEffectResult,
-		commandID:   idHash[:commandIDBytes],
+		commandID:   id[:],
 		codeHash:    intent.CodeHash,
 		requestHash: m.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail).Sum(),
 		seed:        m.deriveSeed(),

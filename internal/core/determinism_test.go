@@ -164,7 +164,7 @@ func TestFormatIsPinned(t *testing.T) {
 	}
 	require.Equal(t, []string{
 		"root 79a19104b94129694ed6570c state c52f9e087b5aa3007ccba1ed",
-		"root 62494a729d39ba057bd781da state 1b7ad147b7ba773eedd18dc5",
+		"root 04ea62ad1c16868e9aa6acbb state 54b112d80f3c034f6b4948aa",
 		"root da54c6a349717db639f80085 state 3c093804e55f317838848223",
 	}, digests)
 }

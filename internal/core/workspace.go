@@ -2,9 +2,9 @@ package core
 
 import (
 	"bytes"
-	"encoding/base32"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/kv"
@@ -25,8 +25,6 @@ const (
 	maxIntentCount         = limits.MaxIntentCount
 	effectKeyHashBytes     = 20
 )
-
-var effectKeyEncoding = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 
 // touchedEntity is an entity that the handler has accessed.
 type touchedEntity struct {
@@ -387,7 +385,7 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	}
 	*extendList(&w.intents) = wire.Intent{
 		Gateway: effect.Gateway,
-		Key:     effectKeyEncoding.EncodeToString(keyHash[:effectKeyHashBytes]),
+		Key:     audit.EffectKeyEncoding.EncodeToString(keyHash[:effectKeyHashBytes]),
 		Effect:  effect.Name,
 		Entity:  entity.name,
 		Payload: w.copyBytes(payload),

@@ -131,6 +131,9 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 	}
 	status := p.machine.GetStatus()
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
+	if operation.IncludeActivity {
+		status.Activity = p.describeActivity()
+	}
 	for _, node := range p.status.CurrentNodes {
 		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
 	}

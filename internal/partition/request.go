@@ -49,12 +49,15 @@ type inbox struct {
 	mutex                   sync.Mutex
 	arrived                 []*request
 	requestCount, byteCount int
+	// counters does not need mutex.
+	counters commandCounters
 }
 
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
 	limit := p.limits.selectLimit(message)
 	if limit != nil && !limit.acquireSlot() {
+		p.countError(message)
 		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the partition is at its concurrency limit"})
 		return
 	}
@@ -71,6 +74,7 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	box.mutex.Unlock()
 	if full {
 		accepted.releaseSlot()
+		p.countError(message)
 		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "partition %d has too many unanswered requests", p.config.ID))
 	} else if first {
 		p.loop.Post(p.drainInbox)
@@ -118,6 +122,8 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.serveRoot(r, operation.Root)
 	case *wire.Request_PartitionStatus:
 		p.serveStatus(r, operation.PartitionStatus)
+	case *wire.Request_TraceEffects:
+		p.serveEffectTrace(r, operation.TraceEffects)
 	case *wire.Request_ListEffects:
 		p.serveEffectList(r, operation.ListEffects)
 	default:
@@ -132,6 +138,7 @@ func (p *Partition) answer(r *request, response *wire.Response) {
 		return
 	}
 	r.respond = nil
+	p.countAnswer(r, response.Code)
 	r.releaseSlot()
 	p.inbox.mutex.Lock()
 	p.inbox.requestCount--

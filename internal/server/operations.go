@@ -106,9 +106,13 @@ func convertIntent(partition int, source *wire.Intent) client.Intent {
 		Detail: source.Detail, CallbackError: source.CallbackError,
 	}
 	if source.Outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED {
-		intent.Outcome = strings.ToLower(strings.TrimPrefix(source.Outcome.String(), "EFFECT_OUTCOME_"))
+		intent.Outcome = formatOutcome(source.Outcome)
 	}
 	return intent
+}
+
+func formatOutcome(outcome wire.EffectOutcome) string {
+	return strings.ToLower(strings.TrimPrefix(outcome.String(), "EFFECT_OUTCOME_"))
 }
 
 // effectOperationFields validates a client.EffectOperation as strictly as a command.

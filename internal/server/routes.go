@@ -29,6 +29,9 @@ func (s *Server) listClusterRoutes() []route {
 	return []route{
 		{"GET /v1/status", access.RoleAny, s.getStatus},
 		{"GET " + modulesPath, access.RoleAny, s.getModules},
+		{"GET /v1/token", access.RoleAny, getOwnToken},
+		{"GET /v1/activity", access.RoleMonitor, s.getActivity},
+		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects", access.RoleAudit, s.getEffectTrace},
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
 		{"POST /v1/groups/{partition}/force-recovery", access.RoleAdmin, s.postForceRecovery},

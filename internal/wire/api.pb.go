@@ -128,6 +128,7 @@ type Request struct {
 	//	*Request_ActivateModule
 	//	*Request_Deploy
 	//	*Request_FindReceipt
+	//	*Request_TraceEffects
 	//	*Request_Administration
 	//	*Request_ChangeNode
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
@@ -299,6 +300,15 @@ func (x *Request) GetFindReceipt() *ReceiptRequest {
 	return nil
 }
 
+func (x *Request) GetTraceEffects() *TraceEffectsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_TraceEffects); ok {
+			return x.TraceEffects
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAdministration() *AdministrationRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Administration); ok {
@@ -368,6 +378,10 @@ type Request_FindReceipt struct {
 	FindReceipt *ReceiptRequest `protobuf:"bytes,25,opt,name=find_receipt,json=findReceipt,proto3,oneof"`
 }
 
+type Request_TraceEffects struct {
+	TraceEffects *TraceEffectsRequest `protobuf:"bytes,26,opt,name=trace_effects,json=traceEffects,proto3,oneof"`
+}
+
 type Request_Administration struct {
 	Administration *AdministrationRequest `protobuf:"bytes,40,opt,name=administration,proto3,oneof"`
 }
@@ -397,6 +411,8 @@ func (*Request_ActivateModule) isRequest_Operation() {}
 func (*Request_Deploy) isRequest_Operation() {}
 
 func (*Request_FindReceipt) isRequest_Operation() {}
+
+func (*Request_TraceEffects) isRequest_Operation() {}
 
 func (*Request_Administration) isRequest_Operation() {}
 
@@ -731,9 +747,10 @@ func (x *RootRequest) GetTreeSize() uint64 {
 type PartitionStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// True asks the receiving node's own replica instead of the leader.
-	Local         bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Local           bool `protobuf:"varint,1,opt,name=local,proto3" json:"local,omitempty"`
+	IncludeActivity bool `protobuf:"varint,2,opt,name=include_activity,json=includeActivity,proto3" json:"include_activity,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PartitionStatusRequest) Reset() {
@@ -769,6 +786,13 @@ func (*PartitionStatusRequest) Descriptor() ([]byte, []int) {
 func (x *PartitionStatusRequest) GetLocal() bool {
 	if x != nil {
 		return x.Local
+	}
+	return false
+}
+
+func (x *PartitionStatusRequest) GetIncludeActivity() bool {
+	if x != nil {
+		return x.IncludeActivity
 	}
 	return false
 }
@@ -973,6 +997,7 @@ type Response struct {
 	//	*Response_Root
 	//	*Response_PartitionStatus
 	//	*Response_Effects
+	//	*Response_EffectTrace
 	//	*Response_OperatorActions
 	Detail        isResponse_Detail `protobuf_oneof:"detail"`
 	unknownFields protoimpl.UnknownFields
@@ -1122,6 +1147,15 @@ func (x *Response) GetEffects() *EffectList {
 	return nil
 }
 
+func (x *Response) GetEffectTrace() *EffectTrace {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_EffectTrace); ok {
+			return x.EffectTrace
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetOperatorActions() *OperatorActionList {
 	if x != nil {
 		if x, ok := x.Detail.(*Response_OperatorActions); ok {
@@ -1151,6 +1185,10 @@ type Response_Effects struct {
 	Effects *EffectList `protobuf:"bytes,23,opt,name=effects,proto3,oneof"`
 }
 
+type Response_EffectTrace struct {
+	EffectTrace *EffectTrace `protobuf:"bytes,24,opt,name=effect_trace,json=effectTrace,proto3,oneof"`
+}
+
 type Response_OperatorActions struct {
 	OperatorActions *OperatorActionList `protobuf:"bytes,40,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
 }
@@ -1162,6 +1200,8 @@ func (*Response_Root) isResponse_Detail() {}
 func (*Response_PartitionStatus) isResponse_Detail() {}
 
 func (*Response_Effects) isResponse_Detail() {}
+
+func (*Response_EffectTrace) isResponse_Detail() {}
 
 func (*Response_OperatorActions) isResponse_Detail() {}
 
@@ -1574,10 +1614,12 @@ type PartitionStatus struct {
 	CurrentNodes     []uint32 `protobuf:"varint,15,rep,packed,name=current_nodes,json=currentNodes,proto3" json:"current_nodes,omitempty"`
 	DedupRecordCount uint64   `protobuf:"varint,16,opt,name=dedup_record_count,json=dedupRecordCount,proto3" json:"dedup_record_count,omitempty"`
 	// Up to 100 locked entities' types, without their IDs.
-	LockedEntityTypes []string        `protobuf:"bytes,17,rep,name=locked_entity_types,json=lockedEntityTypes,proto3" json:"locked_entity_types,omitempty"`
-	Sends             *SendQueueState `protobuf:"bytes,50,opt,name=sends,proto3" json:"sends,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LockedEntityTypes []string `protobuf:"bytes,17,rep,name=locked_entity_types,json=lockedEntityTypes,proto3" json:"locked_entity_types,omitempty"`
+	// Set only for include_activity.
+	Activity      *PartitionActivity `protobuf:"bytes,18,opt,name=activity,proto3" json:"activity,omitempty"`
+	Sends         *SendQueueState    `protobuf:"bytes,50,opt,name=sends,proto3" json:"sends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -1725,6 +1767,13 @@ func (x *PartitionStatus) GetDedupRecordCount() uint64 {
 func (x *PartitionStatus) GetLockedEntityTypes() []string {
 	if x != nil {
 		return x.LockedEntityTypes
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetActivity() *PartitionActivity {
+	if x != nil {
+		return x.Activity
 	}
 	return nil
 }
@@ -2243,7 +2292,7 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\xaa\a\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\xf2\a\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -2260,7 +2309,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\fstage_module\x18\x11 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
 	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12?\n" +
-	"\ffind_receipt\x18\x19 \x01(\v2\x1a.quorate.v1.ReceiptRequestH\x00R\vfindReceipt\x12K\n" +
+	"\ffind_receipt\x18\x19 \x01(\v2\x1a.quorate.v1.ReceiptRequestH\x00R\vfindReceipt\x12F\n" +
+	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
 	"changeNodeB\v\n" +
@@ -2288,9 +2338,10 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"command_id\x18\x01 \x01(\fR\tcommandId\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\tR\x04home\"*\n" +
 	"\vRootRequest\x12\x1b\n" +
-	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\".\n" +
+	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\"Y\n" +
 	"\x16PartitionStatusRequest\x12\x14\n" +
-	"\x05local\x18\x01 \x01(\bR\x05local\"[\n" +
+	"\x05local\x18\x01 \x01(\bR\x05local\x12)\n" +
+	"\x10include_activity\x18\x02 \x01(\bR\x0fincludeActivity\"[\n" +
 	"\vStageModule\x12/\n" +
 	"\x13compressed_artifact\x18\x01 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\"w\n" +
@@ -2301,7 +2352,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xff\x04\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xbd\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2318,7 +2369,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +
-	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffects\x12K\n" +
+	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffects\x12<\n" +
+	"\feffect_trace\x18\x18 \x01(\v2\x17.quorate.v1.EffectTraceH\x00R\veffectTrace\x12K\n" +
 	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActionsB\b\n" +
 	"\x06detail\"9\n" +
 	"\tRejection\x12\x12\n" +
@@ -2359,7 +2411,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\xc9\x06\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x84\a\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2381,7 +2433,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x12active_code_hashes\x18\x0e \x03(\v21.quorate.v1.PartitionStatus.ActiveCodeHashesEntryR\x10activeCodeHashes\x12#\n" +
 	"\rcurrent_nodes\x18\x0f \x03(\rR\fcurrentNodes\x12,\n" +
 	"\x12dedup_record_count\x18\x10 \x01(\x04R\x10dedupRecordCount\x12.\n" +
-	"\x13locked_entity_types\x18\x11 \x03(\tR\x11lockedEntityTypes\x120\n" +
+	"\x13locked_entity_types\x18\x11 \x03(\tR\x11lockedEntityTypes\x129\n" +
+	"\bactivity\x18\x12 \x01(\v2\x1d.quorate.v1.PartitionActivityR\bactivity\x120\n" +
 	"\x05sends\x182 \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -2491,12 +2544,15 @@ var file_internal_wire_api_proto_goTypes = []any{
 	nil,                            // 27: quorate.v1.ClusterDescription.PlacementGroupsEntry
 	(*ListEffectsRequest)(nil),     // 28: quorate.v1.ListEffectsRequest
 	(*EffectOperation)(nil),        // 29: quorate.v1.EffectOperation
-	(*AdministrationRequest)(nil),  // 30: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 31: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 32: quorate.v1.EffectList
-	(*OperatorActionList)(nil),     // 33: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 34: quorate.v1.OutboxState
-	(*Catalog)(nil),                // 35: quorate.v1.Catalog
+	(*TraceEffectsRequest)(nil),    // 30: quorate.v1.TraceEffectsRequest
+	(*AdministrationRequest)(nil),  // 31: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 32: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 33: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 34: quorate.v1.EffectTrace
+	(*OperatorActionList)(nil),     // 35: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 36: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 37: quorate.v1.PartitionActivity
+	(*Catalog)(nil),                // 38: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2510,37 +2566,40 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
 	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
-	30, // 11: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	31, // 12: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	0,  // 13: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 14: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 15: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 16: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	16, // 17: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	17, // 18: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	32, // 19: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	33, // 20: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	15, // 21: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	34, // 22: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	26, // 23: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	18, // 24: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	1,  // 25: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 26: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	21, // 27: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	35, // 28: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	27, // 29: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	24, // 30: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	25, // 31: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	25, // 32: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	22, // 33: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	19, // 34: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	23, // 35: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	20, // 36: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	35, // [35:37] is the sub-list for method output_type
-	33, // [33:35] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	30, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
+	31, // 12: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	32, // 13: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	0,  // 14: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 15: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 16: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 17: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	16, // 18: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	17, // 19: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	33, // 20: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	34, // 21: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	35, // 22: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	15, // 23: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	36, // 24: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	26, // 25: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	37, // 26: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	18, // 27: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	1,  // 28: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 29: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	21, // 30: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	38, // 31: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	27, // 32: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	24, // 33: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	25, // 34: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	25, // 35: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	22, // 36: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	19, // 37: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	23, // 38: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	20, // 39: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	38, // [38:40] is the sub-list for method output_type
+	36, // [36:38] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2550,6 +2609,7 @@ func file_internal_wire_api_proto_init() {
 	}
 	file_internal_wire_administration_proto_init()
 	file_internal_wire_effect_proto_init()
+	file_internal_wire_inspection_proto_init()
 	file_internal_wire_module_proto_init()
 	file_internal_wire_topology_proto_init()
 	file_internal_wire_api_proto_msgTypes[0].OneofWrappers = []any{
@@ -2564,6 +2624,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_ActivateModule)(nil),
 		(*Request_Deploy)(nil),
 		(*Request_FindReceipt)(nil),
+		(*Request_TraceEffects)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
 	}
@@ -2572,6 +2633,7 @@ func file_internal_wire_api_proto_init() {
 		(*Response_Root)(nil),
 		(*Response_PartitionStatus)(nil),
 		(*Response_Effects)(nil),
+		(*Response_EffectTrace)(nil),
 		(*Response_OperatorActions)(nil),
 	}
 	type x struct{}

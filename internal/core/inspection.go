@@ -1,0 +1,76 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const maxListedLockHolders = 20
+
+// ListLockHolders returns the oldest undecided attempts that lock an entity, and the count of all that do.
+func (m *Machine) ListLockHolders() (holders []*wire.LockHolder, holderCount int) {
+	var locking []*hold
+	for _, held := range m.holds.byAttempt {
+		if len(held.LockedEntities) > 0 {
+			locking = append(locking, held)
+		}
+	}
+	slices.SortFunc(locking, func(a, b *hold) int {
+		return cmp.Or(cmp.Compare(a.Attempt.UnixNanos, b.Attempt.UnixNanos), cmp.Compare(a.LockedEntities[0], b.LockedEntities[0]))
+	})
+	for _, held := range locking[:min(len(locking), maxListedLockHolders)] {
+		attempt := held.Attempt
+		holder := &wire.LockHolder{
+			CommandId: attempt.Command.Id, Module: attempt.Command.Module, Handler: attempt.Command.Handler,
+			Route: attempt.Route, UnixNanos: attempt.UnixNanos,
+		}
+		for _, entity := range held.LockedEntities {
+			entityType, _ := placement.ParseEntity(entity)
+			holder.EntityTypes = append(holder.EntityTypes, entityType)
+		}
+		holders = append(holders, holder.CloneVT())
+	}
+	return holders, len(locking)
+}
+
+// ListLeafIntents returns, without payloads, the intents in the outboxes that the leaf at leafIndex committed.
+// Check Err afterwards.
+func (m *Machine) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
+	for _, outbox := range m.outboxes {
+		for _, pending := range []bool{true, false} {
+			firstSequence := m.findFirstSequence(outbox, pending, leafIndex)
+			m.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
+				if intent.Payload = nil; intent.LeafIndex == leafIndex {
+					intents = append(intents, intent)
+				}
+				return intent.LeafIndex <= leafIndex
+			})
+		}
+	}
+	return intents
+}
+
+// findFirstSequence returns a sequence from which the pending, or else the other, intents of outbox
+// have a LeafIndex of at least leafIndex. It bisects, since LeafIndex never falls as Sequence rises.
+func (m *Machine) findFirstSequence(outbox *wire.OutboxState, pending bool, leafIndex uint64) uint64 {
+	readNextIntent := func(firstSequence uint64) (next *wire.Intent) {
+		m.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
+			next = intent
+			return false
+		})
+		return next
+	}
+	// Starting from the oldest intent skips the tombstones of completed ones only once.
+	oldest := readNextIntent(0)
+	if oldest == nil {
+		return outbox.LastSequence + 1
+	}
+	return oldest.Sequence + uint64(sort.Search(int(outbox.LastSequence-oldest.Sequence), func(offset int) bool {
+		next := readNextIntent(oldest.Sequence + uint64(offset))
+		return next == nil || next.LeafIndex >= leafIndex
+	}))
+}
