@@ -1,5 +1,7 @@
 package rewrite
 
+import "slices"
+
 // Most memory accesses of a Go function are to its frame on the goroutine
 // stack. The compiler keeps the stack pointer in global 0, caches it in local 1
 // and reloads that after each call, so the engine checks the bounds of nearly
@@ -117,7 +119,6 @@ func (p *framePinner) rewriteSegments() bool {
 	ends := make([]int, len(p.segments))
 	for index, s := range p.segments {
 		p.offset, p.isDeadCode, p.isPushed, p.operands = p.getEntryOffset(index), false, false, p.operands[:0]
-		p.code = append(p.code, instruction{opProbeFrame, 0})
 		for code := s.instructions; len(code) > 0; {
 			consumedCount := p.rewriteNext(code, s.depth)
 			if consumedCount == 0 {
@@ -136,6 +137,7 @@ func (p *framePinner) rewriteSegments() bool {
 	start := 0
 	for index, end := range ends {
 		p.segments[index].instructions, start = p.code[start:end], end
+		p.segments[index].usesFrame = slices.Contains(p.segments[index].instructions, instruction{opLocalGet, p.frameLocal})
 	}
 	return true
 }

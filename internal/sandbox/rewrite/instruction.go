@@ -58,6 +58,7 @@ const (
 	opI32LeU            opcode = 0x4d
 	opI32GeU            opcode = 0x4f
 	opI64Eqz            opcode = 0x50
+	opI64Ne             opcode = 0x52
 	opI64LtS            opcode = 0x53
 	opF32Eq             opcode = 0x5b
 	opF64Eq             opcode = 0x61

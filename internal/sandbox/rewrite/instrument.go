@@ -26,6 +26,8 @@ type instrumenter struct {
 	// depthLocal is the added last parameter: the remaining call depth.
 	depthLocal   int64
 	firstScratch int64
+	// needsProbe is set if paths have joined since the last probe of the frame.
+	needsProbe bool
 }
 
 func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
@@ -45,11 +47,17 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 			in.emitStore(current)
 			continue
 		}
+		if in.needsProbe && current == (instruction{opLocalGet, f.frameLocal}) {
+			in.emitInstruction(instruction{opProbeFrame, 0})
+		}
 		in.tracker.track(current)
 		in.emitInstruction(current)
 		if current.opcode == opLoop {
 			in.emitWith(opI64Const, loopCosts[index])
 			in.emitCharge(&in.assembler, in.getScratch(typeI64))
+		}
+		if current.opcode == opEnd && in.tracker.pinnedBytes > 0 && index < len(f.instructions)-1 {
+			in.emitFrameJoin()
 		}
 	}
 	return in.output
@@ -82,6 +90,15 @@ func computeCosts(f *function) (functionCost int64, loopCosts map[int]int64) {
 		}
 	}
 	return loopCosts[outsideLoops] + cost, loopCosts
+}
+
+// emitFrameJoin assigns the frame local to itself. wazero tracks proven bounds by SSA value,
+// and where paths join only the first read of a local returns the value that they share.
+// After a loop they share none, and the next access probes the frame again.
+func (in *instrumenter) emitFrameJoin() {
+	in.emitInstruction(instruction{opLocalGet, in.function.frameLocal})
+	in.emitInstruction(instruction{opLocalSet, in.function.frameLocal})
+	in.needsProbe = true
 }
 
 func (in *instrumenter) getScratch(valueType byte) int64 {
@@ -155,6 +172,7 @@ func (in *instrumenter) emitInstruction(current instruction) {
 	case op == opNop:
 		return
 	case op == opProbeFrame:
+		in.needsProbe = false
 		in.emitInstruction(instruction{opLocalGet, in.function.frameLocal})
 		in.emitWith(opI64Load, in.relocateOffset(in.function.pinnedBytes-maxStoreBytes))
 		op = opDrop

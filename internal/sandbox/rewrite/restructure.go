@@ -31,6 +31,8 @@ type segment struct {
 	loopEnd int
 	// depth is the number of dispatch blocks and loops around the segment in the input.
 	depth int64
+	// usesFrame is set if pinFrame has rewritten an access of this segment.
+	usesFrame bool
 }
 
 // label is an open block or loop. A branch to it continues with segments [first, end).
@@ -233,6 +235,10 @@ func (r *restructurer) emitRegion(first, end int, isLoopBody bool) {
 			continue
 		}
 		r.emit(opLoop, typeVoid)
+		if slices.ContainsFunc(r.segments[child.first:child.end], func(s segment) bool { return s.usesFrame }) {
+			// One probe before the dispatch serves every segment of the loop.
+			r.emit(opProbeFrame, 0)
+		}
 		r.labels = append(r.labels, label{first: child.first, end: child.first + 1})
 		r.emitRegion(child.first, child.end, true)
 		r.emitEnd()

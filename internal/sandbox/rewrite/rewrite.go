@@ -183,7 +183,7 @@ func (e *encoder) addFunctions() error {
 		} else {
 			restructure(f)
 			expandBulkOperations(f)
-			simplifyConditions(f.instructions)
+			simplifyConditions(f)
 			body = e.instrumentFunction(f, body)
 		}
 		e.addFunction(int(e.firstDepthType)+int(typeIndex), body)

@@ -162,6 +162,18 @@ func TestNegatedComparisonsAreEquivalent(t *testing.T) {
 	}
 }
 
+func TestSimplifiedConditionsAreEquivalent(t *testing.T) {
+	steps := [][]instruction{
+		{{opI32Eqz, 0}}, {{opI64ExtendI32U, 0}, {opI64Eqz, 0}}, {{opI64ExtendI32U, 0}, {opI32WrapI64, 0}},
+		{{opI64ExtendI32U, 0}, {opI64Const, 1<<32 - 1}, {opI64Add, 0}, {opI64Eqz, 0}}, {{opI32Const, 1}, {opI32LtU, 0}},
+		{{opIf, typeI32}, {opI32Const, 0}, {opElse, 0}, {opI32Const, 7}, {opEnd, 0}},
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		code := slices.Concat(rapid.SliceOfN(rapid.SampledFrom(steps), 1, 6).Draw(t, "steps")...)
+		requireEquivalence(t, assemble(slices.Insert(code, 0, instruction{opLocalGet, 0})...), rapid.Uint32Range(0, 2).Draw(t, "argument"))
+	})
+}
+
 func TestUnsupportedModulesAreRefused(t *testing.T) {
 	for expectedMessage, wasm := range map[string][]byte{
 		"opcode 0xfd":                  buildModule([]byte{0xfd, 0x0c}),
@@ -199,7 +211,7 @@ func TestOutputIsStable(t *testing.T) {
 			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end, instruction{opUnreachable, 0}))
 	module, err := Instrument(buildModule(code), testMemoryPages)
 	require.NoError(t, err)
-	require.Equal(t, "c3e9b398f486229c867c8f08f49914ce338d945411e0f0cbe3abe6d14750bcfb", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
+	require.Equal(t, "a0d12050faa8e81e76cf56d45c5e9e4c79ddfc854ae83db0f999a4336ed618e2", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
 }
 
 // drawWrite returns a store, copy or fill near the address in local 1.

@@ -56,18 +56,35 @@ func appendCopy(output []instruction, destination, source int64, offsets []int64
 
 // simplifyConditions removes the negations and conversions between a comparison
 // and its branch, which keep the engine from fusing the two.
-func simplifyConditions(code []instruction) {
-	previous := &instruction{}
-	for index := range code {
-		current := &code[index]
-		negated, isComparison := previous.opcode.negateComparison()
-		switch {
-		case current.opcode == opI32Eqz && isComparison:
-			previous.opcode, current.opcode = negated, opNop
-		case current.opcode == opI32WrapI64 && previous.opcode == opI64ExtendI32U:
-			previous.opcode, current.opcode = opNop, opNop
-		default:
-			previous = current
+func simplifyConditions(f *function) {
+	output := f.instructions[:0]
+	for _, current := range f.instructions {
+		if current.opcode != opNop {
+			output = appendSimplified(output, current)
 		}
 	}
+	f.instructions = output
+}
+
+// appendSimplified adds at most one instruction, so output may overwrite the instructions already read.
+func appendSimplified(output []instruction, current instruction) []instruction {
+	last := len(output) - 1
+	if last < 1 {
+		return append(output, current)
+	}
+	previous := output[last].opcode
+	negated, isComparison := previous.negateComparison()
+	switch op := current.opcode; {
+	case op == opI32Eqz && isComparison:
+		return append(output[:last], instruction{negated, 0})
+	case op == opI32Eqz && previous == opI64Eqz:
+		return append(output[:last], instruction{opI64Const, 0}, instruction{opI64Ne, 0})
+	case op == opI32WrapI64 && previous == opI64ExtendI32U:
+		return output[:last]
+	case op == opI64Eqz && previous == opI64ExtendI32U:
+		return appendSimplified(output[:last], instruction{opI32Eqz, 0})
+	case op == opIf && previous == opI32Eqz && output[last-1].opcode == opI32Eqz:
+		return append(output[:last-1], current)
+	}
+	return append(output, current)
 }
