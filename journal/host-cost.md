@@ -45,3 +45,17 @@ of the processors as `GOMAXPROCS` (one pair of overloaded runs: 547 against 476 
   was long ([overload](overload.md)).
 - **Direct I/O for tables** was not built. Writing a table cost 5 ns a byte in a fresh VM, but `dd` showed 0.5 ns once the page
   cache reuses pages: the cost is the host's first fault on each guest page, and ends once memory has been touched.
+
+## Scans of the write buffer
+
+The scrub's two scans a second made the write buffer put every dirty row into its B-tree: 8% of a profile. A buffer's first 32
+scans now select their first rows in one pass, and only a buffer that is scanned more often is ordered. The gain was not timed by itself.
+
+## A speed change that gave a wrong answer
+
+A node's start read every row to build the key filters, which took seconds for each million claims. Commit `286fd8c` moved that
+to the background, with the filter answering "maybe" meanwhile. That broke an invariant that was written nowhere: a write
+skips the read cache if the filter excludes its key, because such a key cannot be cached. A key that was read as absent during
+the load stayed cached as absent after its first write. The unit tests and the simulator's fixed seeds passed. Twenty minutes
+later, replicas on separate machines diverged after a power loss; output confirmation kept it from the receipts there, but a
+majority that restarted together could have agreed on the wrong answer. `83b43ac` fixed it, and `quorate check` now fails on any divergence.
