@@ -34,7 +34,7 @@ func selectPostgresLedger(hasLedgerRow bool) func(context.Context, *deployment, 
 // peersByName holds the best settings found; see journal/peers.md.
 var peersByName = map[string]peer{
 	"postgres":         {workerCount: 64, batchSize: 1, startRate: 8000, start: selectPostgresLedger(false)},
-	"postgres-batched": {workerCount: 16, batchSize: 32, startRate: 12_000, start: selectPostgresLedger(false)},
+	"postgres-batched": {workerCount: 12, batchSize: 64, startRate: 12_000, start: selectPostgresLedger(false)},
 	"postgres-row":     {workerCount: 64, batchSize: 1, startRate: 3000, start: selectPostgresLedger(true)},
 	"etcd":             {workerCount: 256, batchSize: 1, startRate: 2000, start: startEtcd},
 	"restate":          {workerCount: 256, batchSize: 1, startRate: 400, start: startRestate},

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/workload"
 )
@@ -131,23 +131,16 @@ func createPostgresDirectories(ctx context.Context, d *deployment, url string, h
 		return err
 	}
 	process.Stop()
+	var copies errgroup.Group
 	for index := 1; index < nodeCount; index++ {
-		standby := d.getNodeDirectory(index)
-		if err := runCommand(ctx, "cp", "-a", primary, standby); err != nil {
-			return err
-		}
-		if err := os.RemoveAll(filepath.Join(standby, "pg_replslot")); err != nil {
-			return err
-		}
-		if err := runCommand(ctx, dropPrivileges("mkdir", filepath.Join(standby, "pg_replslot"))...); err != nil {
-			return err
-		}
-		if err := runCommand(ctx, dropPrivileges("touch", filepath.Join(standby, "standby.signal"))...); err != nil {
-			return err
-		}
+		copies.Go(func() error {
+			const script = `cp -a "$1" "$2" && rm -r "$2"/pg_replslot/* && touch "$2/standby.signal"`
+			return runCommand(ctx, dropPrivileges("sh", "-c", script, "sh", primary, d.getNodeDirectory(index))...)
+		})
 	}
+	err = copies.Wait()
 	syscall.Sync()
-	return nil
+	return err
 }
 
 func createPostgresSchema(ctx context.Context, d *deployment, url string, hasLedgerRow bool) error {
