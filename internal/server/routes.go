@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/backup/export"
+	"github.com/nivara-health/quorate/internal/console"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 	"github.com/nivara-health/quorate/internal/wire/wireconnect"
@@ -69,11 +70,12 @@ func (s *Server) listModuleRoutes() []route {
 	}
 }
 
-// newRouter is the only place that has the multiplexer, so every route passes through authorize.
+// newRouter is the only place that has the multiplexer, so every route with data passes through authorize.
 func (s *Server) newRouter(config Config) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/healthz", methods{http.MethodGet: getHealth})
 	mux.Handle("/readyz", methods{http.MethodGet: s.getReadiness})
+	mux.Handle("GET "+console.Path, console.NewHandler())
 
 	paths := map[string]methods{}
 	addRoutes := func(routes []route, allowsScopedToken bool) {

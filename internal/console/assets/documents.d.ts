@@ -1,0 +1,103 @@
+// The fields of the HTTP API's documents that the console reads.
+
+export interface Token { name: string; roles: string[]; modules?: string[] }
+
+export interface Status {
+  node: string;
+  nodes: { id: string; url: string }[];
+  control: { leader: string };
+  partitions: PartitionStatus[];
+}
+
+export interface PartitionStatus {
+  id: number;
+  leader: string;
+  replicas: string[];
+  current_replicas: string[];
+  serving: boolean;
+  error?: string;
+  halt_reason?: string;
+  applied_index: number;
+  tree_size: number;
+  lock_count: number;
+  pending_attempt_count: number;
+  active_code_hashes: Record<string, string>;
+  outboxes: Outbox[];
+}
+
+export interface Outbox {
+  gateway: string;
+  pending_count: number;
+  needs_review_count: number;
+  callback_pending_count: number;
+  callback_failed_count: number;
+  applied_count: number;
+  declined_count: number;
+  paused: boolean;
+  reconcile_since?: string;
+}
+
+export interface Activity { time: string; latency_bounds_micros: number[]; partitions: PartitionActivity[] }
+
+export interface PartitionActivity {
+  id: number;
+  error?: string;
+  node: string;
+  latency_counts: number[];
+  error_count: number;
+  lock_holder_count: number;
+  lock_holders: LockHolder[];
+}
+
+export interface LockHolder {
+  command_id?: string;
+  module: string;
+  handler: string;
+  route: number[];
+  locked_at: string;
+  entity_types: string[];
+}
+
+export interface Intent {
+  partition: number;
+  gateway: string;
+  sequence: number;
+  key: string;
+  effect: string;
+  entity: string;
+  created_at: string;
+  leaf_index: number;
+  state: string;
+  outcome?: string;
+  detail?: string;
+  callback_error?: string;
+}
+
+export interface EffectResult { leaf_index: number; time: string; outcome: string; key_prefix: string }
+
+export interface EffectTrace { intents: Intent[]; results: EffectResult[]; next_leaf_index: number; tree_size: number }
+
+export interface Module { name: string; active_code_hash?: string; versions: ModuleVersion[] }
+
+export interface ModuleVersion { code_hash: string; deployed_at: string; commands: string[]; queries: string[] }
+
+export interface Receipt {
+  command_id: string;
+  partition: number;
+  epoch: string;
+  log_index: number;
+  leaf_index: number;
+  tree_size: number;
+  audit_root: string;
+  code_hash: string;
+}
+
+export interface Proof {
+  partition: number;
+  leaf_index: number;
+  tree_size: number;
+  leaf: string;
+  inclusion_path: string[];
+  audit_root: string;
+  checkpoint: string;
+}

@@ -1,0 +1,159 @@
+// The page of the outboxes, the intents that wait for an operator, and the actions on both.
+
+/** @import {Api} from "./api.js" */
+/** @import {Intent, Outbox, Status} from "./documents.js" */
+/** @import {Page} from "./main.js" */
+import { buildPath } from "./api.js";
+import { confirmAction } from "./confirm.js";
+import {
+  createAlert, createBadge, createButton, createCode, createElement, createFieldList, createGroup, createLink, createNote,
+  createRoleNote, createSection, createTable, formatNumber, formatTime, updateChildren,
+} from "./dom.js";
+import { createMissingWarning } from "./overview.js";
+import { computeSum } from "./series.js";
+
+/** @typedef {Outbox & {partition: number}} PartitionOutbox */
+
+const PAGE_SIZE = 100;
+const COUNT_HEADINGS = ["#Pending", "#Needs review", "#Callback failed", "#Applied", "#Declined"];
+const COUNT_FIELDS = /** @type {const} */ (["pending_count", "needs_review_count", "callback_failed_count", "applied_count", "declined_count"]);
+
+/** @type {Record<string, {action: string, title: string, description: string}[]>} */
+const ACTIONS_BY_STATE = {
+  needs_review: [
+    { action: "resolve_applied", title: "Resolve as applied", description: "Confirm only if the gateway's records show that it applied this key. This cannot be undone." },
+    { action: "resolve_declined", title: "Resolve as declined", description: "Confirm only if the gateway's records show that it did not apply this key, and its request timeout has passed. The module may then pay again under a new key. This cannot be undone." },
+  ],
+  callback_failed: [{ action: "retry_callback", title: "Retry callback", description: "Runs the callback again, with the module's active version." }],
+};
+
+/** With arguments, the page shows one outbox. @type {Page} */
+export function openOutbox(container, api, [partition, gateway, firstSequence = "0"]) {
+  return async ({ status }) => {
+    const outboxes = status.partitions.flatMap(({ id, outboxes }) => outboxes.map((outbox) => ({ ...outbox, partition: id })));
+    const selected = outboxes.find((outbox) => String(outbox.partition) === partition && outbox.gateway === gateway);
+    /** @param {string} title @param {() => Promise<HTMLElement[]>} createContent */
+    const createIntentSection = async (title, createContent) => createSection(title,
+      ...(api.hasRole("audit") ? await createContent().catch((error) => [createAlert(error)]) : [createRoleNote("audit", "Intents")]));
+    updateChildren(container, createMissingWarning(status.partitions), ...(selected ? [
+      createSection("Outbox", createOutboxTable([selected]), createNote(createLink("All outboxes", "#outbox"))),
+      await createIntentSection("Review queue", () => createOutboxPage(api, selected, firstSequence)),
+      await createIntentSection("Oldest pending intents", async () => [createIntentTable(api, await fetchIntents(api, selected, true), "No intent is pending.")]),
+    ] : [
+      createSection("Gateways", createGatewayTable(api, status, outboxes)),
+      await createIntentSection("Review queue", () => createReviewQueue(api, outboxes)),
+      outboxes.length > 0 && createSection("Outboxes", createOutboxTable(outboxes)),
+    ]));
+  };
+}
+
+/** @param {Api} api @param {PartitionOutbox} outbox @param {boolean} pending */
+async function fetchIntents(api, { partition, gateway }, pending, firstSequence = "0") {
+  /** @type {{intents: Intent[]}} */
+  const list = await api.fetchDocument(buildPath`/v1/partitions/${partition}/effects?gateway=${gateway}&pending=${pending}&first_sequence=${firstSequence}&limit=${PAGE_SIZE}`);
+  return list.intents;
+}
+
+/** @param {Api} api @param {PartitionOutbox[]} outboxes */
+async function createReviewQueue(api, outboxes) {
+  const countWaiting = (/** @type {Outbox} */ outbox) => outbox.needs_review_count + outbox.callback_failed_count;
+  /** @type {Intent[]} */
+  const intents = [];
+  for (const outbox of outboxes) {
+    if (countWaiting(outbox) > 0 && intents.length < PAGE_SIZE) {
+      intents.push(...(await fetchIntents(api, outbox, false)).filter((intent) => intent.state in ACTIONS_BY_STATE));
+    }
+  }
+  const waitingCount = computeSum(outboxes, countWaiting);
+  return [
+    createIntentTable(api, intents, "No intent waits for an operator."),
+    ...(intents.length < waitingCount ? [createNote(`Showing ${intents.length} of ${formatNumber(waitingCount)}. Open an outbox below for the others.`)] : []),
+  ];
+}
+
+/** @param {Api} api @param {PartitionOutbox} outbox @param {string} firstSequence */
+async function createOutboxPage(api, outbox, firstSequence) {
+  const intents = await fetchIntents(api, outbox, false, firstSequence);
+  const last = intents[PAGE_SIZE - 1];
+  return [
+    createIntentTable(api, intents, "No intent waits for an operator."),
+    ...(last ? [createNote(createLink("Next page", buildPath`#outbox/${outbox.partition}/${outbox.gateway}/${last.sequence + 1}`))] : []),
+  ];
+}
+
+/** @param {Api} api @param {Intent[]} intents @param {string} emptyText */
+function createIntentTable(api, intents, emptyText) {
+  return createTable(["Intent", "Entity", "State", "Created", ""], intents.map((intent) => [
+    createElement("div", {}, createCode(intent.key), createNote(`${intent.effect} to ${intent.gateway} · `,
+      createLink("command", buildPath`#command/${intent.partition}/${intent.leaf_index}`))),
+    createElement("span", { className: "wrap" }, intent.entity),
+    createElement("div", { className: "wrap" }, createEffectBadge(intent.state), createNote([intent.outcome, intent.detail, intent.callback_error].filter(Boolean).join(": ").replace(/^needs_review: /, ""))),
+    formatTime(intent.created_at),
+    api.hasRole("admin") && createIntentButtons(api, intent),
+  ]), emptyText);
+}
+
+/** @param {string} state An intent's state, or an outcome. */
+export function createEffectBadge(state) {
+  return createBadge(state === "applied" ? "good" : state === "declined" ? "error" : state in ACTIONS_BY_STATE ? "warning" : "neutral", state.replaceAll("_", " "));
+}
+
+/** @param {Api} api @param {Intent} intent */
+function createIntentButtons(api, { partition, gateway, sequence, key, entity, state }) {
+  return createGroup(...(ACTIONS_BY_STATE[state] ?? []).map(({ action, title, description }) => createButton(title, key, () => confirmAction(api, {
+    title,
+    description: [createFieldList({ Key: createCode(key), Gateway: gateway, Entity: entity }), createElement("p", {}, description)],
+    hasNote: state === "needs_review",
+    perform: (operationId, note) => api.postOperation(buildPath`/v1/partitions/${partition}/effects`, operationId, { action, gateway, sequence, key, note }),
+  }))));
+}
+
+/** @param {Outbox[]} outboxes */
+function createDeliveryBadges(outboxes) {
+  const pausedCount = outboxes.filter((outbox) => outbox.paused).length;
+  return createGroup(
+    pausedCount === 0 ? createBadge("good", "active") : createBadge("warning", pausedCount < outboxes.length ? "partly paused" : "paused"),
+    outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling"));
+}
+
+/** @param {PartitionOutbox[]} outboxes */
+function createOutboxTable(outboxes) {
+  return createTable(["Outbox", "Delivery", ...COUNT_HEADINGS], outboxes.map((outbox) => [
+    createLink(`${outbox.gateway}, partition ${outbox.partition}`, buildPath`#outbox/${outbox.partition}/${outbox.gateway}`),
+    createDeliveryBadges([outbox]), ...COUNT_FIELDS.map((field) => outbox[field]),
+  ]));
+}
+
+/** @param {Api} api @param {Status} status @param {PartitionOutbox[]} allOutboxes */
+function createGatewayTable(api, status, allOutboxes) {
+  const gateways = [...new Set(allOutboxes.map((outbox) => outbox.gateway))].sort();
+  return createTable(["Gateway", "Delivery", ...COUNT_HEADINGS, ""], gateways.map((gateway) => {
+    const outboxes = allOutboxes.filter((outbox) => outbox.gateway === gateway);
+    /** @param {string} action @param {string} text @param {string} description */
+    const createActionButton = (action, text, description) => createButton(text, gateway, () => confirmAction(api, {
+      title: `${text}: ${gateway}`,
+      description: [createElement("p", {}, description)],
+      perform: (operationId) => operateEveryPartition(api, status, operationId, { action, gateway }),
+    }));
+    return [
+      gateway, createDeliveryBadges(outboxes), ...COUNT_FIELDS.map((field) => computeSum(outboxes, (outbox) => outbox[field])),
+      api.hasRole("admin") && createGroup(
+        outboxes.some((outbox) => !outbox.paused) && createActionButton("pause", "Pause", "Every partition stops making new calls to this gateway. Commands continue."),
+        outboxes.some((outbox) => outbox.paused) && createActionButton("resume", "Resume", "Every partition delivers its pending intents to this gateway."),
+        outboxes.some((outbox) => outbox.reconcile_since) && createActionButton("end_reconciliation", "End reconciliation",
+          "Intents are then sent without a look-up first. Confirm only once every command that may have been lost has been submitted again.")),
+    ];
+  }), "No command has emitted an intent yet.");
+}
+
+/**
+ * Each partition deduplicates operationId for itself, so a retry acts only on those that have failed.
+ * @param {Api} api @param {Status} status @param {string} operationId @param {object} operation
+ */
+async function operateEveryPartition(api, { partitions }, operationId, operation) {
+  const outcomes = await Promise.allSettled(partitions.map(({ id }) => api.postOperation(buildPath`/v1/partitions/${id}/effects`, operationId, operation)));
+  const failures = outcomes.flatMap((outcome, id) => (outcome.status === "rejected" ? [{ id, reason: outcome.reason }] : []));
+  if (failures[0]) {
+    throw new Error(`Not confirmed by partitions ${failures.map(({ id }) => id).join(", ")}. ${failures[0].reason.message}`);
+  }
+}
