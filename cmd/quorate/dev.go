@@ -5,15 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"time"
 
+	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/modulebuild"
 )
 
 type devCommand struct {
 	DataDir string `required:"" placeholder:"DIR" help:"Directory of the cluster. An existing cluster is resumed."`
 	sizeFlags
 	BasePort *int   `placeholder:"${base_port}" help:"Port of the first node. The gateway stub uses the port below it."`
-	Module   string `type:"existingdir" placeholder:"DIR" help:"Module to build and deploy. A cluster without a module gets claims."`
+	Module   string `type:"existingdir" placeholder:"DIR" help:"Module to deploy, and to redeploy on save. Its log messages are printed. A cluster without a module gets claims."`
 	TLS      bool   `help:"Give a new cluster certificates and https URLs."`
 	gatewayFlags
 }
@@ -28,12 +32,18 @@ func (c *devCommand) Run(ctx context.Context) error {
 		DefaultBasePort:  defaultBasePort,
 		UseTLS:           c.TLS,
 		ModuleDirectory:  c.Module,
+		LogHandlers:      c.Module != "",
 		OnUnexpectedExit: func(err error) { fmt.Fprintln(os.Stderr, err) },
 	}
 	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway), copyPositive("base-port", c.BasePort, &options.BasePort)); err != nil {
 		return err
 	}
 	fmt.Println("Starting the cluster in", c.DataDir)
+	var watcher *modulebuild.Watcher
+	if c.Module != "" {
+		watcher = modulebuild.NewWatcher(ctx, c.Module)
+	}
+	start := time.Now()
 	cluster, err := localcluster.Start(ctx, options)
 	if err != nil {
 		return err
@@ -46,7 +56,34 @@ func (c *devCommand) Run(ctx context.Context) error {
 	_ = processes.Flush() // The cluster serves even if nobody reads the output.
 	fmt.Printf("All %d partitions serve. Press Ctrl-C to stop. In another terminal, try:\n  quorate status --cluster %s\n",
 		cluster.PartitionCount, cluster.GetClusterFilePath())
+	if watcher != nil {
+		go printHandlerLogs(ctx, cluster, start)
+		redeployOnSave(ctx, cluster, watcher)
+	}
 	<-ctx.Done()
 	fmt.Println("Stopping the cluster")
 	return cluster.Close()
+}
+
+func printHandlerLogs(ctx context.Context, cluster *localcluster.Cluster, start time.Time) {
+	err := cluster.FollowHandlerLogs(ctx, start, func(record handlerlog.Record) {
+		fmt.Printf("%s %s: %s\n", record.Time.Local().Format("15:04:05.000"), record.Handler, strings.Map(replaceControlCharacter, record.Message))
+	})
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "Handler logs are no longer shown:", err)
+	}
+}
+
+// redeployOnSave returns when ctx ends.
+func redeployOnSave(ctx context.Context, cluster *localcluster.Cluster, watcher *modulebuild.Watcher) {
+	fmt.Println("Watching the module's sources for changes")
+	for watcher.WaitForChange(ctx) == nil {
+		fmt.Println("Building the changed module")
+		start := time.Now()
+		if codeHash, err := cluster.RedeployModule(ctx); err == nil {
+			fmt.Printf("Deployed version %s in %.1f s\n", codeHash, time.Since(start).Seconds())
+		} else if ctx.Err() == nil {
+			fmt.Fprintf(os.Stderr, "Not deployed: %v\n", err)
+		}
+	}
 }

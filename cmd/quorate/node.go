@@ -3,15 +3,18 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"syscall"
 
 	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/handlerlog"
 )
 
 type nodeCommand struct {
-	Config string `required:"" placeholder:"FILE" help:"The node's config file, such as n1.json, that 'cluster create' or 'dev' wrote."`
+	Config     string `required:"" placeholder:"FILE" help:"The node's config file, such as n1.json, that 'cluster create' or 'dev' wrote."`
+	HandlerLog string `placeholder:"FILE" help:"Append the messages and panics of handlers to this file. They may contain patient data."`
 	logFlags
 }
 
@@ -19,7 +22,16 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	// Unlike os.Executable, this does not resolve a symbolic link, which an upgrade may change.
 	executable, _ := exec.LookPath(os.Args[0])
 	logger := c.newLogger()
-	err := daemon.Run(ctx, daemon.Options{ConfigPath: c.Config, Executable: executable, Logger: logger})
+	options := daemon.Options{ConfigPath: c.Config, Executable: executable, Logger: logger}
+	if c.HandlerLog != "" {
+		file, err := os.OpenFile(c.HandlerLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return fmt.Errorf("--handler-log: %w", err)
+		}
+		defer file.Close()
+		options.WriteHandlerLog = handlerlog.NewWriter(file)
+	}
+	err := daemon.Run(ctx, options)
 	if !errors.Is(err, daemon.ErrRestartRequested) {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/storage"
 	storagedisk "github.com/nivara-health/quorate/internal/storage/disk"
 	"github.com/nivara-health/quorate/internal/storage/faultdisk"
@@ -37,6 +38,8 @@ type Options struct {
 	Executable string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// WriteHandlerLog, if set, receives the messages and panics of handlers.
+	WriteHandlerLog func(handlerlog.Record)
 }
 
 // Run serves a node until ctx ends, then hands leadership over and returns nil.
@@ -77,7 +80,7 @@ func Run(ctx context.Context, options Options) error {
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
-			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates}).run(ctx)
+			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}).run(ctx)
 		}
 		if isDiskFull(err) {
 			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {

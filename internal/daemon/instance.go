@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/partition"
@@ -46,6 +47,8 @@ type instance struct {
 	logger     *slog.Logger
 	// certificates is nil without TLS.
 	certificates *certificate.Store
+	// writeHandlerLog is nil in production.
+	writeHandlerLog func(handlerlog.Record)
 
 	// faults holds the first fault.
 	faults        chan error
@@ -85,6 +88,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	i.loader = sandbox.NewLoader(sandbox.Options{
 		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
+		WriteHandlerLog: i.writeHandlerLog,
 	})
 	i.transport = i.createTransport()
 	i.gatewayClient = httpgateway.New()

@@ -109,7 +109,7 @@ func (c *Cluster) ensureModule(ctx context.Context, isNew bool) error {
 		}
 	}
 	if _, err := c.Client.Deploy(ctx, execution.CompressArtifact(artifact)); err != nil {
-		return errors.Join(fmt.Errorf("deploy the module: %w", err), c.CheckProcesses())
+		return errors.Join(fmt.Errorf("deploy the module: %w", c.explainDeploymentError(err)), c.CheckProcesses())
 	}
 	return c.WaitUntilServing(ctx)
 }

@@ -204,6 +204,11 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 		peer, _ := nodeConfig.Cluster.GetPeer(nodeConfig.ID)
 		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
 		node.Process = c.newProcess(nodeConfig.ID.String(), "node", "--config", configPath)
+		if c.options.LogHandlers {
+			if err := c.enableHandlerLog(node); err != nil {
+				return nil, err
+			}
+		}
 		node.cpus = c.options.NodeCPUs
 		node.shareProcessors(len(configPaths))
 		c.Nodes = append(c.Nodes, node)

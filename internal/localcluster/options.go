@@ -56,6 +56,8 @@ type Options struct {
 	// ModuleDirectory is a module to build and deploy. If it is empty, the
 	// claims module is deployed, unless the cluster already has a module.
 	ModuleDirectory string
+	// LogHandlers makes nodes write the files that Cluster.FollowHandlerLogs reads.
+	LogHandlers bool
 	// NodeCPUs, if not empty, are the only CPUs on which nodes run. It requires Linux.
 	NodeCPUs []int
 	// ConfigureNode edits each node's config when the cluster is created.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"log/slog"
 	"strings"
 
 	"github.com/tetratelabs/wazero"
@@ -155,15 +154,6 @@ func (in *instance) deliverAnswer(answer []byte, address, capacity uint64) (leng
 
 func (in *instance) handleDelete(stack []uint64) {
 	in.abortOnError(in.accessHost().Delete(in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2)))
-}
-
-// handleLog uses the debug level, because a module's messages may contain patient data.
-func (in *instance) handleLog(stack []uint64) {
-	message := in.readPair(stack, 0)
-	in.chargeFuel(rowFuel)
-	if logger := in.module.options.Logger; logger.Enabled(in, slog.LevelDebug) {
-		logger.Debug("module log", "message", convertText(message, maxMessageBytes))
-	}
 }
 
 func (in *instance) handleFinish(stack []uint64) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -21,8 +22,11 @@ type Options struct {
 	// CacheDirectory keeps native code across restarts. Processes may share it.
 	// If it is empty, every load compiles.
 	CacheDirectory string
-	// Logger receives the messages of modules at the debug level. Nil discards them.
+	// Logger receives the loader's own events. Nil discards them.
 	Logger *slog.Logger
+	// WriteHandlerLog, if set, is called concurrently with the messages and
+	// panics of handlers, which may contain patient data.
+	WriteHandlerLog func(handlerlog.Record)
 	// MaxPrograms bounds the loaded programs; the least recently used is evicted.
 	MaxPrograms int
 

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -41,7 +42,9 @@ func requireWorkingModule(t *testing.T, module testModule) {
 func TestHostCallsCarrySmallAndLargeRows(t *testing.T) {
 	var logOutput bytes.Buffer
 	logger := slog.New(slog.NewTextHandler(&logOutput, &slog.HandlerOptions{Level: slog.LevelDebug}))
-	module := loadModule(t, newLoader(t, sandbox.Options{Logger: logger}), buildNondeterministic)
+	var messages []string
+	options := sandbox.Options{Logger: logger, WriteHandlerLog: func(record handlerlog.Record) { messages = append(messages, record.Message) }}
+	module := loadModule(t, newLoader(t, options), buildNondeterministic)
 	host := newMemoryHost()
 	for _, length := range []int{0, 10, 200_000} {
 		invoke := func(handler string) string {
@@ -54,7 +57,8 @@ func TestHostCallsCarrySmallAndLargeRows(t *testing.T) {
 		require.Empty(t, host.rows)
 		require.Empty(t, invoke("get_output"))
 	}
-	require.Contains(t, logOutput.String(), "outputs cleared")
+	require.Contains(t, messages, "outputs cleared")
+	require.NotContains(t, logOutput.String(), "outputs cleared")
 }
 
 type panickingHost struct{ execution.Host }

@@ -51,6 +51,7 @@ type compiledModule struct {
 	memoryLimitPages uint32
 	fuelLimit        uint64
 	manifest         []byte
+	handlerNames     []string
 	image            image
 	// definitions holds the results of define_struct, whose arguments had definitionBytes.
 	definitions     []definition
@@ -192,8 +193,12 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 			m.manifest = outcome.Result
 		}
 	}
-	if err := new(wire.Manifest).UnmarshalVT(m.manifest); err != nil || len(m.manifest) == 0 {
+	manifest := &wire.Manifest{}
+	if err := manifest.UnmarshalVT(m.manifest); err != nil || len(m.manifest) == 0 {
 		return newModuleError("%s returned no valid manifest", exportDescribe)
+	}
+	for _, handler := range manifest.Handlers {
+		m.handlerNames = append(m.handlerNames, manifest.Module+"."+handler.Name)
 	}
 	m.image.memory = bytes.Clone(in.memory.guest)
 	for _, global := range in.globals {

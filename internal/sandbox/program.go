@@ -65,6 +65,9 @@ func (p *program) Invoke(invocation *execution.Invocation, host execution.Host) 
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
 	}
+	if outcome.Rejection != nil && in.module.options.WriteHandlerLog != nil {
+		in.logRuntimeRejection(outcome.Rejection)
+	}
 	if !in.reset() {
 		s.closeInstance()
 	}
