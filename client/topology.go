@@ -30,6 +30,7 @@ const (
 
 // topology is the cluster's description. Only leaders and budgets change after it is published.
 type topology struct {
+	clusterID string
 	catalog   *catalog.Catalog
 	placement placement.Table
 	// routable lists the nodes that may receive requests, and nodesByID those of them with a known ID.
@@ -172,8 +173,18 @@ func convertTransportError(source *node, err error) *Error {
 	return newError(CodeUnavailable, "node %s: %v", source.url, err)
 }
 
+// GetClusterID returns the cluster's random ID, which a restore from a backup keeps.
+func (c *Client) GetClusterID(ctx context.Context) (string, error) {
+	current, err := c.getTopology(ctx)
+	if err != nil {
+		return "", err
+	}
+	return current.clusterID, nil
+}
+
 func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	next := &topology{
+		clusterID: description.ClusterId,
 		placement: placement.Table{PartitionCount: int(description.PartitionCount), NamedGroups: map[string]group.ID{}},
 		routable:  slices.Clone(c.seeds),
 		nodesByID: map[uint32]*node{},

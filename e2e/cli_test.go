@@ -27,13 +27,13 @@ func testSubmitAndQueryCommands(t *testing.T, cluster *devCluster) {
 	id := newCommandID(time.Now())
 	first := cluster.runClientCommand(t, 0, "submit", "claims", "submit_claim", formatOwnClaim("C1"), "--id", id)
 	withID := writeTemporaryFile(t, fmt.Sprintf(`{"command_id": %q, "request": %s}`, id, formatOwnClaim("C1")))
-	retry := cluster.runClientCommand(t, 0, "submit", "claims", "submit_claim", "--with-ids", "--file", withID)
+	retry := cluster.runClientCommand(t, 0, "submit", "claims", "submit_claim", "--with-ids", "--file", withID, "--results=-")
 	require.Equal(t, removeSessionToken(t, []byte(first.stdout)), removeSessionToken(t, []byte(strings.Replace(retry.stdout, `"line":1,`, "", 1))))
 	require.Contains(t, cluster.runClientCommand(t, 3, "submit", "claims", "submit_claim", formatOwnClaim("C1")).stdout, "duplicate_claim")
 	require.Contains(t, cluster.runClientCommand(t, 1, "submit", "claims", "absent_handler", "{}").stderr, "not_found")
 
 	lines := []string{formatOwnClaim("C2"), "", `{"claim_id": 3}`, formatOwnClaim("C1"), "not JSON", formatOwnClaim("C3")}
-	output := cluster.runClientCommand(t, 1, "submit", "claims", "submit_claim", "--file", writeTemporaryFile(t, "\uFEFF"+strings.Join(lines, "\r\n")))
+	output := cluster.runClientCommand(t, 1, "submit", "claims", "submit_claim", "--results=-", "--file", writeTemporaryFile(t, "\uFEFF"+strings.Join(lines, "\r\n")))
 	var answers []string
 	for line := range strings.Lines(output.stdout) {
 		var answer struct {

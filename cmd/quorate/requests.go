@@ -17,7 +17,7 @@ type requestFlags struct {
 	Handler      string `arg:"" help:"Handler, such as submit_claim or get_ledger."`
 	Request      string `arg:"" optional:"" help:"The request, as JSON."`
 	File         string `short:"f" placeholder:"FILE" help:"JSON Lines file with one request a line; - is standard input."`
-	Concurrency  int    `default:"256" help:"Lines in flight. They may run in any order; 1 keeps the order of the file."`
+	Concurrency  int    `default:"1024" help:"Lines in flight. They may run in any order; 1 keeps the order of the file."`
 	SessionToken string `placeholder:"TOKEN" help:"The session_token of an earlier answer."`
 	clientFlags
 }
@@ -25,22 +25,8 @@ type requestFlags struct {
 // requestSender sends one request of submit or query.
 type requestSender func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error))
 
-// errorDocument is printed for a request that has no result.
-type errorDocument struct {
-	Line  int `json:"line,omitempty"`
-	Error struct {
-		Code      client.Code      `json:"code"`
-		Message   string           `json:"message"`
-		CommandID client.CommandID `json:"command_id,omitzero"`
-	} `json:"error"`
-}
-
-// answerPrinter prints answers as JSON Lines, and counts them.
-type answerPrinter struct {
-	acceptedCount, rejectedCount, failedCount, unknownCount int
-}
-
-func (f *requestFlags) sendRequests(ctx context.Context, send requestSender) error {
+// useSession calls action with a connected client, and the session of --session-token.
+func (f *requestFlags) useSession(ctx context.Context, action func(*client.Client, *client.Session) error) error {
 	if (f.Request == "") == (f.File == "") {
 		return newUsageError("expected either a JSON request or --file")
 	}
@@ -54,6 +40,13 @@ func (f *requestFlags) sendRequests(ctx context.Context, send requestSender) err
 		if err := clusterClient.Connect(ctx); err != nil {
 			return fmt.Errorf("connect to the cluster of %s: %w", f.Cluster, err)
 		}
+		return action(clusterClient, session)
+	})
+}
+
+// sendRequests prints the answers on standard output.
+func (f *requestFlags) sendRequests(ctx context.Context, send requestSender) error {
+	return f.useSession(ctx, func(clusterClient *client.Client, session *client.Session) error {
 		sendLine := func(line []byte, done func(*client.Result, error)) { send(clusterClient, session, line, done) }
 		if f.File == "" {
 			return sendOneRequest([]byte(f.Request), sendLine)
@@ -65,16 +58,16 @@ func (f *requestFlags) sendRequests(ctx context.Context, send requestSender) err
 func sendOneRequest(request []byte, send requestfile.SendFunc) error {
 	answers := make(chan requestfile.Answer, 1)
 	send(request, func(result *client.Result, err error) { answers <- requestfile.Answer{Result: result, Err: err} })
-	answer, printer := <-answers, &answerPrinter{}
-	if err := printer.printAnswer(answer); err != nil {
+	answer, counts := <-answers, requestfile.Counts{}
+	if err := printAnswer(answer, &counts); err != nil {
 		return err
 	}
 	clientError, _ := errors.AsType[*client.Error](answer.Err)
 	switch {
-	case printer.unknownCount > 0:
-		return printer.addExitCode(fmt.Errorf("%w; retry with --id %s", answer.Err, clientError.CommandID))
-	case printer.rejectedCount > 0:
-		return printer.addExitCode(fmt.Errorf("the handler rejected the request with %s", answer.Result.Rejection.Code))
+	case counts.Unknown > 0:
+		return exitError{fmt.Errorf("%w; retry with --id %s", answer.Err, clientError.CommandID), exitOutcomeUnknown}
+	case counts.Rejected > 0:
+		return exitError{fmt.Errorf("the handler rejected the request with %s", answer.Result.Rejection.Code), exitRejected}
 	}
 	return answer.Err
 }
@@ -89,73 +82,45 @@ func (f *requestFlags) sendFile(ctx context.Context, send requestfile.SendFunc) 
 		defer file.Close()
 		input = file
 	}
-	printer := &answerPrinter{}
+	var counts requestfile.Counts
 	err := requestfile.SendLines(ctx, input, f.Concurrency, send, func(answer requestfile.Answer) error {
-		if err := printer.printAnswer(answer); err != nil {
+		if err := printAnswer(answer, &counts); err != nil {
 			return err
 		}
-		if code := client.GetCode(answer.Err); code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeForbidden {
-			return answer.Err // Every line would fail in the same way.
+		if answer.AffectsAllLines() {
+			return answer.Err
 		}
 		if answer.Err != nil {
 			fmt.Fprintf(os.Stderr, "line %d: %v\n", answer.LineNumber, answer.Err)
 		}
 		return nil
 	})
-	summary := fmt.Sprintf("%d accepted, %d rejected, %d failed, %d with an unknown outcome",
-		printer.acceptedCount, printer.rejectedCount, printer.failedCount, printer.unknownCount)
-	if err != nil {
-		printer.failedCount++
-		return printer.addExitCode(fmt.Errorf("stopped after %s: %w", summary, err))
-	}
-	if printer.rejectedCount+printer.failedCount+printer.unknownCount > 0 {
-		return printer.addExitCode(errors.New(summary))
-	}
-	fmt.Fprintln(os.Stderr, summary)
-	return nil
+	return reportCounts(counts, err)
 }
 
-func (p *answerPrinter) printAnswer(answer requestfile.Answer) error {
-	if answer.Err != nil {
-		return p.printError(answer)
+func printAnswer(answer requestfile.Answer, counts *requestfile.Counts) error {
+	document, err := answer.FormatJSON()
+	if err == nil {
+		counts.AddAnswer(answer)
+		_, err = os.Stdout.Write(document)
 	}
-	document, err := answer.Result.MarshalJSON()
-	if err != nil {
-		return fmt.Errorf("decode the result of command %s, which is committed: %w", answer.Result.Receipt.CommandID, err)
-	}
-	if answer.Result.Rejection != nil {
-		p.rejectedCount++
-	} else {
-		p.acceptedCount++
-	}
-	if answer.LineNumber > 0 {
-		document = fmt.Appendf(nil, `{"line":%d,%s`, answer.LineNumber, document[len("{"):])
-	}
-	_, err = os.Stdout.Write(append(document, '\n'))
 	return err
 }
 
-func (p *answerPrinter) printError(answer requestfile.Answer) error {
-	document := errorDocument{Line: answer.LineNumber}
-	document.Error.Code, document.Error.Message = client.CodeInvalidRequest, answer.Err.Error()
-	if clientError, found := errors.AsType[*client.Error](answer.Err); found {
-		document.Error.Code, document.Error.Message, document.Error.CommandID = clientError.Code, clientError.Message, clientError.CommandID
+// reportCounts prints the summary of a file, or returns it with the exit code of the worst answer.
+func reportCounts(counts requestfile.Counts, stopErr error) error {
+	summary := errors.New(counts.String())
+	if stopErr != nil {
+		summary = fmt.Errorf("stopped after %s: %w", counts, stopErr)
 	}
-	if document.Error.Code == client.CodeOutcomeUnknown {
-		p.unknownCount++
-	} else {
-		p.failedCount++
-	}
-	return printJSON(document)
-}
-
-// addExitCode selects the exit code of the worst answer.
-func (p *answerPrinter) addExitCode(err error) error {
 	switch {
-	case p.unknownCount > 0:
-		return exitError{err, exitOutcomeUnknown}
-	case p.failedCount > 0:
-		return err
+	case counts.Unknown > 0:
+		return exitError{summary, exitOutcomeUnknown}
+	case counts.Failed > 0 || stopErr != nil:
+		return summary
+	case counts.Rejected > 0:
+		return exitError{summary, exitRejected}
 	}
-	return exitError{err, exitRejected}
+	fmt.Fprintln(os.Stderr, summary)
+	return nil
 }

@@ -2,36 +2,113 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+
+	"golang.org/x/term"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/progress"
+	"github.com/nivara-health/quorate/internal/requestfile"
 )
 
 type submitCommand struct {
 	requestFlags
 	ID      client.CommandID `placeholder:"UUID" help:"Command ID (a UUIDv7) of a single request, to retry it. New by default."`
-	WithIDs bool             `name:"with-ids" help:"Each line is {\"command_id\": UUID, \"request\": {...}}, so that the file can be submitted again safely."`
-	Batch   bool             `help:"Use batch priority, which is refused first under overload."`
+	Results string           `placeholder:"FILE" help:"Where the answers to --file go; - is standard output. The default is the name of --file with .results.jsonl appended."`
+	IDLog   string           `name:"id-log" placeholder:"FILE" help:"Where the command IDs of --file are stored, so that another run executes nothing twice. The default is the name of --file with .ids appended."`
+	WithIDs bool             `name:"with-ids" help:"Each line is {\"command_id\": UUID, \"request\": {...}}, so that a pipe can be submitted again safely."`
+	Batch   *bool            `negatable:"" help:"Use batch priority, which is refused first under overload. It is the default for --file."`
 }
 
 func (c *submitCommand) Run(ctx context.Context) error {
 	if c.File != "" && !c.ID.IsZero() {
 		return newUsageError("--id applies to a single request; use --with-ids for a file")
 	}
-	return c.sendRequests(ctx, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
-		command := client.Command{ID: c.ID, Module: c.Module, Name: c.Handler, Request: request, Session: session, BatchPriority: c.Batch}
-		if c.WithIDs {
-			var err error
-			if command.ID, command.Request, err = parseLineWithID(request); err != nil {
-				done(nil, err)
-				return
-			}
+	if c.File != "" && c.File != "-" {
+		info, err := os.Stat(c.File)
+		if err != nil {
+			return fmt.Errorf("--file: %w", err)
 		}
-		clusterClient.SubmitAsync(ctx, command, done)
+		if info.Mode().IsRegular() {
+			return c.useSession(ctx, func(clusterClient *client.Client, session *client.Session) error {
+				return c.runJob(ctx, clusterClient, session)
+			})
+		}
+	}
+	if c.IDLog != "" || c.Results != "" && c.Results != "-" {
+		return newUsageError("--results and --id-log need a regular file as --file; other answers go to standard output")
+	}
+	return c.sendRequests(ctx, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
+		c.submitRequest(ctx, clusterClient, client.Command{ID: c.ID, Session: session}, request, done)
 	})
+}
+
+// submitRequest completes command from the flags and from request.
+func (c *submitCommand) submitRequest(ctx context.Context, clusterClient *client.Client, command client.Command, request []byte, done func(*client.Result, error)) {
+	command.Module, command.Name, command.Request, command.BatchPriority = c.Module, c.Handler, request, c.File != ""
+	if c.Batch != nil {
+		command.BatchPriority = *c.Batch
+	}
+	if c.WithIDs {
+		var err error
+		if command.ID, command.Request, err = parseLineWithID(request); err != nil {
+			done(nil, err)
+			return
+		}
+	}
+	clusterClient.SubmitAsync(ctx, command, done)
+}
+
+func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client, session *client.Session) error {
+	clusterID, err := clusterClient.GetClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	options := requestfile.JobOptions{
+		InputPath: c.File, IDLogPath: cmp.Or(c.IDLog, c.File+".ids"), Output: os.Stdout, Concurrency: c.Concurrency,
+		Target: fmt.Sprintf("cluster=%s module=%s command=%s with_ids=%t", clusterID, c.Module, c.Handler, c.WithIDs),
+		AssignID: func(line []byte) client.CommandID {
+			if !c.WithIDs {
+				return clusterClient.NewCommandID()
+			}
+			id, _, _ := parseLineWithID(line) // Send reports the error.
+			return id
+		},
+		Send: func(id client.CommandID, line []byte, done func(*client.Result, error)) {
+			c.submitRequest(ctx, clusterClient, client.Command{ID: id, Session: session}, line, done)
+		},
+	}
+	if c.Results != "-" {
+		options.ResultsPath = cmp.Or(c.Results, c.File+".results.jsonl")
+	}
+	job, err := requestfile.OpenJob(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer job.Close()
+	answeredCount := job.Counts.GetTotal()
+	fmt.Fprintf(os.Stderr, "%d requests, %d answered in earlier runs. Results: %s\n", job.RequestCount, answeredCount, cmp.Or(options.ResultsPath, "standard output"))
+	display := progress.NewDisplay(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())), "Submitted", max(job.RequestCount-answeredCount, 1))
+	err = job.Run(ctx, func(answer requestfile.Answer) {
+		if answer.Err != nil {
+			display.PrintLine("line %d: %v", answer.LineNumber, answer.Err)
+		}
+		display.IncrementCount()
+	})
+	display.Clear()
+	if err == nil {
+		return reportCounts(job.Counts, nil)
+	}
+	err = reportCounts(job.Counts, fmt.Errorf("%w\nRun the same command again to resume; it executes nothing twice", err))
+	if client.GetCode(err) == client.CodeOutcomeUnknown && ctx.Err() == nil {
+		return exitError{err, exitOutcomeUnknown}
+	}
+	return err
 }
 
 func parseLineWithID(line []byte) (client.CommandID, json.RawMessage, error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/progress"
 	"github.com/nivara-health/quorate/internal/workload"
 )
 
@@ -100,17 +101,17 @@ func (d *demo) settleClaims(ctx context.Context) error {
 	if d.killedNode, err = d.cluster.GetLeader(ctx, hotPartition); err != nil {
 		return err
 	}
-	progress := newProgressDisplay(d.Output, d.IsTerminal, "receipts", d.CommandCount)
+	display := progress.NewDisplay(d.Output, d.IsTerminal, "receipts", d.CommandCount)
 	shouldContinue := func(sentCount int) bool {
 		if sentCount == d.CommandCount/2 {
 			d.killedNode.Kill()
-			progress.printLine("killed %s, the leader of the busiest partition, with commands in flight", d.killedNode.Name)
+			display.PrintLine("killed %s, the leader of the busiest partition, with commands in flight", d.killedNode.Name)
 		}
 		return sentCount < d.CommandCount
 	}
 	return d.run.SendClosedLoop(ctx, concurrency, shouldContinue, func(completion workload.Completion) {
 		if completion.Err == nil {
-			progress.incrementCount()
+			display.IncrementCount()
 		}
 	})
 }

@@ -52,6 +52,7 @@ func (n *Node) GetLeader(id group.ID) group.NodeID {
 func (n *Node) Describe() *wire.ClusterDescription {
 	cluster := n.config.Cluster
 	description := &wire.ClusterDescription{
+		ClusterId:       cluster.ID,
 		PartitionCount:  uint32(cluster.Placement.PartitionCount),
 		PlacementGroups: make(map[string]uint32, len(cluster.Placement.NamedGroups)),
 		Control:         n.directory.getControl().describe(),

@@ -1,14 +1,16 @@
 // Package requestfile sends the lines of a JSON Lines file concurrently, and
-// reports their answers in the order of the file, in bounded memory.
+// reports their answers in the order of the file, in bounded memory. A [Job] can also be resumed.
 package requestfile
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -26,50 +28,59 @@ const (
 // SendFunc sends the request of one line. It must not retain line, and calls done exactly once.
 type SendFunc func(line []byte, done func(*client.Result, error))
 
-// Answer is the result or the error of one line.
-type Answer struct {
-	// LineNumber counts from 1, blank lines included.
-	LineNumber int
-	Result     *client.Result
-	Err        error
-}
-
 type numberedLine struct {
 	number int
 	text   []byte
 	// err is set if the line is too long.
 	err error
+	// A Job sets these two.
+	commandID   client.CommandID
+	hasStoredID bool
 }
+
+type lineSender func(line numberedLine, done func(*client.Result, error))
 
 // SendLines calls send for each line that is not blank, and report for each
 // answer. A line's error does not stop the others. When ctx ends, report fails
 // or input fails, it sends no further line but still reports those already sent.
 func SendLines(ctx context.Context, input io.Reader, concurrency int, send SendFunc, report func(Answer) error) error {
+	if err := validateConcurrency(concurrency); err != nil {
+		return err
+	}
+	openLines := func(ctx context.Context) iter.Seq2[numberedLine, error] { return readInterruptibly(ctx, input) }
+	return sendConcurrently(ctx, concurrency, openLines, func(line numberedLine, done func(*client.Result, error)) { send(line.text, done) }, report)
+}
+
+func validateConcurrency(concurrency int) error {
 	if concurrency < 1 || concurrency > MaxConcurrency {
 		return fmt.Errorf("concurrency is %d, expected 1 to %d", concurrency, MaxConcurrency)
 	}
+	return nil
+}
+
+// sendConcurrently sends every line that the iterator yields, and returns only after the iterator has.
+func sendConcurrently(ctx context.Context, concurrency int, openLines func(context.Context) iter.Seq2[numberedLine, error], send lineSender, report func(Answer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	// A read of a terminal or pipe cannot be interrupted, so nothing waits for the reader.
-	lines := make(chan numberedLine)
-	go func() { cancel(readLines(ctx, input, lines)) }()
-
 	// A slot is held from sending until reporting, so a concurrency of 1 is strictly sequential.
 	slots, pendingAnswers := make(chan struct{}, concurrency), make(chan chan Answer, concurrency)
+	lines := openLines(ctx)
 	go func() {
 		defer close(pendingAnswers)
-		for {
-			slots <- struct{}{}
-			if ctx.Err() != nil {
+		if slots <- struct{}{}; ctx.Err() != nil {
+			return
+		}
+		for line, err := range lines {
+			if err != nil {
+				cancel(err)
 				return
 			}
-			select {
-			case <-ctx.Done():
+			pendingAnswers <- sendLine(line, send)
+			if slots <- struct{}{}; ctx.Err() != nil {
 				return
-			case line := <-lines:
-				pendingAnswers <- sendLine(line, send)
 			}
 		}
+		cancel(io.EOF)
 	}()
 	var reportErr error
 	for pending := range pendingAnswers {
@@ -79,45 +90,69 @@ func SendLines(ctx context.Context, input io.Reader, concurrency int, send SendF
 		}
 		<-slots
 	}
-	if err := context.Cause(ctx); reportErr == nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	return reportErr
+	return cmp.Or(reportErr, ignoreEOF(context.Cause(ctx)))
 }
 
-func sendLine(line numberedLine, send SendFunc) chan Answer {
+func sendLine(line numberedLine, send lineSender) chan Answer {
 	answer := make(chan Answer, 1)
 	done := func(result *client.Result, err error) { answer <- Answer{line.number, result, err} }
 	if line.err != nil {
 		done(nil, line.err)
 	} else {
-		send(line.text, done)
+		send(line, done)
 	}
 	return answer
 }
 
-// readLines returns io.EOF once every line has been received.
-func readLines(ctx context.Context, input io.Reader, lines chan<- numberedLine) error {
-	reader := bufio.NewReaderSize(newTextReader(input), MaxLineBytes)
-	for number := 1; ; number++ {
-		text, err := reader.ReadSlice('\n')
-		line := numberedLine{number: number, text: bytes.Clone(bytes.TrimSpace(text))}
-		for errors.Is(err, bufio.ErrBufferFull) {
-			line.err = &client.Error{Code: client.CodeTooLarge, Message: fmt.Sprintf("the line is longer than %d bytes", MaxLineBytes)}
-			_, err = reader.ReadSlice('\n')
-		}
-		if err != nil && !errors.Is(err, io.EOF) {
-			return fmt.Errorf("read line %d: %w", number, err)
-		}
-		if len(line.text) > 0 || line.err != nil {
+// readInterruptibly ends with ctx. A read of a terminal or pipe cannot be interrupted, so nothing waits for its goroutine.
+func readInterruptibly(ctx context.Context, input io.Reader) iter.Seq2[numberedLine, error] {
+	type element struct {
+		line numberedLine
+		err  error
+	}
+	elements := make(chan element)
+	go func() {
+		defer close(elements)
+		for line, err := range readLines(input) {
 			select {
 			case <-ctx.Done():
-				return context.Cause(ctx)
-			case lines <- line:
+				return
+			case elements <- element{line, err}:
 			}
 		}
-		if err != nil {
-			return err
+	}()
+	return func(yield func(numberedLine, error) bool) {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case next, isOpen := <-elements:
+				if !isOpen || !yield(next.line, next.err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readLines yields the lines that are not blank. It ends after an error.
+func readLines(input io.Reader) iter.Seq2[numberedLine, error] {
+	return func(yield func(numberedLine, error) bool) {
+		reader := bufio.NewReaderSize(newTextReader(input), MaxLineBytes)
+		for number := 1; ; number++ {
+			text, err := reader.ReadSlice('\n')
+			line := numberedLine{number: number, text: bytes.Clone(bytes.TrimSpace(text))}
+			for errors.Is(err, bufio.ErrBufferFull) {
+				line.err = &client.Error{Code: client.CodeTooLarge, Message: fmt.Sprintf("the line is longer than %d bytes", MaxLineBytes)}
+				_, err = reader.ReadSlice('\n')
+			}
+			if ignoreEOF(err) != nil {
+				yield(line, fmt.Errorf("read line %d: %w", number, err))
+				return
+			}
+			if (len(line.text) > 0 || line.err != nil) && !yield(line, nil) || err != nil {
+				return
+			}
 		}
 	}
 }

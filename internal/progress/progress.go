@@ -1,4 +1,5 @@
-package demo
+// Package progress shows how far a long command has advanced.
+package progress
 
 import (
 	"fmt"
@@ -15,8 +16,8 @@ const (
 	redrawInterval    = 50 * time.Millisecond
 )
 
-// progressDisplay shows a bar on a terminal, and otherwise a few plain lines. It is safe for concurrent use.
-type progressDisplay struct {
+// Display shows a bar on a terminal, and otherwise a few plain lines. It is safe for concurrent use.
+type Display struct {
 	output io.Writer
 	label  string
 	total  int
@@ -27,17 +28,19 @@ type progressDisplay struct {
 	count int
 }
 
-func newProgressDisplay(output io.Writer, isTerminal bool, label string, total int) *progressDisplay {
-	display := &progressDisplay{output: output, label: label, total: total}
+// NewDisplay returns a Display that counts from 0 to total.
+func NewDisplay(output io.Writer, isTerminal bool, label string, total int) *Display {
+	display := &Display{output: output, label: label, total: total}
 	if isTerminal {
 		display.bar = progressbar.NewOptions(total, progressbar.OptionSetWriter(output), progressbar.OptionSetDescription("  "+label),
-			progressbar.OptionShowCount(), progressbar.OptionSetPredictTime(false), progressbar.OptionThrottle(redrawInterval),
+			progressbar.OptionShowCount(), progressbar.OptionThrottle(redrawInterval),
 			progressbar.OptionOnCompletion(func() { fmt.Fprintln(output) }))
 	}
 	return display
 }
 
-func (d *progressDisplay) incrementCount() {
+// IncrementCount advances the display by one.
+func (d *Display) IncrementCount() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.count++
@@ -48,12 +51,21 @@ func (d *progressDisplay) incrementCount() {
 	}
 }
 
-// printLine prints a message above the bar.
-func (d *progressDisplay) printLine(format string, arguments ...any) {
+// PrintLine prints a message above the bar.
+func (d *Display) PrintLine(format string, arguments ...any) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.bar != nil {
 		_ = d.bar.Clear()
 	}
 	fmt.Fprintf(d.output, "  "+format+"\n", arguments...)
+}
+
+// Clear erases an unfinished bar, so that other output starts on an empty line.
+func (d *Display) Clear() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.bar != nil && d.count < d.total {
+		_ = d.bar.Clear()
+	}
 }

@@ -1,0 +1,129 @@
+package requestfile
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+)
+
+const (
+	idLogMagic = "quorate-command-ids/1"
+	// recordBytes is the size of an encoded idRecord and its CRC-32.
+	recordBytes    = 8 + 16 + 16 + 4
+	maxHeaderBytes = 512
+)
+
+// idRecord binds a command ID to the number and the content of a line.
+type idRecord struct {
+	lineNumber int
+	lineHash   [16]byte
+	commandID  client.CommandID
+}
+
+func hashLine(text []byte) [16]byte {
+	hash := sha256.Sum256(text)
+	return [16]byte(hash[:])
+}
+
+func (r idRecord) appendEncoded(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = append(append(binary.BigEndian.AppendUint64(buffer, uint64(r.lineNumber)), r.lineHash[:]...), r.commandID[:]...)
+	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer[start:]))
+}
+
+func decodeRecord(encoded *[recordBytes]byte) (record idRecord, isValid bool) {
+	record = idRecord{int(binary.BigEndian.Uint64(encoded[:])), [16]byte(encoded[8:]), client.CommandID(encoded[24:40])}
+	return record, crc32.ChecksumIEEE(encoded[:40]) == binary.BigEndian.Uint32(encoded[40:])
+}
+
+// idLog is a write-ahead log with one record for each of the first recordCount
+// requests of a file. Invariant: a request is sent only after its record is synced.
+type idLog struct {
+	file        *os.File
+	headerBytes int64
+	recordCount int
+}
+
+// openIDLog locks and opens or creates the log of target, which names the cluster and the handler.
+func openIDLog(path, target string) (*idLog, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("open the log of command IDs (--id-log selects another path): %w", err)
+	}
+	log := &idLog{file: file}
+	if err := log.loadHeader(fmt.Appendf(nil, "%s %s\n", idLogMagic, target)); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	return log, nil
+}
+
+func (l *idLog) loadHeader(expected []byte) error {
+	if err := syscall.Flock(int(l.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return fmt.Errorf("another process is submitting this file: %w", err)
+	}
+	info, statErr := l.file.Stat()
+	start, err := io.ReadAll(io.LimitReader(l.file, maxHeaderBytes))
+	if err := errors.Join(statErr, err); err != nil {
+		return err
+	}
+	l.headerBytes = int64(len(expected))
+	header, records, _ := bytes.Cut(start, []byte("\n"))
+	switch {
+	case bytes.HasPrefix(start, expected):
+		// The division drops a partial record, which was never synced.
+		l.recordCount = int((info.Size() - l.headerBytes) / recordBytes)
+		return nil
+	case len(start) > 0 && !bytes.HasPrefix(start, []byte(idLogMagic+" ")):
+		return fmt.Errorf("the file does not begin with %s", idLogMagic)
+	case len(records) > 0:
+		return fmt.Errorf("an earlier run used %q, but this one uses %q; to send the file there too, set --id-log and --results",
+			header[len(idLogMagic)+1:], bytes.TrimSpace(expected[len(idLogMagic):]))
+	}
+	_, err = l.file.WriteAt(expected, 0)
+	return errors.Join(err, l.truncate(0), config.SyncDirectory(filepath.Dir(l.file.Name())))
+}
+
+// newReader returns a function that reads the current records in order.
+func (l *idLog) newReader() (readRecord func() (idRecord, error)) {
+	reader := bufio.NewReader(io.NewSectionReader(l.file, l.headerBytes, int64(l.recordCount)*recordBytes))
+	var encoded [recordBytes]byte
+	recordNumber := 0
+	return func() (idRecord, error) {
+		recordNumber++
+		if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+			return idRecord{}, fmt.Errorf("read record %d of %s: %w", recordNumber, l.file.Name(), err)
+		}
+		record, isValid := decodeRecord(&encoded)
+		if !isValid {
+			return idRecord{}, fmt.Errorf("record %d of %s is corrupt, so its request could run twice", recordNumber, l.file.Name())
+		}
+		return record, nil
+	}
+}
+
+// appendRecords returns once the encoded records are durable.
+func (l *idLog) appendRecords(encoded []byte) error {
+	_, err := l.file.WriteAt(encoded, l.headerBytes+int64(l.recordCount)*recordBytes)
+	if err = errors.Join(err, l.file.Sync()); err != nil {
+		return fmt.Errorf("store command IDs: %w", err)
+	}
+	l.recordCount += len(encoded) / recordBytes
+	return nil
+}
+
+// truncate keeps the first recordCount records.
+func (l *idLog) truncate(recordCount int) error {
+	l.recordCount = recordCount
+	return errors.Join(l.file.Truncate(l.headerBytes+int64(recordCount)*recordBytes), l.file.Sync())
+}

@@ -1,0 +1,226 @@
+package requestfile
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"os"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+const (
+	// maxBlockLines bounds the lines whose IDs share one sync.
+	maxBlockLines = 1024
+	// overloadDelay follows the retries of JobOptions.Send, which has its own backoff.
+	overloadDelay = 100 * time.Millisecond
+)
+
+// JobOptions describe the submission of a regular file.
+type JobOptions struct {
+	InputPath, IDLogPath string
+	// ResultsPath receives the answers. If it is empty, Output does, and every run repeats all of them.
+	ResultsPath string
+	Output      io.Writer
+	// Target names the cluster and the handler, in one line. A log that has another target is refused.
+	Target      string
+	Concurrency int
+	// AssignID returns the ID of a line that has none in the log.
+	AssignID func(line []byte) client.CommandID
+	// Send must call done exactly once.
+	Send func(id client.CommandID, line []byte, done func(*client.Result, error))
+}
+
+// Job submits a file so that no line is executed twice, however often it is killed and run again.
+//
+// A line's command ID is durable before the line is sent, and the cluster
+// deduplicates a repeat. The results file is therefore only a cache: it holds
+// the final answers of a prefix of the lines, which a later run need not send.
+type Job struct {
+	// RequestCount is the number of lines that are not blank.
+	RequestCount int
+	// Counts covers the answers that have been written, by this run and earlier ones.
+	Counts Counts
+
+	options JobOptions
+	input   *os.File
+	log     *idLog
+	// resultsFile is nil without JobOptions.ResultsPath.
+	resultsFile *os.File
+}
+
+// OpenJob checks that the input still has the lines to which earlier runs assigned IDs. It sends nothing.
+func OpenJob(ctx context.Context, options JobOptions) (*Job, error) {
+	if err := validateConcurrency(options.Concurrency); err != nil {
+		return nil, err
+	}
+	job := &Job{options: options}
+	if err := job.openFiles(ctx); err != nil {
+		job.Close()
+		return nil, err
+	}
+	return job, nil
+}
+
+func (j *Job) openFiles(ctx context.Context) (err error) {
+	if j.input, err = os.Open(j.options.InputPath); err != nil {
+		return err
+	}
+	if j.log, err = openIDLog(j.options.IDLogPath, j.options.Target); err != nil {
+		return err
+	}
+	for _, err := range j.readWithStoredIDs() {
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		j.RequestCount++
+	}
+	if j.options.ResultsPath == "" {
+		return nil
+	}
+	if j.resultsFile, err = os.OpenFile(j.options.ResultsPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	j.options.Output = j.resultsFile
+	j.Counts, err = loadResults(j.resultsFile, j.log)
+	return err
+}
+
+// Close releases the files and the lock.
+func (j *Job) Close() {
+	// Run has synced what it wrote, and Close of a nil file does nothing.
+	_, _ = j.input.Close(), j.resultsFile.Close()
+	if j.log != nil {
+		_ = j.log.file.Close()
+	}
+}
+
+// Run sends the lines without an answer, and calls observe for each answer that it
+// writes. It stops at the first error that is not the final answer of its line.
+func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
+	output := bufio.NewWriterSize(j.options.Output, 1<<16)
+	storedCount, sentCount := j.log.recordCount, j.Counts.GetTotal()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	send := func(line numberedLine, done func(*client.Result, error)) { j.sendUntilAdmitted(ctx, line, done) }
+	var stopErr error
+	err := sendConcurrently(ctx, j.options.Concurrency, func(context.Context) iter.Seq2[numberedLine, error] {
+		return j.assignIDs(j.Counts.GetTotal(), &sentCount)
+	}, send, func(answer Answer) error {
+		if stopErr == nil {
+			if stopErr = j.writeAnswer(output, answer); stopErr == nil {
+				observe(answer)
+			} else {
+				cancel()
+			}
+		}
+		return stopErr
+	})
+	// IDs that were never sent are dropped, so that they cannot expire before the next run.
+	err = errors.Join(err, output.Flush(), j.log.truncate(max(storedCount, sentCount)))
+	if j.resultsFile != nil {
+		err = errors.Join(err, j.resultsFile.Sync())
+	}
+	return err
+}
+
+// sendUntilAdmitted outlasts any overload: work of batch priority is expected to wait for other traffic.
+func (j *Job) sendUntilAdmitted(ctx context.Context, line numberedLine, done func(*client.Result, error)) {
+	j.options.Send(line.commandID, line.text, func(result *client.Result, err error) {
+		if client.GetCode(err) == client.CodeOverloaded && ctx.Err() == nil {
+			time.AfterFunc(overloadDelay, func() { j.sendUntilAdmitted(ctx, line, done) })
+			return
+		}
+		done(result, err)
+	})
+}
+
+func (j *Job) writeAnswer(output io.Writer, answer Answer) error {
+	if answer.AffectsAllLines() || answer.getErrorCode().IsRetryable() {
+		return fmt.Errorf("line %d: %w", answer.LineNumber, answer.Err)
+	}
+	document, err := answer.FormatJSON()
+	if err == nil {
+		_, err = output.Write(document)
+	}
+	if err == nil {
+		j.Counts.AddAnswer(answer)
+	}
+	return err
+}
+
+// readWithStoredIDs yields every request from the start of the input, with the ID in the log if there is one.
+func (j *Job) readWithStoredIDs() iter.Seq2[numberedLine, error] {
+	return func(yield func(numberedLine, error) bool) {
+		remainingCount, readRecord := j.log.recordCount, j.log.newReader()
+		for line, err := range readLines(io.NewSectionReader(j.input, 0, math.MaxInt64)) {
+			if err == nil && remainingCount > 0 {
+				remainingCount--
+				var record idRecord
+				if record, err = readRecord(); err == nil && (record.lineNumber != line.number || record.lineHash != hashLine(line.text)) {
+					err = j.newChangeError(min(line.number, record.lineNumber))
+				}
+				line.commandID, line.hasStoredID = record.commandID, true
+			}
+			if !yield(line, err) || err != nil {
+				return
+			}
+		}
+		if remainingCount > 0 {
+			record, err := readRecord()
+			yield(numberedLine{}, errors.Join(err, j.newChangeError(record.lineNumber)))
+		}
+	}
+}
+
+func (j *Job) newChangeError(lineNumber int) error {
+	return fmt.Errorf("line %d of %s has changed since an earlier run. To resume, restore it, and submit corrections in another file. "+
+		"If every line is a new command, delete %s and the results file", lineNumber, j.options.InputPath, j.options.IDLogPath)
+}
+
+// assignIDs yields the requests after the first skipCount, each once its ID is durable. It increments sentCount before each.
+func (j *Job) assignIDs(skipCount int, sentCount *int) iter.Seq2[numberedLine, error] {
+	return func(yield func(numberedLine, error) bool) {
+		var block []numberedLine
+		var records []byte
+		blockBytes := 0
+		yieldBlock := func() bool {
+			if len(records) > 0 {
+				if err := j.log.appendRecords(records); err != nil {
+					yield(numberedLine{}, err)
+					return false
+				}
+			}
+			for _, line := range block {
+				if *sentCount++; !yield(line, nil) {
+					return false
+				}
+			}
+			block, records, blockBytes = block[:0], records[:0], 0
+			return true
+		}
+		for line, err := range j.readWithStoredIDs() {
+			if err != nil {
+				yield(line, err)
+				return
+			}
+			if skipCount--; skipCount >= 0 {
+				continue
+			}
+			if !line.hasStoredID {
+				line.commandID = j.options.AssignID(line.text)
+				records = idRecord{line.number, hashLine(line.text), line.commandID}.appendEncoded(records)
+			}
+			block, blockBytes = append(block, line), blockBytes+len(line.text)
+			if (len(block) == min(j.options.Concurrency, maxBlockLines) || blockBytes >= MaxLineBytes) && !yieldBlock() {
+				return
+			}
+		}
+		yieldBlock()
+	}
+}
