@@ -2091,8 +2091,10 @@ type ClusterDescription struct {
 	Partitions      []*GroupDescription `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Control         *GroupDescription   `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	ServerUnixNanos int64               `protobuf:"varint,7,opt,name=server_unix_nanos,json=serverUnixNanos,proto3" json:"server_unix_nanos,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Stays the same when the cluster is restored from a backup.
+	ClusterId     string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterDescription) Reset() {
@@ -2172,6 +2174,13 @@ func (x *ClusterDescription) GetServerUnixNanos() int64 {
 		return x.ServerUnixNanos
 	}
 	return 0
+}
+
+func (x *ClusterDescription) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type NodeDescription struct {
@@ -2457,7 +2466,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +
 	"leaderNode\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"\x11\n" +
-	"\x0fDescribeRequest\"\xe5\x03\n" +
+	"\x0fDescribeRequest\"\x84\x04\n" +
 	"\x12ClusterDescription\x12-\n" +
 	"\acatalog\x18\x01 \x01(\v2\x13.quorate.v1.CatalogR\acatalog\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12^\n" +
@@ -2467,7 +2476,9 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"partitions\x18\x05 \x03(\v2\x1c.quorate.v1.GroupDescriptionR\n" +
 	"partitions\x126\n" +
 	"\acontrol\x18\x06 \x01(\v2\x1c.quorate.v1.GroupDescriptionR\acontrol\x12*\n" +
-	"\x11server_unix_nanos\x18\a \x01(\x03R\x0fserverUnixNanos\x1aB\n" +
+	"\x11server_unix_nanos\x18\a \x01(\x03R\x0fserverUnixNanos\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"3\n" +
