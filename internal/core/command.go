@@ -116,7 +116,7 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		outcome = m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		return m.finishCall(resolved, identity, outcome, seed, m.workspace.lockedEntity)
+		return m.finishCall(resolved, identity, m.limitSends(resolved, outcome, nil), seed, m.workspace.lockedEntity)
 	}
 	return m.beginAttempt(resolved, identity, &corepb.Attempt{Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun})
 }
@@ -128,6 +128,8 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 		// Without a record, a retry could run after a deployment had changed its decider.
 		m.addDedupRecord(identity, &corepb.DedupRecord{})
 		return refuseBeforeFence()
+	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
+		return refuse(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
 	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	case c.isQuery():

@@ -28,6 +28,7 @@ const (
 	messagePrefix    = 'q' // peer, sequence -> StoredMessage
 	rowPrefix        = 'r' // entity, 0, table, 0, row key -> rowFormat, row
 	sendPrefix       = 's' // due time, command ID -> Send
+	discardPrefix    = 't' // module, '/', handler -> log time up to which its blocked sends are discarded
 	callbackPrefix   = 'w' // entity, 0, key of a parked intent -> that key
 )
 

@@ -24,6 +24,10 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		m.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
+	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
+		if refusal := m.discardBlockedSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
+			return refusal
+		}
 	default:
 		if refusal := m.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
 			return refusal

@@ -61,6 +61,7 @@ func (m *Machine) changeSendQueue() *wire.SendQueueState {
 func (m *Machine) queueSend(send *corepb.Send) {
 	queue := m.changeSendQueue()
 	queue.QueuedCount++
+	queue.QueuedBytes += uint64(send.SizeVT())
 	if send.Blocked {
 		queue.BlockedCount++
 	}
@@ -101,6 +102,7 @@ func (m *Machine) takeDueSends() (due []*corepb.Send) {
 		due, byteCount = append(due, send), byteCount+len(value)
 		return true
 	})
+	queue.QueuedBytes -= uint64(byteCount)
 	for _, send := range due {
 		m.store.Delete(makeSendKey(send.DueUnixNanos, send.Command.GetId()))
 		queue.QueuedCount--
@@ -171,6 +173,8 @@ func (m *Machine) resolveSend(send *corepb.Send) (call, error) {
 func (m *Machine) deliverSend(send *corepb.Send) {
 	resolved, err := m.resolveSend(send)
 	switch command := send.Command; {
+	case err != nil && m.isDiscarded(command):
+		m.metadata.Sends.DiscardedCount++
 	case err != nil:
 		m.metadata.Sends.BlockedReason = fmt.Sprintf("%s/%s: %v", command.Module, command.Handler, err)
 		send.Blocked = true

@@ -105,6 +105,9 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, m.metadata.LogUnixNanos)
+	if m.isSendQueueFull(c.command) {
+		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.config.Partition))
+	}
 	if attempt.SizeVT() > maxAttemptBytes {
 		return false, ""
 	}
@@ -177,6 +180,7 @@ func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdent
 		copy(seed[:], first.Seed)
 		outcome = m.execute(c, attempt.Fetched, first.UnixNanos, seed)
 	}
+	outcome = m.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
 		return outcome
 	}

@@ -35,6 +35,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects", access.RoleAudit, s.getEffectTrace},
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
+		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard", access.RoleAdmin, s.postSendDiscard},
 		{"POST /v1/groups/{partition}/force-recovery", access.RoleAdmin, s.postForceRecovery},
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
 		{"GET /v1/nodes", access.RoleMonitor, s.getNodes},

@@ -82,6 +82,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		status.Sends = client.SendQueue{
 			QueuedCount: sends.QueuedCount, BlockedCount: sends.BlockedCount, BlockedReason: sends.BlockedReason,
 			ExecutedCount: sends.ExecutedCount, RejectedCount: sends.RejectedCount,
+			QueuedBytes: sends.QueuedBytes, DiscardedCount: sends.DiscardedCount,
 		}
 	}
 	for module, codeHash := range report.ActiveCodeHashes {

@@ -1798,9 +1798,12 @@ type SendQueueState struct {
 	ExecutedCount uint64 `protobuf:"varint,4,opt,name=executed_count,json=executedCount,proto3" json:"executed_count,omitempty"`
 	RejectedCount uint64 `protobuf:"varint,5,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
 	// No queued send is due earlier.
-	NextDueUnixNanos int64 `protobuf:"varint,6,opt,name=next_due_unix_nanos,json=nextDueUnixNanos,proto3" json:"next_due_unix_nanos,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	NextDueUnixNanos int64  `protobuf:"varint,6,opt,name=next_due_unix_nanos,json=nextDueUnixNanos,proto3" json:"next_due_unix_nanos,omitempty"`
+	QueuedBytes      uint64 `protobuf:"varint,7,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
+	// Blocked sends that an operator has discarded.
+	DiscardedCount uint64 `protobuf:"varint,8,opt,name=discarded_count,json=discardedCount,proto3" json:"discarded_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SendQueueState) Reset() {
@@ -1871,6 +1874,20 @@ func (x *SendQueueState) GetRejectedCount() uint64 {
 func (x *SendQueueState) GetNextDueUnixNanos() int64 {
 	if x != nil {
 		return x.NextDueUnixNanos
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetQueuedBytes() uint64 {
+	if x != nil {
+		return x.QueuedBytes
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetDiscardedCount() uint64 {
+	if x != nil {
+		return x.DiscardedCount
 	}
 	return 0
 }
@@ -2447,14 +2464,16 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x05sends\x182 \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xfc\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc8\x02\n" +
 	"\x0eSendQueueState\x12!\n" +
 	"\fqueued_count\x18\x01 \x01(\x04R\vqueuedCount\x12#\n" +
 	"\rblocked_count\x18\x02 \x01(\x04R\fblockedCount\x12%\n" +
 	"\x0eblocked_reason\x18\x03 \x01(\tR\rblockedReason\x12%\n" +
 	"\x0eexecuted_count\x18\x04 \x01(\x04R\rexecutedCount\x12%\n" +
 	"\x0erejected_count\x18\x05 \x01(\x04R\rrejectedCount\x12-\n" +
-	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\"?\n" +
+	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\x12!\n" +
+	"\fqueued_bytes\x18\a \x01(\x04R\vqueuedBytes\x12'\n" +
+	"\x0fdiscarded_count\x18\b \x01(\x04R\x0ediscardedCount\"?\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\xb0\x01\n" +
 	"\rResponseBatch\x122\n" +

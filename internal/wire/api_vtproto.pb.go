@@ -720,6 +720,8 @@ func (m *SendQueueState) CloneVT() *SendQueueState {
 	r.ExecutedCount = m.ExecutedCount
 	r.RejectedCount = m.RejectedCount
 	r.NextDueUnixNanos = m.NextDueUnixNanos
+	r.QueuedBytes = m.QueuedBytes
+	r.DiscardedCount = m.DiscardedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2536,6 +2538,16 @@ func (m *SendQueueState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiscardedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.QueuedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedBytes))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.NextDueUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextDueUnixNanos))
 		i--
@@ -3741,6 +3753,12 @@ func (m *SendQueueState) SizeVT() (n int) {
 	}
 	if m.NextDueUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextDueUnixNanos))
+	}
+	if m.QueuedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueuedBytes))
+	}
+	if m.DiscardedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8228,6 +8246,44 @@ func (m *SendQueueState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextDueUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedBytes", wireType)
+			}
+			m.QueuedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedCount", wireType)
+			}
+			m.DiscardedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13584,6 +13640,44 @@ func (m *SendQueueState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextDueUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedBytes", wireType)
+			}
+			m.QueuedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedCount", wireType)
+			}
+			m.DiscardedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -141,8 +141,10 @@ const (
 	EffectAction_EFFECT_ACTION_RESOLVE_DECLINED EffectAction = 5
 	// Runs a failed callback again.
 	EffectAction_EFFECT_ACTION_RETRY_CALLBACK EffectAction = 6
-	// Adds only a leaf. Its note is the hexadecimal SHA-256 of an OperatorAction.
+	// From here on, an action addresses no outbox. This one adds only a leaf. Its note is the hexadecimal SHA-256 of an OperatorAction.
 	EffectAction_EFFECT_ACTION_RECORD EffectAction = 20
+	// Discards the blocked sends whose "module/handler" is the key.
+	EffectAction_EFFECT_ACTION_DISCARD_SENDS EffectAction = 21
 )
 
 // Enum value maps for EffectAction.
@@ -156,6 +158,7 @@ var (
 		5:  "EFFECT_ACTION_RESOLVE_DECLINED",
 		6:  "EFFECT_ACTION_RETRY_CALLBACK",
 		20: "EFFECT_ACTION_RECORD",
+		21: "EFFECT_ACTION_DISCARD_SENDS",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -166,6 +169,7 @@ var (
 		"EFFECT_ACTION_RESOLVE_DECLINED":   5,
 		"EFFECT_ACTION_RETRY_CALLBACK":     6,
 		"EFFECT_ACTION_RECORD":             20,
+		"EFFECT_ACTION_DISCARD_SENDS":      21,
 	}
 )
 
@@ -817,7 +821,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_DECLINED\x10\x02\x12\x1f\n" +
-	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\x89\x02\n" +
+	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xaa\x02\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -826,7 +830,8 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1dEFFECT_ACTION_RESOLVE_APPLIED\x10\x04\x12\"\n" +
 	"\x1eEFFECT_ACTION_RESOLVE_DECLINED\x10\x05\x12 \n" +
 	"\x1cEFFECT_ACTION_RETRY_CALLBACK\x10\x06\x12\x18\n" +
-	"\x14EFFECT_ACTION_RECORD\x10\x14B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
+	"\x14EFFECT_ACTION_RECORD\x10\x14\x12\x1f\n" +
+	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_effect_proto_rawDescOnce sync.Once

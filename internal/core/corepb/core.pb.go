@@ -34,6 +34,8 @@ const (
 	OutcomeStatus_OUTCOME_STATUS_MISSING_READ OutcomeStatus = 3
 	// The command's ID is older than the fence of a partition on the route.
 	OutcomeStatus_OUTCOME_STATUS_TOO_OLD OutcomeStatus = 4
+	// The handler has sent a command or set a timer on a partition whose send queue is full.
+	OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL OutcomeStatus = 5
 )
 
 // Enum value maps for OutcomeStatus.
@@ -44,13 +46,15 @@ var (
 		2: "OUTCOME_STATUS_CONFLICT",
 		3: "OUTCOME_STATUS_MISSING_READ",
 		4: "OUTCOME_STATUS_TOO_OLD",
+		5: "OUTCOME_STATUS_SEND_QUEUE_FULL",
 	}
 	OutcomeStatus_value = map[string]int32{
-		"OUTCOME_STATUS_UNSPECIFIED":  0,
-		"OUTCOME_STATUS_COMMITTED":    1,
-		"OUTCOME_STATUS_CONFLICT":     2,
-		"OUTCOME_STATUS_MISSING_READ": 3,
-		"OUTCOME_STATUS_TOO_OLD":      4,
+		"OUTCOME_STATUS_UNSPECIFIED":     0,
+		"OUTCOME_STATUS_COMMITTED":       1,
+		"OUTCOME_STATUS_CONFLICT":        2,
+		"OUTCOME_STATUS_MISSING_READ":    3,
+		"OUTCOME_STATUS_TOO_OLD":         4,
+		"OUTCOME_STATUS_SEND_QUEUE_FULL": 5,
 	}
 )
 
@@ -1058,9 +1062,11 @@ type Attempt struct {
 	Fetched      []*Read `protobuf:"bytes,7,rep,name=fetched,proto3" json:"fetched,omitempty"`
 	RestartCount uint32  `protobuf:"varint,8,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	// The inputs of the run that found the first missing read.
-	FirstRun      *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstRun *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
+	// The partitions along the route whose send queue is full.
+	FullPartitions []uint32 `protobuf:"varint,10,rep,packed,name=full_partitions,json=fullPartitions,proto3" json:"full_partitions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1152,6 +1158,13 @@ func (x *Attempt) GetRestartCount() uint32 {
 func (x *Attempt) GetFirstRun() *RunInputs {
 	if x != nil {
 		return x.FirstRun
+	}
+	return nil
+}
+
+func (x *Attempt) GetFullPartitions() []uint32 {
+	if x != nil {
+		return x.FullPartitions
 	}
 	return nil
 }
@@ -2520,7 +2533,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x13accepting_code_hash\x18\x03 \x01(\fR\x11acceptingCodeHash\x12\x16\n" +
 	"\x06entity\x18\x04 \x01(\tR\x06entity\x12\"\n" +
 	"\rtimer_row_key\x18\x05 \x01(\fR\vtimerRowKey\x12\x18\n" +
-	"\ablocked\x18\x06 \x01(\bR\ablocked\"\xe8\x02\n" +
+	"\ablocked\x18\x06 \x01(\bR\ablocked\"\x91\x03\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -2533,7 +2546,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"discovered\x12/\n" +
 	"\afetched\x18\a \x03(\v2\x15.quorate.core.v1.ReadR\afetched\x12#\n" +
 	"\rrestart_count\x18\b \x01(\rR\frestartCount\x127\n" +
-	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\">\n" +
+	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\x12'\n" +
+	"\x0ffull_partitions\x18\n" +
+	" \x03(\rR\x0efullPartitions\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -2643,13 +2658,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigests*\xa7\x01\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests*\xcb\x01\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17OUTCOME_STATUS_CONFLICT\x10\x02\x12\x1f\n" +
 	"\x1bOUTCOME_STATUS_MISSING_READ\x10\x03\x12\x1a\n" +
-	"\x16OUTCOME_STATUS_TOO_OLD\x10\x04*t\n" +
+	"\x16OUTCOME_STATUS_TOO_OLD\x10\x04\x12\"\n" +
+	"\x1eOUTCOME_STATUS_SEND_QUEUE_FULL\x10\x05*t\n" +
 	"\x03Hop\x12\x13\n" +
 	"\x0fHOP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fHOP_TO_RELAY\x10\x01\x12\x12\n" +

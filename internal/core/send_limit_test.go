@@ -1,0 +1,71 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestFullSendQueueRefusesOnlyCommandsThatAddToIt(t *testing.T) {
+	// The timer is queued on partition 0: the only partition, the home, or the decider.
+	for _, partitions := range [][]group.ID{{0, 0}, {0, 1}} {
+		for _, entityIDs := range [][]string{{"a/1", "b/1"}, {"b/1", "a/1"}} {
+			c := newSendingCluster(t, partitions...)
+			queue := c.partitions[0].changeSendQueue()
+			queue.QueuedBytes += maxQueuedSendBytesForClients
+			command := c.newCommand("add:b/1:b timer:a/1:key:100:add.a/1.fired", entityIDs...)
+			require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(command).Code)
+			require.Equal(t, "1 1", c.run("add:a/1:a add:b/1:b", entityIDs...))
+
+			queue.QueuedBytes -= maxQueuedSendBytesForClients
+			require.Equal(t, "2", c.formatResult(c.execute(command)))
+			require.Positive(t, queue.QueuedBytes)
+			c.runSendsFor(time.Second)
+			require.Equal(t, "1", c.run("get:a/1:fired", "a/1"))
+			require.Zero(t, queue.QueuedBytes)
+		}
+	}
+}
+
+func TestSentCommandsHaveAHigherQueueLimit(t *testing.T) {
+	machine := newSendingCluster(t, 0).partitions[0]
+	sent := &wire.Command{Id: make([]byte, commandIDBytes)}
+	sent.Id[6] = sentIDVersion << 4
+	machine.changeSendQueue().QueuedBytes = maxQueuedSendBytes - 1
+	require.False(t, machine.isSendQueueFull(sent))
+	machine.changeSendQueue().QueuedBytes++
+	require.True(t, machine.isSendQueueFull(sent))
+}
+
+func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {
+	c := newSendingCluster(t, 0)
+	discard := func(target string) wire.Code {
+		return c.applyItems(0, &corepb.Item{Operation: &corepb.Item_EffectOperation{EffectOperation: &wire.EffectOperation{
+			OperationId: c.makeID(), Action: wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS, Key: target,
+		}}})[0].Code
+	}
+	getCounts := func() [2]uint64 {
+		c.runSendsFor(time.Minute)
+		queue := c.partitions[0].GetStatus().Sends
+		return [2]uint64{queue.BlockedCount, queue.DiscardedCount}
+	}
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, discard("receiver/run1"))
+	c.run("send:a/2:receiver:add.a/2.discarded", "a/1")
+	require.Equal(t, wire.Code_CODE_OK, discard("receiver/run2"))
+	require.Equal(t, [2]uint64{1, 0}, getCounts())
+
+	require.Equal(t, wire.Code_CODE_OK, discard("receiver/run1"))
+	c.advanceTime(time.Millisecond)
+	c.run("send:a/2:receiver:add.a/2.kept", "a/1")
+	c.reopen(0)
+	require.Equal(t, [2]uint64{1, 1}, getCounts())
+	c.deployChanged("v3", 3, func(manifest *wire.Manifest) { manifest.Module = "receiver" })
+	require.Equal(t, [2]uint64{0, 1}, getCounts())
+	require.Equal(t, "- 1", c.run("get:a/2:discarded get:a/2:kept", "a/2"))
+	c.requireNoSends()
+}
