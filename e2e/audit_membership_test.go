@@ -13,7 +13,7 @@ import (
 )
 
 func TestOriginalTrustRootVerifiesProofsAfterEveryNodeIsReplaced(t *testing.T) {
-	for _, nodeCount := range []int{1, 3} {
+	for _, nodeCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprintf("%d nodes", nodeCount), func(t *testing.T) {
 			cluster := createDevCluster(t, "--nodes", strconv.Itoa(nodeCount), "--partitions", "2")
 			var responsePaths []string

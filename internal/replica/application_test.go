@@ -90,7 +90,7 @@ func (a *testApplication) Restore(appliedIndex uint64) error {
 		return true
 	})
 	a.check(a.applied.Index == appliedIndex, "restored index %d, but the state is at %v", appliedIndex, a.applied)
-	a.check(appliedIndex > 0 || a.machine.isDamaged || a.machine.cluster.history.mayFork || a.machine.target != nil, "an intact replica was wiped")
+	a.check(appliedIndex > 0 || a.machine.isDamaged || a.machine.cluster.history.mayFork || a.machine.hasLeftTarget, "an intact replica was wiped")
 	a.check(rowChecksum == 0, "partial state at %v", a.applied)
 	a.check(logDigest == a.machine.cluster.history.digests[a.applied], "unknown state at %v", a.applied)
 	return nil

@@ -49,6 +49,8 @@ type machine struct {
 	isCreated      bool
 	isClockTrusted bool
 	target         []group.NodeID
+	// hasLeftTarget is true once a target has omitted the machine, which may then retire its replica.
+	hasLeftTarget bool
 	// isDamaged is true from a wipe, rollback or rebuild until the replica has caught up.
 	isDamaged bool
 	// fault is what the replica or its storage reported.
@@ -90,6 +92,10 @@ func killMachines(machines ...*machine) {
 	}
 }
 
+func (m *machine) noteTarget() {
+	m.hasLeftTarget = m.hasLeftTarget || m.target != nil && !slices.Contains(m.target, m.id)
+}
+
 func (m *machine) startProcess() {
 	if m.process != nil {
 		return
@@ -107,6 +113,7 @@ func (m *machine) startProcess() {
 		OnCreated:        func() { m.isCreated = true },
 		OnFault:          recordFault,
 	}
+	m.noteTarget()
 	// Like a node that was added later, a spare does not know the founders.
 	if config.Target = m.target; slices.Contains(c.founders, m.id) {
 		config.Nodes = c.founders

@@ -29,6 +29,7 @@ func (c *testCluster) setTarget(target ...group.NodeID) {
 	for _, m := range c.machines {
 		if m.replica != nil {
 			m.target = target
+			m.noteTarget()
 			m.replica.SetTarget(target)
 		}
 	}

@@ -15,7 +15,7 @@ type attemptKey struct {
 }
 
 // verifyAttemptNumbers requires that no home ever gives one number to two commands, also across a rollback.
-// The exception is an attempt from before the rollback: an old disk can hold an uncommitted log tail that the
+// The exception is an attempt that was stamped before the disks were copied: an old disk can hold an uncommitted log tail that the
 // lost history had replaced. The cold start commits it under the old numbers, and the channels' hashes then differ.
 func (s *simulation) verifyAttemptNumbers(payload []byte) {
 	peerMessage := &corepb.PeerMessage{}
@@ -26,9 +26,10 @@ func (s *simulation) verifyAttemptNumbers(payload []byte) {
 		if attempt := message.GetPrepare(); attempt != nil && attempt.Route[0] == peerMessage.ChannelBatch.Sender {
 			key, command := attemptKey{attempt.Route[0], attempt.Number}, wire.Marshal(attempt.Command)
 			earlier, isUsed := s.attemptCommands[key]
-			restoreTime := s.nemesis.rollback.restoreTime
-			isBeforeRollback := restoreTime != 0 && attempt.UnixNanos <= s.GetUnixNanos()-int64(s.GetElapsed()-restoreTime-maxClockError)
-			s.require(!isUsed || isBeforeRollback || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
+			rollback := s.nemesis.rollback
+			mayBeInOldTail := rollback.restoreTime != 0 && s.mode != ModeRestore &&
+				attempt.UnixNanos <= s.GetUnixNanos()-int64(s.GetElapsed()-rollback.lastBackupTime-maxClockError)
+			s.require(!isUsed || mayBeInOldTail || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
 			s.attemptCommands[key] = command
 		}
 	}

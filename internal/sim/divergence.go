@@ -78,7 +78,7 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	if before.Status.Leading {
 		s.counts[counterDivergedLeader]++
 	}
-	s.nemesis.divergedMachine = m
+	s.nemesis.divergedMachine, m.hasDiverged = m, true
 	m.faultStores[partition].CorruptNextRows()
 	if s.drawChance(0.5) {
 		drawElement(s, s.pauseNode, s.splitNetwork, s.cutOneDirection, s.cutRandomLinks, s.slowDownDisk, s.stallApplyLoop)(s.drawTarget())
@@ -86,6 +86,7 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	s.waitForDetection(m, before.Divergence.Count)
 	s.waitUntil("the rebuild of a diverged replica", s.areAllReady)
 	s.runFor(clientTimeout)
+	s.verifyNoDivergence()
 	s.nemesis.divergedMachine = nil
 	return true
 }

@@ -26,7 +26,8 @@ const (
 func ListCounterNames() []string {
 	names := []string{
 		counterMessageLost, counterMessageReordered, counterMessageDuplicated, counterLoopStalled,
-		counterPowerLossAfterReceipt, counterQuarantine, counterDivergedLeader, counterUndecidedDivergence, counterIntentResolved, counterHalt, counterBlockedSend, counterModuleRollback,
+		counterPowerLossAfterReceipt, counterQuarantine, counterDivergedLeader, counterUndecidedDivergence,
+		counterNondeterministicReceipt, counterIntentResolved, counterHalt, counterBlockedSend, counterModuleRollback,
 		faultCounterPrefix + string(ModeRollback), faultCounterPrefix + string(ModeUnevenRollback),
 	}
 	names = append(names, restoreCounterNames...)

@@ -56,6 +56,7 @@ var faults = []fault{
 	{"repeated_effect_result", (*simulation).repeatEffectResults},
 	{"archive_outage", (*simulation).interruptArchive},
 	{"deployment", (*simulation).deployVersion},
+	{"nondeterministic_handler", (*simulation).runNondeterministicHandler},
 	{"overload", (*simulation).sendBurst},
 }
 

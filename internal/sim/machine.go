@@ -39,11 +39,13 @@ const (
 
 // machine is a host with its disk. It takes the role of package daemon and of its supervisor.
 type machine struct {
-	simulation *simulation
-	id         group.NodeID
-	disk       *simdisk.Disk
-	syncDelay  time.Duration
-	isCreated  bool
+	// hasDiverged is true once the fault divergence has chosen this machine.
+	hasDiverged bool
+	simulation  *simulation
+	id          group.NodeID
+	disk        *simdisk.Disk
+	syncDelay   time.Duration
+	isCreated   bool
 
 	clockError, clockStep time.Duration
 	clockBaseline         int64

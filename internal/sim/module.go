@@ -36,10 +36,11 @@ type compiledModule struct {
 	program  execution.Program
 }
 
-// BuildModule compiles internal/testmodules/family, whose path is directory, and examples/transfers. The caller must Close it.
+// BuildModule compiles internal/testmodules/family, whose path is directory, examples/transfers and the nondeterministic test module. The caller must Close it.
 func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
-	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory)}
+	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory),
+		filepath.Join(root, nondeterministicDirectory)}
 	compiled := make([]*compiledModule, len(directories))
 	var builds errgroup.Group
 	for index, directory := range directories {
@@ -53,7 +54,7 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 		return nil, err
 	}
 	m.compiledModule = compiled[0]
-	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2]}
+	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2], nondeterministicModule: compiled[3]}
 	return m, nil
 }
 

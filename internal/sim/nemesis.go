@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
@@ -30,6 +31,8 @@ type nemesis struct {
 	rollback  rollback
 	// divergedMachine, if set, has a corrupt replica of getDivergingPartition.
 	divergedMachine *machine
+	// nondeterministicDeployment is repeated before each call of that module.
+	nondeterministicDeployment *wire.Request
 }
 
 // rollback describes the replacement of all disks. Its zero value means that there was none.

@@ -31,13 +31,15 @@ const (
 	exportTimeout     = 6 * time.Second
 
 	counterBackupFailed          = "outcome.backup_failed"
+	counterBackupReplyLost       = "fault.backup_reply_lost"
 	counterRestoredInFlight      = "outcome.restored_transaction_in_flight"
 	counterRestoreLostClaim      = "outcome.restore_lost_claim"
 	counterRestoreAfterKeyExpiry = "outcome.restore_after_key_expiry"
 )
 
 var restoreCounterNames = []string{
-	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
+	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterBackupReplyLost,
+	counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
 }
 
 // backupSource implements backup.Source. Its calls run the simulation.
@@ -69,6 +71,10 @@ func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, req
 	if response == nil {
 		return nil, errors.New("no response")
 	}
+	if s.drawChance(b.faultRate) {
+		s.counts[counterBackupReplyLost]++
+		return nil, errors.New("the response was lost")
+	}
 	return response, nil
 }
 
@@ -88,6 +94,8 @@ func (s *simulation) createBackup(store backup.ObjectStore) (manifest *backup.Ma
 		}
 		return err == nil
 	})
+	complete, incomplete, err := backup.ListNames(context.Background(), store)
+	s.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
 	return manifest, startTime, s.GetElapsed()
 }
 

@@ -29,9 +29,6 @@ const (
 	minRestoreSeedCount = 6
 )
 
-// optionalSteps gives the reason why a step's count may be zero.
-var optionalSteps = map[string]string{}
-
 func TestSimulator(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	module, err := BuildModule(context.Background(), "../testmodules/family")
@@ -73,5 +70,5 @@ func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
 }
 
 func listUnreached(counts map[string]uint64) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(counts)), func(name string) bool { return counts[name] > 0 || optionalSteps[name] != "" })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(counts)), func(name string) bool { return counts[name] > 0 })
 }

@@ -19,6 +19,7 @@ const signatureCheckInterval = 16
 // verifyPromises requires that all faults have been repaired and the clients have stopped.
 func (s *simulation) verifyPromises() {
 	isHalted := s.waitForRecovery()
+	s.verifyNoDivergence()
 	if s.mode == ModeRestore {
 		s.waitForCatalog()
 	}
