@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/handlerlog"
+	"github.com/nivara-health/quorate/internal/console"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/modulebuild"
 )
@@ -54,6 +55,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	}
 	processes.addRow(cluster.Gateway.Name, cluster.GetGatewayURL(), cluster.Gateway.GetPID(), cluster.Gateway.LogPath)
 	_ = processes.Flush() // The cluster serves even if nobody reads the output.
+	fmt.Printf("Console: %s%s (sign in with %s)\n", cluster.Nodes[0].URL, console.Path, cluster.GetClusterFilePath())
 	fmt.Printf("All %d partitions serve. Press Ctrl-C to stop. In another terminal, try:\n  quorate status --cluster %s\n",
 		cluster.PartitionCount, cluster.GetClusterFilePath())
 	if watcher != nil {
