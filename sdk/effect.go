@@ -27,39 +27,36 @@ func NewEffect[Payload any](entityType *EntityType, name, gateway string) *Effec
 // same if the command is ever resubmitted. Keys are remembered permanently:
 // emitting one twice rejects the command with "handler_error".
 func (e *Effect[Payload]) Emit(ctx *Context, entityID, businessKey string, payload Payload) {
-	ctx.call.Emit(e.entityPrefix, entityID, e.name, businessKey, e.plan, unsafe.Pointer(&payload))
+	ctx.call.Emit(&e.compiled, entityID, businessKey, unsafe.Pointer(&payload))
 }
 
 // EffectResult is a gateway's final answer to an intent.
 type EffectResult[Payload any] struct {
 	// EntityID identifies the intent's entity.
-	EntityID string
+	EntityID string `quorate:"5,entity_id"`
 	// Key is the idempotency key that the gateway received.
-	Key     string
-	Payload Payload
+	Key     string  `quorate:"2,key"`
+	Payload Payload `quorate:"1,payload"`
 	// Applied is true if the gateway applied the intent, and false if it declined it.
-	Applied bool
-	Detail  string
+	Applied bool   `quorate:"3,applied"`
+	Detail  string `quorate:"4,detail"`
 }
 
 // Callback declares the handler that receives each result of the effect once.
 // It may access only the intent's entity. If it returns an error, the result is
 // kept until an operator runs the callback again.
 func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectResult[Payload]) error) Handler {
-	requestPlan, err := codec.NewPlan(reflect.TypeFor[guest.CallbackRequest]())
+	// EffectResult has the field numbers of guest.CallbackRequest.
+	requestPlan, err := codec.NewPlan(reflect.TypeFor[EffectResult[Payload]]())
 	guest.DefineStruct(requestPlan, "", "")
 	run := func(call *guest.Call, encoded []byte) ([]byte, error) {
-		var request guest.CallbackRequest
-		var payload Payload
-		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&request)) ||
-			!guest.Decode(e.plan, request.Payload, unsafe.Pointer(&payload)) {
+		var result EffectResult[Payload]
+		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&result)) {
 			return nil, errors.New("the intent's payload does not match the effect's payload type")
 		}
-		return nil, function((*Context)(unsafe.Pointer(call)), EffectResult[Payload]{
-			EntityID: request.EntityID, Key: request.Key, Payload: payload, Applied: request.Applied, Detail: request.Detail,
-		})
+		return nil, function((*Context)(unsafe.Pointer(call)), result)
 	}
-	return Handler{compiled: guest.Handler{Name: name, Kind: guest.KindCallback, Run: run}, effectName: e.name, err: err}
+	return Handler{compiled: guest.Handler{Name: name, Kind: guest.KindCallback, Run: run}, effectName: e.compiled.Name, err: err}
 }
 
 // EffectKey joins parts into a business key, such as "7:r05/M172:C1" for
@@ -71,9 +68,17 @@ func EffectKey(parts ...string) string {
 	for _, part := range parts {
 		capacity += maxPrefixBytes + len(part)
 	}
-	key := make([]byte, 0, capacity)
+	key := guest.AllocateBytes(capacity)[:0]
 	for _, part := range parts {
-		key = append(append(append(key, strconv.Itoa(len(part))...), ':'), part...)
+		switch length := len(part); {
+		case length < 10:
+			key = append(key, '0'+byte(length), ':')
+		case length < 100:
+			key = append(key, '0'+byte(length/10), '0'+byte(length%10), ':')
+		default:
+			key = append(strconv.AppendInt(key, int64(length), 10), ':')
+		}
+		key = append(key, part...)
 	}
 	return unsafe.String(unsafe.SliceData(key), len(key))
 }

@@ -33,24 +33,22 @@ func (e *EntityType) Declare(idTemplate string, rows ...RowDeclaration) EntityDe
 
 // binding ties a table or an effect to its entity type and codec.
 type binding struct {
-	entityType, entityPrefix, name string
-	plan                           *codec.Plan
+	compiled   guest.Binding
+	entityType string
 }
 
 func (e *EntityType) addTable(name string, rowType reflect.Type) binding {
 	plan, err := codec.NewRowPlan(rowType)
-	guest.DefineStruct(plan, e.name+":", name)
 	e.recordError("table", name, err)
 	e.tables = append(e.tables, guest.Table{Name: name, Row: plan})
-	return binding{e.name, e.name + ":", name, plan}
+	return binding{guest.NewBinding(e.name, name, plan), e.name}
 }
 
 func (e *EntityType) addEffect(name, gateway string, payloadType reflect.Type) binding {
 	plan, err := codec.NewPlan(payloadType)
-	guest.DefineStruct(plan, e.name+":", name)
 	e.recordError("effect", name, err)
 	e.effects = append(e.effects, guest.Effect{Name: name, Gateway: gateway, Payload: plan})
-	return binding{e.name, e.name + ":", name, plan}
+	return binding{guest.NewBinding(e.name, name, plan), e.name}
 }
 
 func (e *EntityType) recordError(kind, name string, err error) {
@@ -58,3 +56,13 @@ func (e *EntityType) recordError(kind, name string, err error) {
 		e.err = wrapError(kind, name, err)
 	}
 }
+
+// inlineHostCalls never runs. The compiler inlines a function of package guest
+// into a module's instantiation of a generic method only if this package has inlined it too.
+func inlineHostCalls(call *guest.Call) {
+	call.Put(nil, "", "", nil)
+	call.Emit(nil, "", "", nil)
+	call.EncodeResult(nil, nil)
+}
+
+var _ = inlineHostCalls

@@ -3,6 +3,8 @@ package sdk_test
 import (
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,4 +95,8 @@ func TestTimeAndIDsComeFromTheInvocation(t *testing.T) {
 func TestEffectKeyFormatIsPermanent(t *testing.T) {
 	require.Equal(t, "7:r05/M172:C1", sdk.EffectKey("r05/M17", "C1"))
 	require.Equal(t, "0:10:0123456789", sdk.EffectKey("", "0123456789"))
+	for length := range 1100 {
+		part := strings.Repeat("x", length)
+		require.Equal(t, strconv.Itoa(length)+":"+part, sdk.EffectKey(part))
+	}
 }

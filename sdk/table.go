@@ -34,23 +34,23 @@ func NewTable[Row any](entityType *EntityType, name string) *Table[Row] {
 
 // Declare names a row that a handler reads, for [EntityType.Declare].
 func (t *Table[Row]) Declare(keyTemplate string) RowDeclaration {
-	return RowDeclaration{t.entityType, t.name, keyTemplate}
+	return RowDeclaration{t.entityType, t.compiled.Name, keyTemplate}
 }
 
 // Get returns a row, or the zero Row and false. It sees the handler's own writes.
 func (t *Table[Row]) Get(ctx *Context, entityID, key string) (row Row, found bool) {
-	found = ctx.call.Get(t.entityPrefix, entityID, t.name, key, t.plan, unsafe.Pointer(&row))
+	found = ctx.call.Get(&t.compiled, entityID, key, unsafe.Pointer(&row))
 	return row, found
 }
 
 // Put creates or replaces a row.
 func (t *Table[Row]) Put(ctx *Context, entityID, key string, row Row) {
-	ctx.call.Put(t.entityPrefix, entityID, t.name, key, t.plan, unsafe.Pointer(&row))
+	ctx.call.Put(&t.compiled, entityID, key, unsafe.Pointer(&row))
 }
 
 // Delete removes a row if it exists.
 func (t *Table[Row]) Delete(ctx *Context, entityID, key string) {
-	ctx.call.Delete(t.entityPrefix, entityID, t.name, key)
+	ctx.call.Delete(t.compiled.EntityPrefix, entityID, t.compiled.Name, key)
 }
 
 // Range selects the keys that satisfy all of its fields. The zero Range selects the first page of all keys.
@@ -83,7 +83,7 @@ func (t *Table[Row]) Scan(ctx *Context, entityID string, keys Range) Page[Row] {
 		entry := &page.Entries[index]
 		var value []byte
 		entry.Key, value, encoded = guest.CutRow(encoded)
-		guest.DecodeRow(t.name, t.plan, value, unsafe.Pointer(&entry.Row))
+		t.compiled.DecodeRow(value, unsafe.Pointer(&entry.Row))
 	}
 	return page
 }
@@ -97,28 +97,30 @@ func NewRecord[Row any](entityType *EntityType, name string) *Record[Row] {
 }
 
 // Declare states that a handler reads the record, for [EntityType.Declare].
-func (r *Record[Row]) Declare() RowDeclaration { return RowDeclaration{r.entityType, r.name, ""} }
+func (r *Record[Row]) Declare() RowDeclaration {
+	return RowDeclaration{r.entityType, r.compiled.Name, ""}
+}
 
 // Get returns the entity's row, or the zero Row and false. It sees the handler's own writes.
 func (r *Record[Row]) Get(ctx *Context, entityID string) (row Row, found bool) {
-	found = ctx.call.Get(r.entityPrefix, entityID, r.name, "", r.plan, unsafe.Pointer(&row))
+	found = ctx.call.Get(&r.compiled, entityID, "", unsafe.Pointer(&row))
 	return row, found
 }
 
 // Put creates or replaces the entity's row.
 func (r *Record[Row]) Put(ctx *Context, entityID string, row Row) {
-	ctx.call.Put(r.entityPrefix, entityID, r.name, "", r.plan, unsafe.Pointer(&row))
+	ctx.call.Put(&r.compiled, entityID, "", unsafe.Pointer(&row))
 }
 
 // Delete removes the entity's row if it exists.
 func (r *Record[Row]) Delete(ctx *Context, entityID string) {
-	ctx.call.Delete(r.entityPrefix, entityID, r.name, "")
+	ctx.call.Delete(r.compiled.EntityPrefix, entityID, r.compiled.Name, "")
 }
 
 // scanRows returns encoded rows, of which the first rowCount form the page.
 func (b *binding) scanRows(ctx *Context, entityID string, keys Range) (encoded []byte, rowCount int, nextStart string) {
 	if keys.Limit < 0 || keys.Limit > MaxScanLimit {
-		guest.Abort(`Range.Limit for table "` + b.name + `" is out of range, expected 0 to 1000`)
+		guest.Abort(`Range.Limit for table "` + b.compiled.Name + `" is out of range, expected 0 to 1000`)
 	}
 	if keys.Limit == 0 {
 		keys.Limit = DefaultScanLimit
@@ -131,7 +133,7 @@ func (b *binding) scanRows(ctx *Context, entityID string, keys Range) (encoded [
 		return nil, 0, ""
 	}
 	// The row after the page supplies nextStart.
-	encoded = ctx.call.Scan(b.entityPrefix, entityID, b.name, start, end, min(keys.Limit+1, MaxScanLimit))
+	encoded = ctx.call.Scan(b.compiled.EntityPrefix, entityID, b.compiled.Name, start, end, min(keys.Limit+1, MaxScanLimit))
 	var key string
 	remaining := encoded
 	for ; len(remaining) > 0 && rowCount < keys.Limit; rowCount++ {
@@ -139,7 +141,7 @@ func (b *binding) scanRows(ctx *Context, entityID string, keys Range) (encoded [
 	}
 	if rowCount == MaxScanLimit {
 		// A full page leaves no room for that row, so a second scan starts at the last key.
-		_, _, remaining = guest.CutRow(ctx.call.Scan(b.entityPrefix, entityID, b.name, key, end, 2))
+		_, _, remaining = guest.CutRow(ctx.call.Scan(b.compiled.EntityPrefix, entityID, b.compiled.Name, key, end, 2))
 	}
 	if len(remaining) > 0 {
 		nextStart, _, _ = guest.CutRow(remaining)

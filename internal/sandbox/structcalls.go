@@ -134,8 +134,8 @@ func (in *instance) decodeStruct(d *definition, address, dataAddress, length uin
 	return decodeUnsupported
 }
 
-// prepareCodec gives the codec all remaining fuel, so that chargeFuel aborts after ErrFuelExhausted.
+// prepareCodec gives the codec at least the remaining fuel, so that chargeFuel aborts after ErrFuelExhausted.
 func (in *instance) prepareCodec() (fuel int64) {
-	in.codec.Memory, in.codec.Fuel = in.memory.guest, in.fuelReserve+int64(in.fuel.Get())
+	in.codec.Memory, in.codec.Fuel = in.memory.guest, in.fuelReserve+fuelSlice
 	return in.codec.Fuel
 }

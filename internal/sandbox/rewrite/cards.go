@@ -3,7 +3,7 @@ package rewrite
 // Every write to guest memory sets a byte of the card table, which occupies
 // the start of linear memory, below guest address 0.
 const (
-	cardShift = 8
+	cardShift = 9
 	// CardBytes is the amount of guest memory for which the table has one byte.
 	CardBytes = 1 << cardShift
 	// CardMark is the value of a marked card; all others are zero.
@@ -11,9 +11,11 @@ const (
 	// A marked card also stands for CardPrefixBytes before it and
 	// CardSuffixBytes after it, so that neighbouring stores share one mark.
 	CardPrefixBytes = 32
-	CardSuffixBytes = CardBytes + maxStoreBytes
+	CardSuffixBytes = markStrideBytes + maxStoreBytes
 
-	maxStoreBytes = 8
+	// markStrideBytes is the distance between the marks of a range, and the unit to which a mark rounds its offset down.
+	markStrideBytes = 256
+	maxStoreBytes   = 8
 	// maxTrackedMarks bounds the search in needsMark.
 	maxTrackedMarks = 16
 )
@@ -85,7 +87,7 @@ func (t *markTracker) needsMark(offset int64) bool {
 	if len(t.marks) == maxTrackedMarks {
 		t.marks = t.marks[:0]
 	}
-	t.marks = append(t.marks, mark{address, offset &^ (CardBytes - 1)})
+	t.marks = append(t.marks, mark{address, offset &^ (markStrideBytes - 1)})
 	return true
 }
 

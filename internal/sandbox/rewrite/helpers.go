@@ -99,7 +99,7 @@ func (l *layout) beginBulkHelper(addressLocals ...int64) *assembler {
 	return a
 }
 
-// endBulkHelper marks the card of every CardBytes-th byte written; its suffix covers the bytes between.
+// endBulkHelper marks the card of every markStrideBytes-th byte written; its suffix covers the bytes between.
 func endBulkHelper(a *assembler) []byte {
 	a.emitLocals(destinationLocal, lengthLocal)
 	a.emit(opI32Add)
@@ -109,7 +109,7 @@ func endBulkHelper(a *assembler) []byte {
 	a.emitWith(opLoop, typeVoid)
 	a.emitMark(destinationLocal, 0)
 	a.emitLocals(destinationLocal)
-	a.emitI32Operation(opI32Add, CardBytes)
+	a.emitI32Operation(opI32Add, markStrideBytes)
 	a.emitWith(opLocalTee, destinationLocal)
 	a.emitLocals(cursorLocal)
 	a.emit(opI32LtU)

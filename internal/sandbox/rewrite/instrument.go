@@ -177,7 +177,7 @@ func (in *instrumenter) emitInstruction(current instruction) {
 		in.emitWith(opI64Load, in.relocateOffset(in.function.pinnedBytes-maxStoreBytes))
 		op = opDrop
 	case op == opMarkFrame:
-		for offset := int64(0); offset+maxStoreBytes <= in.function.pinnedBytes; offset += CardBytes {
+		for offset := int64(0); offset+maxStoreBytes <= in.function.pinnedBytes; offset += markStrideBytes {
 			in.emitMark(in.function.frameLocal+1, offset)
 		}
 		in.tracker.pinFrame(in.function.frameLocal, in.function.pinnedBytes)
@@ -224,9 +224,12 @@ func (in *instrumenter) emitStore(store instruction) {
 	in.emitMark(addressLocal, store.immediate)
 }
 
-// emitMark marks the card of a guest address plus offset, rounded down to whole cards.
+// emitMark marks the card of a guest address plus offset, rounded down to whole strides.
 func (a *assembler) emitMark(addressLocal, offset int64) {
 	a.emitLocals(addressLocal)
+	if offsetInCard := offset & (CardBytes - markStrideBytes); offsetInCard > 0 {
+		a.emitI32Operation(opI32Add, offsetInCard)
+	}
 	a.emitI32Operation(opI32ShrU, cardShift)
 	a.emitWith(opI32Const, CardMark)
 	a.emitWith(opI32Store8, offset>>cardShift)

@@ -211,7 +211,7 @@ func TestOutputIsStable(t *testing.T) {
 			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end, instruction{opUnreachable, 0}))
 	module, err := Instrument(buildModule(code), testMemoryPages)
 	require.NoError(t, err)
-	require.Equal(t, "a0d12050faa8e81e76cf56d45c5e9e4c79ddfc854ae83db0f999a4336ed618e2", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
+	require.Equal(t, "ec611967af7fdbabd3a370bad2b804bc439e0c8c2dc1abe41e1937971a37b2b6", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
 }
 
 // drawWrite returns a store, copy or fill near the address in local 1.

@@ -30,17 +30,35 @@ func (c *Codec) decodeFields(layout *Layout, value, data []byte, offset int) (er
 		return ErrFuelExhausted
 	}
 	for fields := layout.fields; offset < len(data); fields = fields[1:] {
-		tag, valueOffset := readVarint(data, offset)
+		tag, valueOffset := uint64(data[offset]), offset+1
+		if tag >= 0x80 {
+			tag, valueOffset = readVarint(data, offset)
+		}
 		for len(fields) > 0 && fields[0].tag != tag {
 			fields = fields[1:]
 		}
 		if len(fields) == 0 {
 			return ErrUnsupported
 		}
-		if f := &fields[0]; f.poolAddress != 0 {
-			offset, err = c.decodeList(f, value[f.offset:], data, offset)
+		f := &fields[0]
+		element := value[f.offset:]
+		if f.shortTag != 0 {
+			number, end := readVarint(data, valueOffset)
+			if f.kind == kindInt && end <= len(data) {
+				binary.LittleEndian.PutUint64(element, uint64(protowire.DecodeZigZag(number)))
+				offset = end
+				continue
+			}
+			if end < len(data) && number-1 < uint64(len(data)-end) {
+				writeHeader(element[:stringBytes], uint64(end), number)
+				offset = end + int(number)
+				continue
+			}
+		}
+		if f.poolAddress != 0 {
+			offset, err = c.decodeList(f, element, data, offset)
 		} else {
-			offset, err = c.decodeValue(f, value[f.offset:], data, valueOffset)
+			offset, err = c.decodeValue(f, element, data, valueOffset)
 		}
 		if err != nil {
 			return err
@@ -169,7 +187,7 @@ func readVarint(data []byte, offset int) (number uint64, end int) {
 	for shift := uint(0); shift < 64 && uint(offset) < uint(len(data)); shift += 7 {
 		next := data[offset]
 		offset++
-		if number |= uint64(next&0x7f) << shift; next < 0x80 {
+		if number |= uint64(next&0x7f) << (shift & 63); next < 0x80 {
 			return number, offset
 		}
 	}

@@ -18,7 +18,7 @@ func (c *Codec) Append(output []byte, layout *Layout, address uint32) ([]byte, e
 
 func (c *Codec) appendFields(output []byte, layout *Layout, value []byte) (_ []byte, err error) {
 	var unknown []byte
-	if layout.unknownOffset != noUnknownFields {
+	if layout.unknownOffset != noUnknownFields && binary.LittleEndian.Uint64(value[layout.unknownOffset+wordBytes:]) != 0 {
 		if unknown, err = c.readString(value[layout.unknownOffset:], len(output)); err != nil {
 			return nil, err
 		}
@@ -31,14 +31,16 @@ func (c *Codec) appendFields(output []byte, layout *Layout, value []byte) (_ []b
 		if len(unknown) > 0 {
 			output, unknown = appendUnknownBelow(output, unknown, protowire.Number(f.tag>>3))
 		}
-		switch element := value[f.offset:]; {
-		case f.poolAddress != 0:
-			output, err = c.appendList(output, f, element)
-		case f.kind == kindInt && f.size == 8:
+		element := value[f.offset:]
+		if f.shortTag != 0 && f.kind == kindInt {
 			if number := int64(binary.LittleEndian.Uint64(element)); number != 0 {
-				output = binary.AppendVarint(binary.AppendUvarint(output, f.tag), number)
+				output = binary.AppendVarint(append(output, f.shortTag), number)
 			}
-		default:
+			continue
+		}
+		if f.poolAddress != 0 {
+			output, err = c.appendList(output, f, element)
+		} else {
 			output, err = c.appendValue(output, f, element)
 		}
 		if err != nil {

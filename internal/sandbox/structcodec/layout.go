@@ -71,7 +71,10 @@ type field struct {
 	// poolAddress is not zero for a list.
 	poolAddress uint32
 	kind        uint8
-	nested      *Layout
+	// shortTag is set if the field is a single string or 64-bit signed integer with a one-byte tag.
+	// The codec handles these without a call.
+	shortTag byte
+	nested   *Layout
 }
 
 // Layout is an immutable description of a struct type. Each of its fields lies within size.
@@ -112,6 +115,9 @@ func ParseLayout(descriptor []byte, getLayout func(index uint32) *Layout) (*Layo
 			layout.depth = max(layout.depth, next.nested.depth+1)
 		}
 		next.tag, previousNumber = protowire.EncodeTag(protowire.Number(number), wireType), number
+		if poolAddress == 0 && next.tag < 0x80 && (kind == kindString || kind == kindInt && size == 8) {
+			next.shortTag = byte(next.tag)
+		}
 		layout.fields = append(layout.fields, next)
 	}
 	return layout, nil

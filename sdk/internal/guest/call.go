@@ -26,10 +26,24 @@ type Call struct {
 	free []byte
 }
 
-// DecodeRow decodes a row of table, or ends the handler.
-func DecodeRow(table string, plan *codec.Plan, value []byte, row unsafe.Pointer) {
-	if !Decode(plan, value, row) {
-		Abort(`a stored row of table "` + table + `" does not match the row type`)
+// Binding ties a table or an effect to its entity type and codec.
+type Binding struct {
+	// EntityPrefix is "type:".
+	EntityPrefix, Name string
+	Plan               *codec.Plan
+	// hostIndex is a copy of Plan.HostIndex, which saves a load on each use.
+	hostIndex uint32
+}
+
+// NewBinding accepts the nil plan of an invalid type, whose module never runs.
+func NewBinding(entityType, name string, plan *codec.Plan) Binding {
+	return Binding{entityType + ":", name, plan, DefineStruct(plan, entityType+":", name)}
+}
+
+// DecodeRow decodes a row of the table, or ends the handler.
+func (b *Binding) DecodeRow(value []byte, row unsafe.Pointer) {
+	if !Decode(b.Plan, value, row) {
+		Abort(`a stored row of table "` + b.Name + `" does not match the row type`)
 	}
 }
 

@@ -43,6 +43,17 @@ func Register(compile func() (*Program, error)) {
 	program, registrationError = compile()
 }
 
+// AllocateBytes returns memory for a string. It uses the arena while half of that is left for rows,
+// which is several times cheaper than the heap.
+func AllocateBytes(length int) []byte {
+	free := arena.call.free
+	if len(free)-length < arenaBytes/2 {
+		return make([]byte, length)
+	}
+	arena.call.free = free[length:]
+	return free[:length:length]
+}
+
 //go:wasmexport quorate_describe
 func describeModule() {
 	if registrationError != nil {

@@ -26,9 +26,9 @@ var (
 )
 
 // DefineStruct ignores the nil plan of an invalid type.
-func DefineStruct(plan *codec.Plan, entityPrefix, name string) {
+func DefineStruct(plan *codec.Plan, entityPrefix, name string) (hostIndex uint32) {
 	if plan == nil {
-		return
+		return 0
 	}
 	for index := range plan.Fields {
 		DefineStruct(plan.Fields[index].Struct, "", "")
@@ -36,6 +36,7 @@ func DefineStruct(plan *codec.Plan, entityPrefix, name string) {
 	descriptor := plan.EncodeLayout(func(pool unsafe.Pointer) uint32 { return uint32(uintptr(pool)) })
 	plan.HostIndex = hostDefineStruct(entityPrefix, name, asString(descriptor))
 	definedPlans = append(definedPlans, plan)
+	return plan.HostIndex
 }
 
 // Decode leaves unknown fields and malformed data to the guest's decoder.
@@ -55,27 +56,27 @@ func Decode(plan *codec.Plan, data []byte, value unsafe.Pointer) bool {
 }
 
 // Get usually finds the row decoded. Its strings then alias the arena, which is not in the heap.
-func (c *Call) Get(_, id, table, key string, plan *codec.Plan, row unsafe.Pointer) bool {
-	answer := int(hostGetStruct(plan.HostIndex, id, key, row, asString(c.free)))
+func (c *Call) Get(table *Binding, id, key string, row unsafe.Pointer) bool {
+	answer := int(hostGetStruct(table.hostIndex, id, key, row, asString(c.free)))
 	if answer < 0 {
 		return false
 	}
 	if answer&1 != 0 {
 		c.free = c.free[answer>>1:]
 	} else {
-		DecodeRow(table, plan, c.takeAnswer(c.free, answer>>1), row)
+		table.DecodeRow(c.takeAnswer(c.free, answer>>1), row)
 	}
 	return true
 }
 
 // Put relies on the entity prefix and the table that DefineStruct has passed.
-func (c *Call) Put(_, id, _, key string, plan *codec.Plan, row unsafe.Pointer) {
-	hostPutStruct(plan.HostIndex, id, key, row)
+func (c *Call) Put(table *Binding, id, key string, row unsafe.Pointer) {
+	hostPutStruct(table.hostIndex, id, key, row)
 }
 
 // Emit relies on the entity prefix and the effect that DefineStruct has passed.
-func (c *Call) Emit(_, id, _, businessKey string, plan *codec.Plan, payload unsafe.Pointer) {
-	hostEmitStruct(plan.HostIndex, id, businessKey, payload)
+func (c *Call) Emit(effect *Binding, id, businessKey string, payload unsafe.Pointer) {
+	hostEmitStruct(effect.hostIndex, id, businessKey, payload)
 }
 
 // EncodeResult passes the result to the sandbox, and returns nothing.
