@@ -210,21 +210,23 @@ func runWithLostReply(t *testing.T, cluster *localcluster.Cluster, operation fun
 	require.GreaterOrEqual(t, replyCount.Load(), int64(2), "the client did not repeat the operation")
 }
 
+func restartControlLeader(ctx context.Context, cluster *localcluster.Cluster) error {
+	status, err := cluster.Client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	leader := cluster.GetNode(status.Control.Leader)
+	leader.Kill()
+	return errors.Join(leader.Start(), cluster.WaitUntilServing(ctx))
+}
+
 func TestAdminOperationsRunOnceAfterALostReply(t *testing.T) {
 	artifact := buildClaimsWithBonus(t, "11,bonus_count")
 	// A node can be drained only if the others suffice for a group.
 	l := startPairLoad(t, localcluster.Options{PartitionCount: 2, NodeCount: 6})
 	ctx, cluster, admin := t.Context(), l.cluster, l.cluster.Client
 	firstHash := l.listReceipts()[0].receipt.CodeHash
-	restartControlLeader := func() error {
-		status, err := admin.GetStatus(ctx)
-		if err != nil {
-			return err
-		}
-		leader := cluster.GetNode(status.Control.Leader)
-		leader.Kill()
-		return errors.Join(leader.Start(), cluster.WaitUntilServing(ctx))
-	}
+	restartControlLeader := func() error { return restartControlLeader(ctx, cluster) }
 
 	// Each intervention undoes the operation, so a second run would show.
 	var secondHash client.Hash
