@@ -280,4 +280,8 @@ func TestLoadClusterFile(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte(`{}`), 0o600))
 	_, err = client.LoadClusterFile(path)
 	require.ErrorContains(t, err, `"nodes" is required`)
+
+	require.NoError(t, os.WriteFile(path, []byte(`{"format_version": 2}`), 0o600))
+	_, err = client.LoadClusterFile(path)
+	require.ErrorContains(t, err, "format_version is 2, expected 1")
 }

@@ -10,6 +10,9 @@ import (
 
 // ClusterFile is the cluster.json that "quorate dev" writes.
 type ClusterFile struct {
+	// FormatVersion is 1, or 0, which means 1.
+	FormatVersion uint `json:"format_version,omitempty"`
+
 	Token     string         `json:"token"`
 	TrustRoot string         `json:"trust_root"`
 	Gateway   ClusterGateway `json:"gateway"`
@@ -43,6 +46,9 @@ func LoadClusterFile(path string) (*ClusterFile, error) {
 	file := &ClusterFile{}
 	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\uFEFF")), file); err != nil {
 		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
+	}
+	if file.FormatVersion > 1 {
+		return nil, fmt.Errorf("cluster file %s: format_version is %d, expected 1", path, file.FormatVersion)
 	}
 	if len(file.Nodes) == 0 {
 		return nil, fmt.Errorf(`cluster file %s: "nodes" is required`, path)

@@ -97,6 +97,9 @@ func ParseLeaf(encoded []byte) (*Leaf, error) {
 	copy(fields, encoded[1:])
 	leaf := &Leaf{}
 	_, err := binary.Decode(fields, binary.BigEndian, leaf)
+	if err == nil && len(encoded) == longLeafBytes && leaf.Decision == (LeafReference{}) {
+		return nil, fmt.Errorf("leaf has %d bytes and a zero decision, expected %d bytes", longLeafBytes, shortLeafBytes)
+	}
 	return leaf, err
 }
 

@@ -13,7 +13,9 @@ import (
 
 // specification is the file from which an operator creates a cluster. docs/cluster.md describes it.
 type specification struct {
-	Nodes []struct {
+	// FormatVersion is 1, or 0, which means 1.
+	FormatVersion uint `json:"format_version"`
+	Nodes         []struct {
 		URL  string `json:"url"`
 		Zone string `json:"zone"`
 	} `json:"nodes"`
@@ -48,6 +50,9 @@ func parseSpecification(content []byte) (ClusterOptions, error) {
 	}
 	if decoder.More() {
 		return ClusterOptions{}, errors.New("data follows the document")
+	}
+	if source.FormatVersion > 1 {
+		return ClusterOptions{}, fmt.Errorf("format_version is %d, expected 1", source.FormatVersion)
 	}
 	options := ClusterOptions{
 		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive,

@@ -41,6 +41,11 @@ func TestSpecificationCreatesAClusterThatANodeCanJoin(t *testing.T) {
 	require.ErrorContains(t, err, `unknown field "replica"`)
 }
 
+func TestSpecificationOfALaterVersionIsRefused(t *testing.T) {
+	_, err := parseSpecification([]byte(`{"format_version": 2}`))
+	require.ErrorContains(t, err, "format_version is 2, expected 1")
+}
+
 func FuzzParseSpecification(f *testing.F) {
 	f.Add([]byte(exampleSpecification))
 	f.Fuzz(func(t *testing.T, content []byte) {
