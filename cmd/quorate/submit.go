@@ -104,8 +104,11 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 	if err == nil {
 		return reportCounts(job.Counts, nil)
 	}
+	if ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
 	err = reportCounts(job.Counts, fmt.Errorf("%w\nRun the same command again to resume; it executes nothing twice", err))
-	if client.GetCode(err) == client.CodeOutcomeUnknown && ctx.Err() == nil {
+	if client.GetCode(err) == client.CodeOutcomeUnknown {
 		return exitError{err, exitOutcomeUnknown}
 	}
 	return err
