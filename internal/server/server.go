@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -139,6 +141,9 @@ func getHealth(http.ResponseWriter, *http.Request) (any, *problem) {
 }
 
 func (s *Server) getReadiness(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	if unixNanos := s.backend.GetUnixNanos(); unixNanos != 0 {
+		w.Header().Set(protocol.HeaderTime, strconv.FormatInt(time.Unix(0, unixNanos).UnixMilli(), 10))
+	}
 	if s.lifetime.Err() != nil || !s.backend.IsReady() {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v is not ready", s.nodeID)
 	}

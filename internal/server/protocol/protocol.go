@@ -19,6 +19,8 @@ const (
 	HeaderReplayed       = "Idempotent-Replayed"
 	HeaderSessionToken   = "Session-Token"
 	HeaderPriority       = "Quorate-Priority"
+	// HeaderTime is the node's clock in Unix milliseconds. /readyz sends it, unless the clock is untrusted.
+	HeaderTime = "Quorate-Time"
 	// HeaderRefreshCatalog asks Describe to consult the control group first.
 	HeaderRefreshCatalog = "Quorate-Refresh-Catalog"
 )

@@ -1,0 +1,122 @@
+import type { HTTPRequest, HTTPResponse } from "./connection.js";
+import { isErrorCode, isRetryableCode, QuorateError, type ErrorCode } from "./errors.js";
+import { isObject, parseJSON } from "./json.js";
+import type { Node, NodeSet } from "./nodes.js";
+
+const initialBackoffMs = 10;
+const maxBackoffMs = 500;
+
+interface Failure {
+  code: ErrorCode;
+  detail: string;
+  retryAfterMs?: number;
+}
+
+/** One command or read with its retries. It has at most one attempt at a time. */
+export class Call {
+  /** Set once, before the first attempt of a command. */
+  commandId: string | undefined;
+  readonly #nodes: NodeSet;
+  readonly #attemptTimeoutMs: number;
+  #failureCount = 0;
+  #lastFailure: Failure = { code: "unavailable", detail: "no response" };
+  #mayHaveExecuted = false;
+  #cancellation: Error | undefined;
+  #interruptWait: ((reason: Error) => void) | undefined;
+
+  constructor(nodes: NodeSet, attemptTimeoutMs: number) {
+    this.#nodes = nodes;
+    this.#attemptTimeoutMs = attemptTimeoutMs;
+  }
+
+  cancel(reason: Error): void {
+    this.#cancellation ??= reason;
+    this.#interruptWait?.(reason);
+  }
+
+  /** Returns a UUIDv7 with the cluster's time. */
+  async stampCommandId(): Promise<string> {
+    while (!this.#nodes.isClockFresh()) {
+      const failure = await this.#waitFor(this.#nodes.synchronizeClock());
+      if (failure === undefined) break;
+      await this.#recordFailure({ code: "unavailable", detail: `no node gave its time: ${failure}` });
+    }
+    return this.#nodes.clock.stampCommandId();
+  }
+
+  /** Sends the same request until a response of status 200 passes decode. */
+  async sendUntilAnswered<Value>(request: HTTPRequest, decode: (response: HTTPResponse) => Value): Promise<Value> {
+    const attempted = new Set<Node>();
+    for (;;) {
+      if (this.#cancellation) throw this.#createFinalError();
+      const node = this.#nodes.selectNode(attempted);
+      if (attempted.has(node)) attempted.clear();
+      attempted.add(node);
+      const exchange = node.connection.sendRequest(request, this.#attemptTimeoutMs);
+      this.#interruptWait = exchange.cancel;
+      const outcome = await exchange.outcome;
+      this.#interruptWait = undefined;
+      let failure: Failure;
+      if ("error" in outcome) {
+        failure = { code: outcome.mayHaveArrived ? "outcome_unknown" : "unavailable", detail: `${node.connection.url}: ${outcome.error.message}` };
+      } else {
+        try {
+          if (outcome.status === 200) return decode(outcome);
+          failure = parseProblem(outcome);
+        } catch {
+          // The parser's message may quote the body. A proxy's status does not show whether the node executed the request.
+          failure = { code: "outcome_unknown", detail: `${node.connection.url}: malformed response with status ${outcome.status}` };
+        }
+        failure.retryAfterMs = parseRetryAfter(outcome);
+      }
+      if (!this.#cancellation && (failure.code === "unavailable" || failure.code === "outcome_unknown")) {
+        node.health = "error" in outcome ? "unreachable" : "unready";
+      }
+      await this.#recordFailure(failure);
+    }
+  }
+
+  /** Waits until the next attempt is due, or throws if there is none. */
+  async #recordFailure(failure: Failure): Promise<void> {
+    this.#lastFailure = failure;
+    this.#mayHaveExecuted ||= failure.code === "outcome_unknown";
+    if (!isRetryableCode(failure.code) || this.#cancellation) throw this.#createFinalError();
+    const backoffMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs) * (0.5 + Math.random() / 2);
+    let timer: NodeJS.Timeout | undefined;
+    await this.#waitFor(new Promise((resolve) => (timer = setTimeout(resolve, (failure.retryAfterMs ?? 0) + backoffMs)))).finally(() => clearTimeout(timer));
+  }
+
+  #waitFor<Value>(pending: Promise<Value>): Promise<Value> {
+    return new Promise((resolve, reject) => {
+      this.#interruptWait = () => reject(this.#createFinalError());
+      if (this.#cancellation) this.#interruptWait(this.#cancellation);
+      pending.then(resolve, reject);
+    });
+  }
+
+  /** Never reports a command as not executed if any attempt may have been. */
+  #createFinalError(): QuorateError {
+    let { code, detail } = this.#lastFailure;
+    if (this.commandId === undefined) {
+      if (code === "outcome_unknown") code = "unavailable";
+    } else if (this.#mayHaveExecuted && code !== "outcome_unknown" && code !== "too_old" && code !== "id_conflict") {
+      detail = `an attempt may have been executed; last failure: ${code}: ${detail}`;
+      code = "outcome_unknown";
+    }
+    if (this.#cancellation && !detail.endsWith(this.#cancellation.message)) detail += ` (${this.#cancellation.message})`;
+    return new QuorateError(code, detail, { commandId: this.commandId, cause: this.#cancellation });
+  }
+}
+
+function parseProblem(response: HTTPResponse): Failure {
+  const problem = parseJSON(response.body);
+  if (!isObject(problem) || !isErrorCode(problem.code) || problem.status !== response.status) throw new TypeError("not a problem document");
+  return { code: problem.code, detail: String(problem.detail) };
+}
+
+/** Returns the delay of a Retry-After header, which holds seconds or a date; at most one day. */
+function parseRetryAfter({ headers }: HTTPResponse): number {
+  const value = headers["retry-after"] ?? "0";
+  const delayMs = /^\d+$/.test(value) ? Number(value) * 1000 : Date.parse(value) - (Date.parse(headers.date ?? "") || Date.now());
+  return delayMs > 0 ? Math.min(delayMs, 86_400_000) : 0;
+}

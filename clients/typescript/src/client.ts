@@ -1,0 +1,162 @@
+import { Call } from "./call.js";
+import { isUUIDv7 } from "./clock.js";
+import { validateLimit, type ClientConfig } from "./config.js";
+import type { HTTPRequest, HTTPResponse } from "./connection.js";
+import type { CommandResponse, Proof, QueryResponse, Receipt } from "./documents.js";
+import { QuorateError } from "./errors.js";
+import { isObject, parseJSON, stringifyJSON, type JSONObject } from "./json.js";
+import { NodeSet } from "./nodes.js";
+import { parseProof } from "./proof/document.js";
+import { TrustRoot, type Expectation, type VerifiedProof } from "./proof/trust-root.js";
+import type { Session } from "./session.js";
+
+const maxRequestBytes = 1 << 20;
+
+export interface CallOptions {
+  /** Ends the call. A command that was already sent then fails with `outcome_unknown`. */
+  signal?: AbortSignal | undefined;
+  /** Overrides `ClientConfig.timeoutMs`. */
+  timeoutMs?: number | undefined;
+}
+
+interface HandlerOptions extends CallOptions {
+  /** Advances past this call. */
+  session?: Session | undefined;
+  /** "batch" marks work that is refused first under overload. */
+  priority?: "batch" | undefined;
+}
+
+export interface CommandOptions extends HandlerOptions {
+  /** A UUIDv7 from `createCommandId` or `QuorateError.commandId`. Default: a new one. */
+  id?: string | undefined;
+}
+
+export interface QueryOptions extends HandlerOptions {
+  /** "strong", the default, sees every acknowledged command; "session" sees at least what `session` has seen. */
+  consistency?: "strong" | "session" | undefined;
+}
+
+/** A client of one cluster. Share one per process. A failed call rejects with a QuorateError. */
+export class Client {
+  readonly #nodes: NodeSet;
+  readonly #authorization: string;
+  readonly #trustRoot: TrustRoot | undefined;
+  readonly #timeoutMs: number;
+  readonly #attemptTimeoutMs: number;
+  readonly #maxInFlight: number;
+  readonly #calls = new Set<Call>();
+  #isClosed = false;
+
+  constructor(config: ClientConfig) {
+    if (!/^[!-~]+$/.test(config.token ?? "")) throw new TypeError("token is empty, or has a character other than visible ASCII");
+    this.#authorization = `Bearer ${config.token}`;
+    this.#trustRoot = config.trustRoot === undefined ? undefined : new TrustRoot(config.trustRoot);
+    this.#timeoutMs = validateLimit("timeoutMs", config.timeoutMs ?? 30_000);
+    this.#attemptTimeoutMs = validateLimit("attemptTimeoutMs", config.attemptTimeoutMs ?? 5000);
+    this.#maxInFlight = validateLimit("maxInFlight", config.maxInFlight ?? 16_384);
+    this.#nodes = new NodeSet(config.urls, config.certificateAuthority);
+  }
+
+  /** Returns a UUIDv7 with the cluster's time. Store it before `submit` to retry after a crash. */
+  createCommandId(options: CallOptions = {}): Promise<string> {
+    return this.#runCall(options, (call) => call.stampCommandId());
+  }
+
+  /** Runs a command exactly once, retrying under one ID. `request` is an object or JSON text. A handler's rejection is a response. */
+  submit<Result = JSONObject>(module: string, command: string, request: object | string, options: CommandOptions = {}): Promise<CommandResponse<Result>> {
+    return this.#runCall(options, async (call) => {
+      call.commandId = options.id?.toLowerCase();
+      if (call.commandId !== undefined && !isUUIDv7(call.commandId)) throw new QuorateError("invalid_request", "option id is not a UUIDv7");
+      const httpRequest = this.#buildRequest(call, `/v1/commands/${formatPath(module, command)}`, request, options);
+      httpRequest.headers["idempotency-key"] = call.commandId ??= await call.stampCommandId();
+      return call.sendUntilAnswered(httpRequest, (response) => {
+        const document = decodeResponse<Result>(response, options.session) as CommandResponse<Result>;
+        if (document.receipt.command_id !== call.commandId) throw new TypeError("receipt names another command_id");
+        document.replayed = response.headers["idempotent-replayed"] === "true";
+        return document;
+      });
+    });
+  }
+
+  /** Runs a query, with retries. `request` is an object or JSON text. */
+  query<Result = JSONObject>(module: string, query: string, request: object | string, options: QueryOptions = {}): Promise<QueryResponse<Result>> {
+    return this.#runCall(options, (call) => {
+      const path = `/v1/queries/${formatPath(module, query)}?consistency=${encodeURIComponent(options.consistency ?? "strong")}`;
+      return call.sendUntilAnswered(this.#buildRequest(call, path, request, options), (response) => decodeResponse<Result>(response, options.session));
+    });
+  }
+
+  /** Returns the receipt of a command on its home entity, such as "member:r05/M17", and runs nothing. */
+  findReceipt(commandId: string, home: string, options: CallOptions = {}): Promise<Receipt> {
+    return this.#fetchDocument(`/v1/receipts/${formatPath(commandId)}?home=${encodeURIComponent(home)}`, options, (body) => JSON.parse(body) as Receipt);
+  }
+
+  /** Returns the proof of a receipt, without verifying it. */
+  getProof(receipt: Receipt, options: CallOptions = {}): Promise<Proof> {
+    const path = `/v1/partitions/${formatPath(receipt.partition, "proofs", receipt.leaf_index)}?tree_size=${formatPath(receipt.tree_size)}`;
+    return this.#fetchDocument(path, options, (body) => body).then(parseProof);
+  }
+
+  /**
+   * Fetches the proof of `expected.receipt`, and verifies it against `ClientConfig.trustRoot`.
+   * Pass `{ ...response, request }` to confirm the request and result too. Rejects with a ProofError if a check fails.
+   */
+  async verifyReceipt(expected: Expectation & { receipt: Receipt }, options: CallOptions = {}): Promise<VerifiedProof> {
+    if (!this.#trustRoot) throw new TypeError("verifyReceipt requires ClientConfig.trustRoot");
+    return this.#trustRoot.verifyProof(await this.getProof(expected.receipt, options), expected);
+  }
+
+  /** Ends unfinished calls and closes the sockets. An idle client does not keep the process alive. */
+  close(): void {
+    this.#isClosed = true;
+    for (const call of this.#calls) call.cancel(new Error("client is closed"));
+    this.#nodes.close();
+  }
+
+  #fetchDocument<Value>(path: string, options: CallOptions, decode: (body: string) => Value): Promise<Value> {
+    return this.#runCall(options, (call) => call.sendUntilAnswered({ path, headers: { authorization: this.#authorization } }, ({ body }) => decode(body)));
+  }
+
+  #buildRequest(call: Call, path: string, request: object | string, options: HandlerOptions): HTTPRequest {
+    const body = typeof request === "string" ? request : stringifyJSON(request);
+    const byteCount = Buffer.byteLength(body);
+    if (byteCount > maxRequestBytes) {
+      throw new QuorateError("too_large", `request has ${byteCount} bytes, expected at most ${maxRequestBytes}`, { commandId: call.commandId });
+    }
+    const headers: Record<string, string> = { authorization: this.#authorization, "content-type": "application/json" };
+    if (options.session?.getToken()) headers["session-token"] = options.session.getToken();
+    if (options.priority) headers["quorate-priority"] = options.priority;
+    return { path, headers, body };
+  }
+
+  async #runCall<Value>({ signal, timeoutMs = this.#timeoutMs }: CallOptions, run: (call: Call) => Promise<Value>): Promise<Value> {
+    if (this.#isClosed) throw new QuorateError("unavailable", "client is closed");
+    if (this.#calls.size >= this.#maxInFlight) throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`);
+    const call = new Call(this.#nodes, this.#attemptTimeoutMs);
+    const timer = setTimeout(() => call.cancel(new Error(`call timed out after ${timeoutMs} ms`)), validateLimit("timeoutMs", timeoutMs));
+    const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));
+    if (signal?.aborted) abortCall();
+    signal?.addEventListener("abort", abortCall);
+    this.#calls.add(call);
+    try {
+      return await run(call);
+    } finally {
+      this.#calls.delete(call);
+      signal?.removeEventListener("abort", abortCall);
+      clearTimeout(timer);
+    }
+  }
+}
+
+function formatPath(...segments: (string | number)[]): string {
+  return segments.map(encodeURIComponent).join("/");
+}
+
+function decodeResponse<Result>(response: HTTPResponse, session: Session | undefined): QueryResponse<Result> {
+  const document = parseJSON(response.body);
+  if (!isObject(document) || typeof document.session_token !== "string" || isObject(document.result) === isObject(document.rejection)) {
+    throw new TypeError("expected session_token, and either result or rejection");
+  }
+  session?.mergeToken(document.session_token);
+  return document as unknown as QueryResponse<Result>;
+}

@@ -1,0 +1,103 @@
+import * as http from "node:http";
+import * as https from "node:https";
+import { isIPv4 } from "node:net";
+import { urlToHttpOptions } from "node:url";
+
+const maxSocketCount = 256;
+/** Below the node's 2 minutes, so that the client closes an idle socket first. */
+const idleTimeoutMs = 60_000;
+/** Above the node's limit of 64 MiB for one result. */
+const maxResponseBytes = 65 << 20;
+
+export interface HTTPRequest {
+  path: string;
+  headers: Record<string, string>;
+  /** Selects POST instead of GET. */
+  body?: string;
+}
+
+export interface HTTPResponse {
+  status: number;
+  headers: http.IncomingHttpHeaders;
+  body: string;
+}
+
+/** An attempt that ended without a complete response. */
+export interface TransportFailure {
+  error: Error;
+  /** False only if no byte of the request can have reached the node. */
+  mayHaveArrived: boolean;
+}
+
+export interface Exchange {
+  outcome: Promise<HTTPResponse | TransportFailure>;
+  cancel(reason: Error): void;
+}
+
+/** A pool of keep-alive HTTP/1.1 sockets to one node. */
+export class Connection {
+  readonly url: string;
+  readonly #options: http.RequestOptions & { agent: http.Agent };
+  readonly #isTLS: boolean;
+
+  constructor(url: string, certificateAuthority: string | undefined) {
+    const { protocol, hostname, port } = parseNodeURL(url);
+    const agentOptions = { keepAlive: true, maxSockets: maxSocketCount, timeout: idleTimeoutMs };
+    this.url = url;
+    this.#isTLS = protocol === "https:";
+    const agent = this.#isTLS ? new https.Agent({ ...agentOptions, ca: certificateAuthority }) : new http.Agent(agentOptions);
+    this.#options = { protocol, hostname, port, agent };
+  }
+
+  /** Sends request once. timeoutMs begins when it has a socket, so a local queue does not count against the node. */
+  sendRequest({ path, headers, body }: HTTPRequest, timeoutMs: number, isBackground = false): Exchange {
+    const request = http.request({ ...this.#options, method: body === undefined ? "GET" : "POST", path, headers });
+    const exchange: Partial<Exchange> = {};
+    exchange.outcome = new Promise((resolve) => {
+      let mayHaveArrived = false;
+      let timer: NodeJS.Timeout | undefined;
+      const fail = (error: Error) => {
+        clearTimeout(timer);
+        resolve({ error, mayHaveArrived });
+        request.destroy();
+      };
+      exchange.cancel = fail;
+      request.on("error", fail).on("socket", (socket) => {
+        timer = setTimeout(() => fail(new Error(`no response within ${timeoutMs} ms`)), timeoutMs).unref();
+        if (isBackground) socket.unref();
+        mayHaveArrived = !socket.connecting;
+        if (socket.connecting) socket.once(this.#isTLS ? "secureConnect" : "connect", () => (mayHaveArrived = true));
+      });
+      request.on("response", (response) => {
+        const chunks: Buffer[] = [];
+        let byteCount = 0;
+        response.on("error", fail).on("data", (chunk: Buffer) => {
+          chunks.push(chunk);
+          if ((byteCount += chunk.length) > maxResponseBytes) fail(new Error(`response exceeds ${maxResponseBytes} bytes`));
+        });
+        response.on("end", () => {
+          clearTimeout(timer);
+          resolve({ status: response.statusCode ?? 0, headers: response.headers, body: Buffer.concat(chunks).toString() });
+        });
+      });
+    });
+    request.end(body);
+    return exchange as Exchange;
+  }
+
+  close(): void {
+    this.#options.agent.destroy();
+  }
+}
+
+function parseNodeURL(url: string): http.RequestOptions {
+  const parsed = URL.canParse(url) ? new URL(url) : undefined;
+  if (!parsed || !["http:", "https:"].includes(parsed.protocol) || parsed.href !== `${parsed.origin}/`) {
+    throw new TypeError("each of urls must have the form https://HOST:PORT");
+  }
+  const host = parsed.hostname;
+  if (parsed.protocol === "http:" && host !== "localhost" && host !== "[::1]" && !(isIPv4(host) && host.startsWith("127."))) {
+    throw new TypeError(`${url} has scheme http, expected https for a host other than loopback`);
+  }
+  return urlToHttpOptions(parsed);
+}

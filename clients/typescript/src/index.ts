@@ -1,0 +1,13 @@
+export { Client } from "./client.js";
+export type { CallOptions, CommandOptions, QueryOptions } from "./client.js";
+export { loadClusterFile } from "./config.js";
+export type { ClientConfig } from "./config.js";
+export type { CommandResponse, Outcome, Proof, QueryResponse, Receipt, Rejection } from "./documents.js";
+export { ProofError, QuorateError } from "./errors.js";
+export type { ErrorCode } from "./errors.js";
+export { parseJSON, stringifyJSON } from "./json.js";
+export type { JSONObject, JSONValue } from "./json.js";
+export { parseProof } from "./proof/document.js";
+export { TrustRoot } from "./proof/trust-root.js";
+export type { Expectation, VerifiedProof } from "./proof/trust-root.js";
+export { Session } from "./session.js";

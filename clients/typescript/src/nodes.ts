@@ -1,0 +1,89 @@
+import { ServerClock } from "./clock.js";
+import { Connection } from "./connection.js";
+
+const probeTimeoutMs = 1000;
+const probeIntervalMs = 250;
+const clockLifetimeMs = 30_000;
+
+export interface Node {
+  readonly connection: Connection;
+  /** A failed attempt lowers it, and only a probe raises it. */
+  health: "ready" | "unready" | "unreachable";
+  /** The performance.now() before which no probe starts. */
+  nextProbeTime: number;
+}
+
+/** Selects the node of each attempt, and samples the nodes' clocks. */
+export class NodeSet {
+  readonly #nodes: readonly Node[];
+  readonly clock = new ServerClock();
+  #nextIndex: number;
+  #synchronization: Promise<string | undefined> | undefined;
+  #synchronizedAt: { monotonicMs: number; wallMs: number } | undefined;
+
+  constructor(urls: readonly string[], certificateAuthority: string | undefined) {
+    if (urls.length === 0) throw new TypeError("urls is empty, expected at least one node");
+    this.#nodes = [...new Set(urls)].map((url) => ({ connection: new Connection(url, certificateAuthority), health: "ready", nextProbeTime: 0 }));
+    this.#nextIndex = Math.floor(Math.random() * this.#nodes.length);
+  }
+
+  /** Returns the nodes in turn, preferring one that is reachable, then one that is not in `attempted`, then one that is ready. */
+  selectNode(attempted: ReadonlySet<Node>): Node {
+    for (const node of this.#nodes) {
+      if (node.health !== "ready" && performance.now() >= node.nextProbeTime) void this.#probeNode(node);
+    }
+    const reachable = preferNodes(this.#nodes, (node) => node.health !== "unreachable");
+    const candidates = preferNodes(preferNodes(reachable, (node) => !attempted.has(node)), (node) => node.health === "ready");
+    return candidates[this.#nextIndex++ % candidates.length]!;
+  }
+
+  /** The wall clock reveals a suspension of the machine, during which the monotonic clock stops. */
+  isClockFresh(): boolean {
+    const at = this.#synchronizedAt;
+    return at !== undefined && performance.now() - at.monotonicMs < clockLifetimeMs && Math.abs(Date.now() - at.wallMs) < clockLifetimeMs;
+  }
+
+  /** Samples every node's clock. Concurrent calls share one round. Returns the reason if no node gave its time. */
+  synchronizeClock(): Promise<string | undefined> {
+    return (this.#synchronization ??= this.#sampleClocks().finally(() => (this.#synchronization = undefined)));
+  }
+
+  close(): void {
+    for (const node of this.#nodes) node.connection.close();
+  }
+
+  async #sampleClocks(): Promise<string | undefined> {
+    const offsets: number[] = [];
+    let failure: string | undefined;
+    await new Promise<unknown>((resolve) => {
+      const probes = this.#nodes.map(async (node) => {
+        const sample = await this.#probeNode(node);
+        if (typeof sample === "string") failure = sample;
+        // The samples of a majority suffice to begin. Later ones refine the median.
+        else if (offsets.push(sample) > this.#nodes.length / 2) resolve(undefined);
+      });
+      void Promise.all(probes).then(resolve);
+    });
+    if (offsets.length === 0) return failure;
+    this.clock.setOffsets(offsets);
+    this.#synchronizedAt = { monotonicMs: performance.now(), wallMs: Date.now() };
+    return undefined;
+  }
+
+  /** Updates node.health, and returns the node's clock offset or the reason why it has none. Transit makes the offset early, which is the safe side. */
+  async #probeNode(node: Node): Promise<number | string> {
+    node.nextProbeTime = Infinity;
+    const outcome = await node.connection.sendRequest({ path: "/readyz", headers: {} }, probeTimeoutMs, true).outcome;
+    node.nextProbeTime = performance.now() + probeIntervalMs;
+    node.health = "error" in outcome ? "unreachable" : outcome.status === 200 ? "ready" : "unready";
+    if ("error" in outcome) return `${node.connection.url}: ${outcome.error.message}`;
+    const unixMs = Number(outcome.headers["quorate-time"]);
+    return unixMs > 0 && unixMs < 2 ** 48 ? unixMs - performance.now() : `${node.connection.url} sent no Quorate-Time header`;
+  }
+}
+
+/** Returns the nodes that satisfy isPreferred, or all if none does. */
+function preferNodes(nodes: readonly Node[], isPreferred: (node: Node) => boolean): readonly Node[] {
+  const preferred = nodes.filter(isPreferred);
+  return preferred.length > 0 ? preferred : nodes;
+}

@@ -1,0 +1,64 @@
+// The canonical binary form that a leaf's digests cover: Protocol Buffers with
+// ascending field numbers, unpacked lists, and zero values omitted outside lists.
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+import { isObject } from "../json.js";
+import type { Field } from "./manifest.js";
+
+/** Returns the canonical form of value, or undefined if value does not suit fields. */
+export function encodeStruct(fields: readonly Field[], value: unknown): Uint8Array | undefined {
+  if (!isObject(value) || Object.keys(value).some((name) => !fields.some((field) => field.name === name))) return undefined;
+  const writer = new BinaryWriter();
+  for (const field of fields) {
+    if (!Object.hasOwn(value, field.name)) {
+      if (field.isOptional) continue;
+      return undefined;
+    }
+    const elements = field.isRepeated ? value[field.name] : [value[field.name]];
+    if (!Array.isArray(elements) || !elements.every((element) => writeValue(writer, field, element))) return undefined;
+  }
+  return writer.finish();
+}
+
+/** Returns false if value does not suit field. */
+function writeValue(writer: BinaryWriter, field: Field, value: unknown): boolean {
+  const converted = convertValue(field, value);
+  if (converted === undefined) return false;
+  const isZero = converted instanceof Uint8Array ? converted.length === 0 : !converted;
+  if (isZero && !field.isRepeated) return true;
+  if (converted instanceof Uint8Array) writer.tag(field.number, WireType.LengthDelimited).bytes(converted);
+  else if (typeof converted === "number") writer.tag(field.number, WireType.Bit64).double(converted);
+  else if (field.kind === "int") writer.tag(field.number, WireType.Varint).sint64(converted);
+  else writer.tag(field.number, WireType.Varint).uint64(converted);
+  return true;
+}
+
+/** Returns a bigint for a varint, a number for a double, and bytes for any other value. */
+function convertValue(field: Field, value: unknown): bigint | number | Uint8Array | undefined {
+  switch (field.kind) {
+    case "bool":
+      return typeof value === "boolean" ? BigInt(value) : undefined;
+    case "int":
+    case "uint": {
+      if (typeof value !== "bigint" && !Number.isSafeInteger(value)) return undefined;
+      const integer = BigInt(value as number | bigint);
+      return (field.kind === "int" ? BigInt.asIntN : BigInt.asUintN)(field.bitSize, integer) === integer ? integer : undefined;
+    }
+    case "float": {
+      if (typeof value !== "number" && typeof value !== "bigint") return undefined;
+      const number = field.bitSize === 32 ? Math.fround(Number(value)) : Number(value);
+      // Negative zero becomes zero.
+      return Number.isFinite(number) ? number || 0 : undefined;
+    }
+    case "string":
+    case "bytes": {
+      if (typeof value !== "string") return undefined;
+      const encoding = field.kind === "string" ? "utf8" : "base64";
+      const bytes = Buffer.from(value, encoding);
+      return bytes.toString(encoding) === value ? bytes : undefined;
+    }
+    case "struct":
+      return encodeStruct(field.fields, value);
+    case undefined:
+      return undefined;
+  }
+}

@@ -1,0 +1,100 @@
+import type { Proof, Receipt, Rejection } from "../documents.js";
+import { ProofError } from "../errors.js";
+import { decodeBase64 } from "./bytes.js";
+import { verifyChain, verifyCheckpoint } from "./checkpoint.js";
+import { confirmOutcome, confirmRequest } from "./content.js";
+import { validateProof } from "./document.js";
+import { parseLeaf, type Leaf } from "./leaf.js";
+import { verifyCode } from "./manifest.js";
+import { isConsistent, isIncluded } from "./merkle.js";
+import { parseVerifier, type Verifier } from "./note.js";
+
+const zeroHash = "0".repeat(64);
+
+/** What a proof must also match. Each defined field is checked. */
+export interface Expectation {
+  receipt?: Receipt | undefined;
+  /** An object or JSON text. Required with `result` or `rejection`, since it identifies the handler. */
+  request?: object | string | undefined;
+  result?: unknown;
+  rejection?: Rejection | undefined;
+}
+
+/** What a valid proof establishes. */
+export interface VerifiedProof {
+  /** What the leaf records, such as "command". */
+  kind: string;
+  commandId: string;
+  partition: number;
+  epoch: bigint;
+  logIndex: number;
+  leafIndex: number;
+  /** The time that the handler saw. */
+  time: Date;
+  codeHash: string;
+  /** Undefined if the leaf names no code. */
+  module: string | undefined;
+  /** Undefined unless a request was confirmed. */
+  command: string | undefined;
+  /** `origin` and `checkpointSize` identify the checkpoint, which `signatureCount` of `memberCount` nodes have signed. */
+  origin: string;
+  checkpointSize: number;
+  signatureCount: number;
+  memberCount: number;
+}
+
+/** Verifies a cluster's proofs offline. */
+export class TrustRoot {
+  readonly #authority: Verifier;
+
+  /** `content` is that of the cluster's `trust-root` file. */
+  constructor(content: string) {
+    this.#authority = parseVerifier("trust root", content.trim());
+  }
+
+  /** Checks every field of proof and of expected, and that a majority of the partition's nodes has signed. Throws a ProofError. */
+  verifyProof(proof: Proof, expected: Expectation = {}): VerifiedProof {
+    validateProof(proof);
+    const encodedLeaf = decodeBase64("leaf", proof.leaf);
+    const leaf = parseLeaf(encodedLeaf);
+    if (leaf.partition !== proof.partition) throw new ProofError(`partition is ${proof.partition}, but the leaf names ${leaf.partition}`);
+    if (leaf.codeHash !== proof.code_hash) throw new ProofError(`code_hash is ${proof.code_hash}, but the leaf names ${leaf.codeHash}`);
+    const tree = { size: proof.tree_size, root: decodeHash(proof.audit_root) };
+    if (!isIncluded(encodedLeaf, proof.leaf_index, tree.size, proof.inclusion_path.map(decodeHash), tree.root)) {
+      throw new ProofError("inclusion_path does not lead from the leaf to audit_root");
+    }
+    const members = verifyChain(this.#authority, leaf.partition, proof.membership_chain);
+    const checkpoint = verifyCheckpoint(this.#authority, leaf.partition, members, proof.checkpoint);
+    if (!isConsistent(tree, checkpoint, proof.consistency_path.map(decodeHash))) {
+      throw new ProofError("consistency_path does not lead from audit_root to the checkpoint's root");
+    }
+    const manifest = leaf.codeHash === zeroHash && !proof.code ? undefined : verifyCode(proof.code, leaf.codeHash);
+
+    if (expected.receipt) compareReceipt(expected.receipt, proof, leaf);
+    const handler = expected.request === undefined ? undefined : confirmRequest(leaf, manifest, expected.request);
+    if (expected.result !== undefined || expected.rejection) {
+      if (!handler) throw new TypeError("request is required to confirm a result or rejection; pass { ...response, request } or { receipt }");
+      confirmOutcome(leaf, handler, expected.result, expected.rejection);
+    }
+    return {
+      kind: leaf.kind, commandId: leaf.commandId, partition: leaf.partition, epoch: leaf.epoch, logIndex: Number(leaf.logIndex),
+      leafIndex: proof.leaf_index, time: new Date(Number(leaf.unixNanos / 1_000_000n)), codeHash: leaf.codeHash,
+      module: manifest?.module, command: handler?.name,
+      origin: checkpoint.origin, checkpointSize: checkpoint.size, signatureCount: checkpoint.signatureCount, memberCount: members.length,
+    };
+  }
+}
+
+function decodeHash(hex: string): Buffer {
+  return Buffer.from(hex, "hex");
+}
+
+function compareReceipt(receipt: Receipt, proof: Proof, leaf: Leaf): void {
+  const proved: Receipt = {
+    command_id: leaf.commandId, partition: leaf.partition, epoch: String(leaf.epoch), log_index: Number(leaf.logIndex),
+    leaf_index: proof.leaf_index, tree_size: proof.tree_size, audit_root: proof.audit_root, code_hash: leaf.codeHash,
+  };
+  for (const name of Object.keys(proved) as (keyof Receipt)[]) {
+    if (receipt[name] !== proved[name]) throw new ProofError(`proof and receipt differ in ${name}`);
+  }
+}
