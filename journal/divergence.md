@@ -46,6 +46,25 @@ Counting unconfirmed entries against the three proposal slots would have shorten
 
 One cursor would chase the end of the dedup records for good, as they grow faster than it moves. Five ranges have their own cursors.
 
+## A snapshot spread the fault
+
+The simulator corrupted a leader whose lagging follower then needed a snapshot. The two copies outvoted the correct
+replica, which was rebuilt from them. The first response was to make the fault wait for equal applied indexes; that hid the bug.
+
+| Option | Verdict |
+|---|---|
+| Send a snapshot only from a confirmed index | Misses a wrong row that no command has read yet. |
+| A restored replica is no witness until it has been compared | Needs a durable mark and a second quorum rule. The wrong copy exists, can lead, and can be copied again. |
+| Hash the whole state in one entry | Blocks every apply loop for seconds. |
+| **Withhold the last chunk until a full scrub is confirmed** | Chosen. No wrong copy is installed, so the quorum rule stays. |
+
+Waiting without a timeout would stop a group of three for good once one machine is dead and the other follower lags. So 10 s
+without a confirmation release the snapshot, unless a replica is known to differ. One against one cannot be decided at all:
+the partition stops, where it used to pick the leader's state.
+
+At `cf5a8a2`, with the stricter fault, seeds 0 to 799 pass: 153 divergences, of which 18 needed the operator. With the gate
+disabled, 4 of seeds 0 to 299 fail, three with a wrong history in the archive. The cost of the pass under load is not measured.
+
 ## Checks
 
 With the hold removed, the simulator's fixed seeds fail in the fault `divergence`.
