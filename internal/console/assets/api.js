@@ -52,8 +52,7 @@ export class Api {
 
   /** Returns a UUIDv7 with the node's time, since the browser's clock may be wrong. */
   createOperationId() {
-    const time = Math.floor(performance.now() + this.#clockOffsetMs).toString(16).padStart(12, "0");
-    return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+    return createUuidV7(Date.now() + this.#clockOffsetMs);
   }
 
   /** @template T @param {string} path @param {RequestInit} options @param {Record<string, string>} headers @returns {Promise<T>} */
@@ -62,7 +61,7 @@ export class Api {
       throw new ApiError("no_response", `${location.host} does not answer`);
     });
     const nodeTimeMs = Date.parse(response.headers.get("Date") ?? "");
-    this.#clockOffsetMs = (nodeTimeMs || Date.now()) - performance.now();
+    this.#clockOffsetMs = nodeTimeMs - Date.now() || 0;
     const body = await response.json().catch(() => {
       throw new ApiError("no_response", `the response with status ${response.status} is not JSON`);
     });
@@ -71,6 +70,12 @@ export class Api {
     }
     return body;
   }
+}
+
+/** @param {number} unixMs */
+export function createUuidV7(unixMs) {
+  const time = unixMs.toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
 }
 
 /**

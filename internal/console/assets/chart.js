@@ -2,7 +2,6 @@
 
 /** @import {Sample} from "./series.js" */
 import { createElement, formatNumber } from "./dom.js";
-import { HISTORY_MS } from "./series.js";
 
 const PLOT = { left: 48, right: 590, top: 10, bottom: 160 };
 /** A longer interval between two samples is drawn as a gap. */
@@ -29,10 +28,11 @@ function computeAxisStep(minimum) {
  */
 export function createChart(samples, unit, lines) {
   const newest = samples.at(-1);
+  const windowMs = 60_000 * Math.max(Math.ceil(((newest?.timeMs ?? 0) - (samples[0]?.timeMs ?? 0)) / 60_000), 1);
   const maximum = Math.max(1, ...lines.flatMap((line) => samples.map(line.getValue).filter(Number.isFinite)));
   const step = computeAxisStep(maximum / 5);
   const stepCount = Math.ceil(maximum / step);
-  const getX = (/** @type {number} */ ageMs) => PLOT.right - ((PLOT.right - PLOT.left) * ageMs) / HISTORY_MS;
+  const getX = (/** @type {number} */ ageMs) => PLOT.right - ((PLOT.right - PLOT.left) * ageMs) / windowMs;
   const getY = (/** @type {number} */ value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / (stepCount * step);
 
   const chart = createShape("svg", { viewBox: "0 0 600 182", class: "chart", role: "img", "aria-label": lines.map((line) => line.label).join(", ") });
@@ -41,7 +41,7 @@ export function createChart(samples, unit, lines) {
     chart.append(createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: y, y2: y }),
       createShape("text", { x: PLOT.left - 6, y: y + 4, "text-anchor": "end" }, formatNumber(index * step)));
   }
-  for (let ageMs = 0; ageMs <= HISTORY_MS; ageMs += 60_000) {
+  for (let ageMs = 0; ageMs <= windowMs; ageMs += 60_000) {
     chart.append(createShape("text", { x: getX(ageMs), y: PLOT.bottom + 18, "text-anchor": ageMs ? "middle" : "end" }, ageMs ? `−${ageMs / 60_000} min` : "now"));
   }
   for (const line of lines.toReversed()) {

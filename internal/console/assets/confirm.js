@@ -2,7 +2,7 @@
 
 /** @import {Child} from "./dom.js" */
 /** @import {Api} from "./api.js" */
-import { createAlert, createButton, createElement } from "./dom.js";
+import { createAlert, createButton, createElement, createNote } from "./dom.js";
 
 /**
  * @typedef {object} Action
@@ -28,7 +28,7 @@ export function confirmAction(api, action) {
       await action.perform(operationId, note.value);
       dialog.close();
     } catch (error) {
-      outcome.replaceChildren(createAlert(error));
+      outcome.replaceChildren(createAlert(error), createNote("A retry keeps the operation's ID, so it takes effect at most once."));
       submit.textContent = "Retry";
       submit.disabled = false;
     }

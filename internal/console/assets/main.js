@@ -46,14 +46,14 @@ async function fetchSnapshot(api) {
 /** @param {Api} api */
 async function runConsole(api) {
   const links = [...PAGES.keys()].map((name) => createLink(name, `#${name.toLowerCase()}`));
-  const nodeName = createElement("span", { className: "note" });
+  const identity = createElement("span", { className: "note" });
   const banner = createElement("div");
   let container = createElement("div");
   document.body.replaceChildren(
     createElement("header", {},
       createElement("h1", {}, createElement("img", { src: "icon.svg", alt: "" }), "Quorate"),
       createElement("nav", {}, ...links),
-      createGroup(nodeName, api.token.name, ...api.token.roles.map((role) => createBadge("neutral", role)), createButton("Sign out", "", signOut))),
+      createGroup(identity, ...api.token.roles.map((role) => createBadge("neutral", role)), createButton("Sign out", "", signOut))),
     createElement("main", {}, banner, container));
 
   /** @type {Snapshot | undefined} */
@@ -88,7 +88,7 @@ async function runConsole(api) {
       const current = await fetchSnapshot(api);
       samples = snapshot ? [...samples, computeSample(snapshot, current)].filter((sample) => sample.timeMs >= current.timeMs - HISTORY_MS) : [];
       snapshot = current;
-      nodeName.textContent = `via ${current.status.node}`;
+      identity.textContent = `Node ${current.status.node} · token ${api.token.name}`;
       await renderPage(current, samples);
       updateChildren(banner);
     } catch (error) {

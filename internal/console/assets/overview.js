@@ -9,6 +9,7 @@ import { computeSum } from "./series.js";
 /** @type {Page} */
 export function openOverview(container) {
   return ({ status, activity }, samples) => updateChildren(container,
+    createMissingWarning(status.partitions),
     createSummary(status),
     !activity ? createSection("Rate and latency", createRoleNote("monitor", "The charts")) : createElement("div", { className: "columns" },
       createSection("Rate", createChart(samples, "/s", [

@@ -2,7 +2,7 @@
 
 /** @import {Activity, PartitionStatus, Status} from "./documents.js" */
 
-export const HISTORY_MS = 180_000;
+export const HISTORY_MS = 300_000;
 
 /**
  * @typedef {object} Snapshot

@@ -1,0 +1,190 @@
+// Expects three nodes, three partitions with one replica each, and two versions of claims.
+
+/** @import {Module} from "../assets/documents.js" */
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import { createUuidV7 } from "../assets/api.js";
+import { followReceipt, openConsole, openPage, performAction, saveScreenshot, signIn, waitForText } from "./browser.js";
+import { cluster, clusterFilePath, fetchDocument, fetchStatus, nodeUrl, occupyPendingKey, prepareClaim, runQuorate, submitCommand, waitUntil } from "./cluster.js";
+
+const EFFECTS = "Payouts and other effects";
+
+/** @param {string} providerId */
+function queryLedger(providerId) {
+  return JSON.parse(runQuorate("query", "claims", "get_ledger", JSON.stringify({ provider_id: providerId }))).result;
+}
+
+/** Returns the key of an intent that will need review. @param {string} name */
+async function createIntentForReview(name) {
+  runQuorate("effects", "pause");
+  submitCommand("submit_claim", prepareClaim(name));
+  const key = await occupyPendingKey(1);
+  runQuorate("effects", "resume");
+  return key;
+}
+
+test("signing in and out", async (t) => {
+  const page = await openConsole(t, "unknown");
+  await page.getByRole("alert").filter({ hasText: "unauthenticated" }).waitFor();
+  await page.getByLabel("cluster file").setInputFiles(clusterFilePath);
+  await waitForText(page, "Partitions", "serving");
+  await page.reload();
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await page.getByLabel("Token").waitFor();
+  assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length + document.cookie.length), 0);
+});
+
+test("the overview shows leaders, and the commands of another node's partition", async (t) => {
+  const page = await openConsole(t);
+  await waitForText(page, "Partitions", "serving");
+  const { partitions } = await fetchStatus();
+  const leaderCells = page.getByRole("region", { name: "Partitions", exact: true }).locator("td:nth-child(3)");
+  assert.deepEqual(await leaderCells.allTextContents(), partitions.map((partition) => partition.leader));
+  await waitForText(page, "Rate", "Commands 0/s");
+
+  const remote = partitions.find((partition) => partition.leader !== "n1");
+  await waitUntil(async () => {
+    submitCommand("register_provider", { provider_id: `r0${remote?.id}/${crypto.randomUUID()}`, bank_account: "1" });
+    return /Commands [1-9].*p50 [\d.]+ msp99 [\d.]+ ms/.test((await page.locator(".legend").allTextContents()).join());
+  });
+  assert.match((await page.locator(".chart path.accent").first().getAttribute("d")) ?? "", /L/);
+});
+
+test("a receipt leads to its code, proof and payout", async (t) => {
+  const claim = prepareClaim("followed");
+  const response = submitCommand("submit_claim", claim);
+  await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
+  const page = await openConsole(t);
+  await followReceipt(page, response);
+  await waitForText(page, "Receipt", response.receipt.command_id);
+  await waitForText(page, "Code version", new RegExp(`claimsversion 2active.*${response.receipt.code_hash}`));
+  await waitForText(page, "Proof", new RegExp(`verified.*${response.receipt.audit_root}`));
+  await waitForText(page, EFFECTS, /[a-z2-7]{12}…1appliedapplied at/);
+  assert.equal(await page.getByRole("region", { name: EFFECTS }).locator("tbody tr").count(), 1);
+
+  const download = page.waitForEvent("download");
+  await page.getByRole("button", { name: "Download proof" }).click();
+  const verified = JSON.parse(runQuorate("audit", "verify", "--trust-root", cluster.trust_root, await (await download).path()));
+  assert.equal(verified.command_id, response.receipt.command_id);
+});
+
+test("a command is found by its ID, and a wrong receipt is refused", async (t) => {
+  const { receipt } = submitCommand("register_provider", { provider_id: "r02/a&b=c #d", bank_account: "1" });
+  const page = await openConsole(t);
+  for (const [text, expectedError] of /** @type {const} */ ([
+    ["{", "not JSON"], [{ receipt: {} }, "field command_id is missing"],
+    [{ ...receipt, audit_root: "0".repeat(64) }, "receipt in: audit_root."], [{ ...receipt, code_hash: receipt.audit_root }, "receipt in: code_hash."],
+  ])) {
+    await followReceipt(page, text);
+    await page.getByRole("alert").filter({ hasText: expectedError }).waitFor();
+    assert.equal(await page.getByText("verified").count(), 0);
+  }
+  await page.getByLabel("Command ID").fill(receipt.command_id);
+  await page.getByLabel("Home entity").fill("provider:r02/a&b=c #d");
+  await page.getByRole("button", { name: "Find receipt" }).click();
+  await waitForText(page, "Proof", receipt.audit_root);
+  await waitForText(page, EFFECTS, "No effect found.");
+  assert.equal(page.url(), `${nodeUrl}/console/#command`);
+});
+
+test("an operator pauses, resumes and resolves, and markup in an ID stays text", async (t) => {
+  const name = '<img src="icon.svg"><b>bold</b>';
+  const claim = prepareClaim(name);
+  const page = await openConsole(t);
+  submitCommand("submit_claim", prepareClaim("first-intent"));
+  await openPage(page, "Outbox");
+  await performAction(page, "Pause bank");
+  assert.deepEqual((await fetchStatus()).partitions.map((partition) => partition.outboxes[0]?.paused), [true, true, true]);
+  const response = submitCommand("submit_claim", claim);
+  const key = await occupyPendingKey(1);
+  await page.getByRole("link", { name: "bank, partition 1" }).click();
+  await waitForText(page, "Oldest pending intents", key);
+  await openPage(page, "Outbox");
+  await performAction(page, "Resume bank");
+
+  await waitForText(page, "Review queue", `provider:r01/${name}`);
+  assert.equal(await page.locator("main img, td b").count(), 0);
+  await saveScreenshot(page, "review queue");
+  await page.getByRole("link", { name: "command", exact: true }).click();
+  await waitForText(page, "Audit leaf: decision", response.receipt.command_id);
+  await waitForText(page, EFFECTS, `${key}1needs review`);
+
+  // The response to the first attempt is lost. A retry with a new ID would get not_found.
+  await page.goBack();
+  await page.route("**/v1/partitions/1/effects", async (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await page.getByRole("button", { name: `Resolve as declined ${key}` }).click();
+  await page.getByLabel("Note").fill("not in the statement");
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByRole("alert").filter({ hasText: "no_response" }).waitFor();
+  await saveScreenshot(page, "confirmation");
+  await page.getByRole("button", { name: "Retry" }).click();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  await waitForText(page, "Review queue", "No intent waits");
+  assert.equal(queryLedger(claim.provider_id).payout_failed_cents, 1234);
+  await followReceipt(page, response);
+  await waitForText(page, EFFECTS, new RegExp(`${key.slice(0, 12)}…1declinedneeds review at.*declined at`));
+});
+
+test("each token gets only what its role allows", async (t) => {
+  const key = await createIntentForReview("confidential");
+  const page = await openConsole(t, runQuorate("token", "create", "auditor", "--role", "audit"));
+  await waitForText(page, "Rate and latency", "role monitor");
+  await openPage(page, "Outbox");
+  await waitForText(page, "Review queue", "provider:r01/confidential");
+  assert.equal(await page.getByRole("main").getByRole("button").count(), 0);
+
+  const monitorToken = runQuorate("token", "create", "dashboard", "--role", "monitor");
+  await page.getByRole("button", { name: "Sign out" }).click();
+  await signIn(page, monitorToken);
+  await waitForText(page, "Review queue", "role audit");
+  for (const [pageName, sectionName] of Object.entries({ Overview: "Rate", Locks: "Lock holders", Deployments: "claims", Command: "Follow a command", Outbox: "Gateways" })) {
+    await openPage(page, pageName);
+    await waitForText(page, sectionName, /./);
+    assert.doesNotMatch(await page.content(), /confidential|<main.*<button/s);
+  }
+  runQuorate("token", "revoke", createHash("sha256").update(monitorToken).digest("hex").slice(0, 16));
+  await page.getByRole("alert").filter({ hasText: "unauthenticated" }).waitFor();
+  await signIn(page, cluster.token);
+  await performAction(page, `Resolve as applied ${key}`);
+  assert.equal(queryLedger("r01/confidential").payout_settled_cents, 1234);
+});
+
+test("an earlier version is activated", async (t) => {
+  const page = await openConsole(t);
+  await openPage(page, "Deployments");
+  await waitForText(page, "claims", /2active.*3 of 31inactive.*0 of 3/);
+  await performAction(page, "Activate claims version 1");
+  await waitForText(page, "claims", /2inactive.*0 of 3Activate1active.*3 of 3/);
+  /** @type {{modules: Module[]}} */
+  const { modules } = await fetchDocument("/v1/modules");
+  assert.equal(modules[0]?.active_code_hash, modules[0]?.versions[0]?.code_hash);
+});
+
+test("a lock is shown while the deciding partition is paused", async (t) => {
+  const { partitions } = await fetchStatus();
+  const decider = partitions.find(({ leader }) => leader !== "n1" && leader !== partitions[0]?.leader) ?? assert.fail("two partitions share a node");
+  const pid = cluster.nodes.find((node) => node.id === decider.leader)?.pid ?? assert.fail("the leader has no process");
+  const claim = prepareClaim("locked-member", decider.id);
+  const page = await openConsole(t);
+  await openPage(page, "Locks");
+  await waitForText(page, "Lock holders", "No lock is held");
+
+  const commandId = createUuidV7(Date.now());
+  process.kill(pid, "SIGSTOP");
+  try {
+    const headers = { Authorization: `Bearer ${cluster.token}`, "Idempotency-Key": commandId };
+    assert.equal((await fetch(`${nodeUrl}/v1/commands/claims/submit_claim`, { method: "POST", headers, body: JSON.stringify(claim) })).status, 504);
+    await waitForText(page, "Lock holders", `claims.submit_claim${commandId}member0 → ${decider.id}`);
+    await page.getByText(`Partitions without an answer: ${decider.id}.`).waitFor();
+    assert.doesNotMatch(JSON.stringify(await fetchDocument("/v1/activity")), /locked-member/);
+    await saveScreenshot(page, "held lock");
+    await openPage(page, "Overview");
+    await waitForText(page, "Partitions", "no answer");
+    await saveScreenshot(page, "paused partition");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await openPage(page, "Locks");
+  await waitForText(page, "Lock holders", "No lock is held");
+});
