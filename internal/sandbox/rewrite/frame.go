@@ -234,6 +234,12 @@ func (p *framePinner) rewriteCall(code []instruction, unwindLabel int64) int {
 	if hasPrefix(following, []instruction{{opReturn, 0}}) {
 		return callLength
 	}
+	if isGoCall && canUnwind && len(p.blockOffsets) > 0 {
+		// Only the calls of morestack and sigpanic are conditional, and both always unwind.
+		p.code = append(p.code, instruction{opDrop, 0}, instruction{opBr, unwindLabel})
+		p.isDeadCode = true
+		return callLength + 1
+	}
 	if isGoCall {
 		p.offset += returnAddressBytes
 	}

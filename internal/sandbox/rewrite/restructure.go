@@ -1,6 +1,9 @@
 package rewrite
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // The Go compiler emits each function as one dispatch loop over its segments
 // (basic blocks, split after each call, where a goroutine can resume):
@@ -16,7 +19,8 @@ import "slices"
 // an indirect branch and a loop iteration that would have to be metered.
 // restructure turns forward jumps into direct branches and backward jumps into
 // nested loops. Local 0, the counter, is then compared only on entry to the
-// function or to a loop, where zero selects the first segment.
+// function or to a loop, where zero selects the first segment. Only segments at
+// which Go can resume or enter a loop are selected; any other counter traps.
 
 const counterLocal = 0
 
@@ -31,6 +35,8 @@ type segment struct {
 	loopEnd int
 	// depth is the number of dispatch blocks and loops around the segment in the input.
 	depth int64
+	// isEntry is set if a counter can select this segment.
+	isEntry bool
 	// usesFrame is set if pinFrame has rewritten an access of this segment.
 	usesFrame bool
 }
@@ -40,17 +46,22 @@ type label struct {
 	first, end int
 }
 
+// jump holds two segment indices.
+type jump struct{ source, target int }
+
 type restructurer struct {
 	segments []segment
 	// segmentByCounter is the br_table; greater counters select its last entry.
 	segmentByCounter []uint32
 	hasLoop          bool
+	jumps            []jump
 	labels           []label
 	output           []instruction
 }
 
 // restructure leaves a function unchanged unless it has exactly the Go compiler's form.
-func restructure(f *function) {
+// deferReturnCall is the call of runtime.deferreturn, before which a function resumes after a recover.
+func restructure(f *function, deferReturnCall instruction) {
 	if len(f.branchTables) != 1 {
 		return
 	}
@@ -59,6 +70,7 @@ func restructure(f *function) {
 	if !ok || !r.findLoops() {
 		return
 	}
+	r.findEntries(deferReturnCall)
 	r.output = append(make([]instruction, 0, len(f.instructions)*5/4), f.instructions[:start]...)
 	r.output = append(r.output, r.pinFrame(f, f.instructions[:start])...)
 	r.emitRegion(0, len(r.segments), false)
@@ -163,6 +175,7 @@ func (r *restructurer) findLoops() bool {
 			current := code[index]
 			switch target, isJump := r.matchJump(code[index:], depth+outerDepth-1); {
 			case isJump:
+				r.jumps = append(r.jumps, jump{source, target})
 				if target <= source {
 					r.segments[target].loopEnd = source + 1
 				}
@@ -198,6 +211,26 @@ func (r *restructurer) nestLoops() bool {
 		}
 	}
 	return true
+}
+
+// findEntries sets isEntry. A call at which a goroutine can stop ends its segment with a branch that unwinds.
+func (r *restructurer) findEntries(deferReturnCall instruction) {
+	// loopHeads holds the head of the innermost loop around each segment, or -1.
+	loopHeads := slices.Repeat([]int{-1}, len(r.segments))
+	followsCall := false
+	for index := range r.segments {
+		s := &r.segments[index]
+		s.isEntry = followsCall || s.loopEnd > 0 || slices.Contains(s.instructions, deferReturnCall)
+		followsCall = len(s.instructions) > 0 && s.instructions[len(s.instructions)-1].opcode == opBrIf
+		for member := index; member < s.loopEnd; member++ {
+			loopHeads[member] = index
+		}
+	}
+	for _, j := range r.jumps {
+		if j.source < loopHeads[j.target] {
+			r.segments[j.target].isEntry = true
+		}
+	}
 }
 
 func (r *restructurer) emit(op opcode, immediate int64) {
@@ -257,14 +290,30 @@ func (r *restructurer) emitEnd() {
 // emitDispatch is a linear search: all but the first comparison run only when
 // a goroutine resumes or a jump enters a loop past its head.
 func (r *restructurer) emitDispatch(children []label) {
-	last := len(children) - 1
-	for index, child := range children[:last] {
+	if len(children) == 1 {
+		r.emit(opBr, 0)
+		return
+	}
+	for index, child := range children {
+		if index > 0 && !r.segments[child.first].isEntry {
+			continue
+		}
+		// The first child also takes the counter zero, and the last segment every greater counter.
+		firstCounter, lastCounter := int64(0), int64(math.MaxUint32)
 		r.emit(opLocalGet, counterLocal)
-		r.emit(opI32Const, r.segments[child.end].firstCounter)
-		r.emit(opI32LtU, 0)
+		if index > 0 {
+			firstCounter = r.segments[child.first].firstCounter
+			r.emit(opI32Const, firstCounter)
+			r.emit(opI32Sub, 0)
+		}
+		if child.end < len(r.segments) {
+			lastCounter = r.segments[child.end].firstCounter - 1
+		}
+		r.emit(opI32Const, int64(int32(lastCounter-firstCounter)))
+		r.emit(opI32LeU, 0)
 		r.emit(opBrIf, int64(index))
 	}
-	r.emit(opBr, int64(last))
+	r.emit(opUnreachable, 0)
 }
 
 func (r *restructurer) emitSegment(s *segment) {

@@ -169,6 +169,10 @@ func (e *encoder) addTypesAndImports() {
 func (e *encoder) addFunctions() error {
 	m := e.module
 	randomIndex := m.findFunction("runtime.rand")
+	deferReturnCall := instruction{opCall, -1}
+	if index := m.findFunction("runtime.deferreturn"); index >= 0 {
+		deferReturnCall.immediate = int64(len(m.imports) + index)
+	}
 	var instructions []instruction
 	var body []byte
 	for index, typeIndex := range m.functionTypes {
@@ -181,8 +185,9 @@ func (e *encoder) addFunctions() error {
 		if index == randomIndex && len(m.globals) > 0 {
 			body, e.replacesRandom = e.buildRandomFunction(), true
 		} else {
-			restructure(f)
+			restructure(f, deferReturnCall)
 			expandBulkOperations(f)
+			invertExits(f)
 			simplifyConditions(f)
 			body = e.instrumentFunction(f, body)
 		}

@@ -211,7 +211,7 @@ func TestOutputIsStable(t *testing.T) {
 			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end, instruction{opUnreachable, 0}))
 	module, err := Instrument(buildModule(code), testMemoryPages)
 	require.NoError(t, err)
-	require.Equal(t, "ec611967af7fdbabd3a370bad2b804bc439e0c8c2dc1abe41e1937971a37b2b6", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
+	require.Equal(t, "58c0c7301b6034d0a331c6b4371923a1124999107cc4394a3871eeed097d9d17", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
 }
 
 // drawWrite returns a store, copy or fill near the address in local 1.
@@ -243,9 +243,11 @@ func TestWritesAreEquivalentAndMarked(t *testing.T) {
 
 // drawDispatchLoop returns a function in the Go compiler's form, with random
 // jumps. Local 2 hashes the path taken, and ends the function when it is large.
-func drawDispatchLoop(t *rapid.T) []byte {
+// It also returns the counters at which Go could enter the function.
+func drawDispatchLoop(t *rapid.T) (code []byte, entryCounters []uint32) {
 	segmentCount := rapid.IntRange(2, 10).Draw(t, "segmentCount")
-	code := assemble(append(slices.Clone(reloadStackPointer), instruction{opLoop, typeVoid})...)
+	entryCounters = []uint32{0, 1}
+	code = assemble(append(slices.Clone(reloadStackPointer), instruction{opBlock, typeVoid}, instruction{opLoop, typeVoid})...)
 	code = append(code, slices.Repeat(assemble(instruction{opBlock, typeVoid}), segmentCount)...)
 	code = append(append(code, assemble(instruction{opLocalGet, counterLocal})...), byte(opBrTable), byte(2*segmentCount-1))
 	for counter := range 2 * segmentCount {
@@ -263,19 +265,27 @@ func drawDispatchLoop(t *rapid.T) []byte {
 				instruction{opIf, typeVoid}, instruction{opI32Const, rapid.Int64Range(0, 22).Draw(t, "counter")},
 				instruction{opLocalSet, counterLocal}, instruction{opBr, int64(segmentCount - index)}, end)...)
 		}
+		if index < segmentCount-1 && rapid.Bool().Draw(t, "endsLikeCall") {
+			code = append(code, assemble(instruction{opI32Const, 0}, instruction{opBrIf, int64(segmentCount - index)})...)
+			entryCounters = append(entryCounters, uint32(2*index+2), uint32(2*index+3))
+		}
 	}
-	return append(code, assemble(path, instruction{opReturn, 0}, end, instruction{opUnreachable, 0})...)
+	return append(code, assemble(path, instruction{opReturn, 0}, end, instruction{opUnreachable, 0}, end, instruction{opI32Const, 1})...), entryCounters
 }
 
 func TestRestructuredFunctionsAreEquivalent(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		code := drawDispatchLoop(t)
+		code, entryCounters := drawDispatchLoop(t)
 		m, err := decodeModule(buildModule(code))
 		require.NoError(t, err)
 		f := m.decodeFunction(&reader{data: m.bodies[0], err: &err}, m.types[0], nil)
-		restructure(f)
+		restructure(f, instruction{opCall, -1})
 		require.Positive(t, f.pinnedBytes, "the function was not restructured")
-		requireEquivalence(t, code, rapid.Uint32Range(0, 22).Draw(t, "entryCounter"))
+		requireEquivalence(t, code, rapid.SampledFrom(entryCounters).Draw(t, "entryCounter"))
+		// Any other counter traps, or still runs the same code.
+		if counter := rapid.Uint32Range(0, 22).Draw(t, "otherCounter"); runInstrumented(t, code, counter).err == nil {
+			requireEquivalence(t, code, counter)
+		}
 	})
 }
 
@@ -283,7 +293,10 @@ func TestRestructuredFunctionsAreEquivalent(t *testing.T) {
 // is accepted must terminate and mark its writes.
 func FuzzInstrument(f *testing.F) {
 	for seed := range 8 {
-		code := rapid.Custom(drawDispatchLoop).Example(seed)
+		code := rapid.Custom(func(t *rapid.T) []byte {
+			code, _ := drawDispatchLoop(t)
+			return code
+		}).Example(seed)
 		f.Add(code)
 		f.Add(buildModule(code))
 	}

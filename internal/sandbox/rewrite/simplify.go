@@ -54,6 +54,35 @@ func appendCopy(output []instruction, destination, source int64, offsets []int64
 	return output
 }
 
+// invertExits moves the body of each if that ends in a branch or a trap to an else.
+// wazero places the then block first, so the path that continues would need a taken branch.
+func invertExits(f *function) {
+	var openBlocks []int
+	isExit := make([]bool, len(f.instructions))
+	for index, current := range f.instructions {
+		switch last := len(openBlocks) - 1; {
+		case current.opcode.opensBlock():
+			openBlocks, isExit[index] = append(openBlocks, index), current == instruction{opIf, typeVoid}
+		case last < 0:
+		case current.opcode == opElse:
+			isExit[openBlocks[last]] = false
+		case current.opcode == opEnd:
+			if previous := f.instructions[index-1].opcode; previous != opBr && previous != opUnreachable {
+				isExit[openBlocks[last]] = false
+			}
+			openBlocks = openBlocks[:last]
+		}
+	}
+	output := make([]instruction, 0, len(f.instructions)*9/8)
+	for index, current := range f.instructions {
+		if isExit[index] {
+			output, current = append(output, instruction{opI32Eqz, 0}, current), instruction{opElse, 0}
+		}
+		output = append(output, current)
+	}
+	f.instructions = output
+}
+
 // simplifyConditions removes the negations and conversions between a comparison
 // and its branch, which keep the engine from fusing the two.
 func simplifyConditions(f *function) {
