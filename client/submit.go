@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	stdjson "encoding/json"
 	"errors"
@@ -97,15 +98,42 @@ type requestBuilder func(modules *catalog.Catalog, text []byte) (home string, er
 
 func (c *Client) startCall(ctx context.Context, pending *call, request any, build requestBuilder) {
 	start := time.Now()
-	home, failure := c.buildRequest(ctx, request, build)
+	text, current, failure := c.prepareRequest(ctx, request)
 	if failure == nil {
 		failure = c.acquireSlot(ctx, start)
 	}
 	if failure != nil {
-		failure.CommandID = pending.history.id
-		pending.done(nil, failure)
+		pending.refuse(failure)
 		return
 	}
+	if home, err := build(current.catalog, text); err == nil {
+		c.launchCall(ctx, pending, home, start)
+		return
+	}
+	// Every known version refuses the request, but a deployment may have made it valid.
+	// The catalog is reloaded in the background, so that a run of such requests shares one reload.
+	retainedText := bytes.Clone(text)
+	retryBuild := func() {
+		if home, failure := c.buildWithRefresh(ctx, retainedText, build); failure == nil {
+			c.launchCall(ctx, pending, home, start)
+		} else {
+			<-c.slots
+			pending.refuse(failure)
+		}
+	}
+	if !c.startGoroutine(retryBuild) {
+		retryBuild()
+	}
+}
+
+// refuse ends a call that has not started, and holds no slot.
+func (c *call) refuse(failure *Error) {
+	refusal := *failure // Callers of one reload share its failure.
+	refusal.CommandID = c.history.id
+	c.done(nil, &refusal)
+}
+
+func (c *Client) launchCall(ctx context.Context, pending *call, home string, start time.Time) {
 	// The request's ID aliases this array. It is stamped last, so that waiting does not age it.
 	if pending.request.GetCommand() != nil && pending.history.id.IsZero() {
 		pending.history.id = c.NewCommandID()
@@ -117,21 +145,15 @@ func (c *Client) startCall(ctx context.Context, pending *call, request any, buil
 	pending.start(ctx, c.config.RequestTimeout-time.Since(start))
 }
 
-// buildRequest reloads the catalog if every known version refuses a request, since a deployment may have made it valid.
-func (c *Client) buildRequest(ctx context.Context, request any, build requestBuilder) (home string, failure *Error) {
+func (c *Client) prepareRequest(ctx context.Context, request any) (text []byte, current *topology, failure *Error) {
 	text, err := encodeRequest(request)
 	if err != nil {
-		return "", newError(CodeInvalidRequest, "encode %T as JSON: %v", request, err)
+		return nil, nil, newError(CodeInvalidRequest, "encode %T as JSON: %v", request, err)
 	}
-	current, err := c.getTopology(ctx)
-	if err != nil {
+	if current, err = c.getTopology(ctx); err != nil {
 		failure, _ = errors.AsType[*Error](err)
-		return "", failure
 	}
-	if home, err := build(current.catalog, text); err == nil {
-		return home, nil
-	}
-	return c.buildWithRefresh(ctx, text, build)
+	return text, current, failure
 }
 
 func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build requestBuilder) (home string, failure *Error) {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/console"
+	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/modulebuild"
 )

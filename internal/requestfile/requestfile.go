@@ -95,7 +95,12 @@ func sendConcurrently(ctx context.Context, concurrency int, openLines func(conte
 
 func sendLine(line numberedLine, send lineSender) chan Answer {
 	answer := make(chan Answer, 1)
-	done := func(result *client.Result, err error) { answer <- Answer{line.number, result, err} }
+	done := func(result *client.Result, err error) {
+		if code := client.GetCode(err); (code == client.CodeInvalidRequest || code == client.CodeTooLarge) && bytes.ContainsRune(line.text, '\r') {
+			err = &client.Error{Code: code, Message: "the line is invalid and contains a carriage return; lines must end with LF or CRLF"}
+		}
+		answer <- Answer{line.number, result, err}
+	}
 	if line.err != nil {
 		done(nil, line.err)
 	} else {

@@ -89,3 +89,11 @@ func TestSentLinesAreReportedWhenTheRunStops(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 	require.Equal(t, []string{"1 abc"}, answers)
 }
+
+func TestCarriageReturnLineEndingsAreNamed(t *testing.T) {
+	answers, err := collectAnswers(t.Context(), strings.NewReader("{}\r{}\r"), 1, func(_ []byte, done func(*client.Result, error)) {
+		done(nil, &client.Error{Code: client.CodeInvalidRequest})
+	})
+	require.NoError(t, err)
+	require.Contains(t, answers[0], "lines must end with LF or CRLF")
+}
