@@ -19,6 +19,7 @@ type moduleCommand struct {
 	Deploy    moduleDeployCommand    `cmd:"" help:"Build a module and activate it on every partition."`
 	Rollback  moduleRollbackCommand  `cmd:"" help:"Activate an earlier version of a module on every partition."`
 	List      moduleListCommand      `cmd:"" help:"List the deployed modules and their versions."`
+	OpenAPI   moduleOpenAPICommand   `cmd:"" name:"openapi" help:"Print the OpenAPI document of a module's active version."`
 }
 
 type moduleBuildCommand struct {

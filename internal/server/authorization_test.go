@@ -38,6 +38,7 @@ var expectedRoles = map[string]access.Role{
 	"GET /v1/process/restartable":                                access.RoleMonitor,
 	"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects": access.RoleAudit,
 	"GET /v1/activity":                                           access.RoleMonitor,
+	"GET /v1/modules/{module}/openapi":                           access.RoleAny,
 	"GET /v1/token":                                              access.RoleAny,
 	"GET /v1/status":                                             access.RoleAny,
 	"GET /v1/modules":                                            access.RoleAny,

@@ -1,0 +1,20 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/nivara-health/quorate/internal/openapi"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func (s *Server) getOpenAPI(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	manifest, codeHash, refusal := s.refreshCatalog(r.Context()).GetActiveVersion(r.PathValue("module"))
+	if refusal != nil {
+		return nil, newProblem(refusal.Code, "%s", refusal.Message)
+	}
+	document, err := openapi.BuildDocument(manifest, codeHash)
+	if err != nil {
+		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
+	}
+	return document, nil
+}
