@@ -52,7 +52,9 @@ func (p *Partition) serveEffectTrace(r *request, operation *wire.TraceEffectsReq
 			return
 		}
 		p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
-			if isDone, err := tree.AdvanceEffectTrace(operation, trace); !isDone {
+			isDone, err := tree.AdvanceEffectTrace(operation, trace)
+			// A slow archive shortens the page, which would otherwise time out on every retry.
+			if err != nil || !isDone && p.loop.GetElapsed()-r.arrival < requestTimeout/4 {
 				return nil, err
 			}
 			return &wire.Response{Detail: &wire.Response_EffectTrace{EffectTrace: trace}}, nil
