@@ -52,7 +52,7 @@ export function createEffectSection(api, leaves) {
       createTable(["Idempotency key", "Partition", "State", "Recorded results"], searches.flatMap(listEffectRows), unsearchedCount > 0 ? "No effect found so far." : "No effect found."),
       createNote(createGroup(
         isSearching ? createButton("Stop", "", () => (isSearching = false)) : createSearchButton(unsearchedCount > 0 ? "Search further" : "Refresh"),
-        scope, unsearchedCount > 0 && `${formatNumber(unsearchedCount)} newer leaves are not searched yet.`)));
+        scope, unsearchedCount > 0 && `Not searched yet: ${formatNumber(unsearchedCount)} newer leaves.`)));
   };
   void runSearch(false);
   return createSection("Payouts and other effects", content);

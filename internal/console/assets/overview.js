@@ -40,12 +40,14 @@ export function openOverview(container) {
 function createSummary({ partitions }) {
   const outboxes = partitions.flatMap((partition) => partition.outboxes);
   const servingCount = partitions.filter((partition) => partition.serving).length;
+  const degradedCount = partitions.filter((partition) => partition.serving && isDegraded(partition)).length;
   const reviewCount = computeSum(outboxes, (outbox) => outbox.needs_review_count + outbox.callback_failed_count);
   /** @param {string} label @param {string} value @param {string} href */
   const createTile = (label, value, href, severity = "") =>
     createElement("a", { className: "tile", href }, createElement("span", {}, label), createElement("b", { className: severity }, value));
   return createElement("div", { className: "tiles" },
-    createTile("Partitions serving", `${servingCount} of ${partitions.length}`, "#overview", servingCount < partitions.length ? "error" : ""),
+    createTile(degradedCount > 0 ? `Partitions serving (${degradedCount} degraded)` : "Partitions serving", `${servingCount} of ${partitions.length}`, "#overview",
+      servingCount < partitions.length ? "error" : degradedCount > 0 ? "warning" : ""),
     createTile("Locked entities", formatNumber(computeSum(partitions, (partition) => partition.lock_count)), "#locks"),
     createTile("Pending effects", formatNumber(computeSum(outboxes, (outbox) => outbox.pending_count)), "#outbox"),
     createTile("Effects to review", formatNumber(reviewCount), "#outbox", reviewCount > 0 ? "warning" : ""));
@@ -59,7 +61,12 @@ function createStateBadge(partition) {
   if (!partition.serving) {
     return createBadge("error", partition.error ? "no answer" : "not serving", partition.error);
   }
-  return partition.replicas.every((node) => partition.current_replicas.includes(node)) ? createBadge("good", "serving") : createBadge("warning", "degraded");
+  return isDegraded(partition) ? createBadge("warning", "degraded") : createBadge("good", "serving");
+}
+
+/** @param {PartitionStatus} partition */
+function isDegraded(partition) {
+  return partition.replicas.some((node) => !partition.current_replicas.includes(node));
 }
 
 /** @param {PartitionStatus} partition */
