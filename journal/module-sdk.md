@@ -10,7 +10,7 @@ structs and functions, with no codec and no generation step. Every node compiles
 | Option | Outcome |
 |---|---|
 | Reflection on every call | Not built. Allocations and calls are what is slow in Wasm, and it makes several of each per field. |
-| Generated code | Not built. It adds a build step, and code for every type. It remains the next thing to try: the plan interpreter is still about 45% of the guest's time. |
+| Generated code | Not built. It adds a build step, and code for every type. The plan interpreter was about 45% of the guest's time, and later moved to the host ([guest cost](guest-cost.md)). |
 | One plan of field offsets per type, built by reflection during initialization | Chosen. The plans are part of the memory image, so no command pays for them. |
 
 Decoded strings alias a 64 KiB bump arena, into which the host copies the request and the rows. Entity names and encoded

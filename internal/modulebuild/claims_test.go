@@ -1,6 +1,7 @@
 package modulebuild
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/sandbox"
@@ -165,6 +167,29 @@ func TestClaimsInSandbox(t *testing.T) {
 		fixture.callJSON("submit_claim", formatClaim(fmt.Sprintf("%0200d", index), 1))
 	}
 	require.Equal(t, 1000, strings.Count(fixture.callJSON("list_claims", `{"provider_id": "r05/P3", "limit": 1000}`), "claim_id"))
+}
+
+// TestUnusualRowsInSandbox covers the rows that the sandbox's decoder does not complete in its first attempt.
+func TestUnusualRowsInSandbox(t *testing.T) {
+	const memberAddress, providerAddress = "member:r05/M17 member ", "provider:r05/P3 provider "
+	fixture := newClaimsFixture(t)
+	// The second unknown field exceeds the guest's arena.
+	for index, length := range []int{3, 100_000} {
+		unknown := protowire.AppendBytes(protowire.AppendTag(nil, protowire.Number(100+index), protowire.BytesType), make([]byte, length))
+		fixture.rows[providerAddress] = append(fixture.rows[providerAddress], unknown...)
+		require.Contains(t, fixture.callJSON("submit_claim", formatClaim(fmt.Sprint("C", index), 1)), `"allowed_cents":9200`)
+		require.True(t, bytes.HasSuffix(fixture.rows[providerAddress], unknown))
+	}
+	require.Contains(t, fixture.callJSON("get_ledger", `{"provider_id": "r05/P3"}`), `"claim_count":2`)
+
+	// These accumulators of the year 1 exceed their pool.
+	accumulators := bytes.Repeat([]byte("\x3a\x02\x08\x02"), 50)
+	fixture.rows[memberAddress] = append(fixture.rows[memberAddress], accumulators...)
+	require.Contains(t, fixture.callJSON("submit_claim", formatClaim("C2", 1)), `"deductible_cents":0`)
+	require.True(t, bytes.HasSuffix(fixture.rows[memberAddress], accumulators))
+
+	fixture.rows[memberAddress] = append(fixture.rows[memberAddress], "\x3a\x05"...)
+	require.Equal(t, execution.RejectionHandlerError, fixture.callJSON("submit_claim", formatClaim("C3", 1)))
 }
 
 // BenchmarkClaimsInSandbox includes metering, host calls and the memory reset.

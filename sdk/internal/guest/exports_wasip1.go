@@ -65,15 +65,8 @@ func describeModule() {
 
 //go:wasmexport quorate_warm
 func warmRuntime() {
-	for _, handler := range program.Handlers {
-		if handler.Kind != KindCallback {
-			handler.Request.ReserveLists()
-		}
-	}
-	for _, entityType := range program.EntityTypes {
-		for _, table := range entityType.Tables {
-			table.Row.ReserveLists()
-		}
+	for _, plan := range definedPlans {
+		plan.ReserveLists()
 	}
 	// No invocation may inherit a collection in progress.
 	runtime.GC()
