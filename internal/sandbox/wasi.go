@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -32,7 +33,8 @@ const (
 	invocationStartNanos = 1_000_000_000
 	clockReadNanos       = 1000
 
-	maxFatalOutputBytes = 256
+	maxFatalOutputBytes = 4096
+	maxCrashLineBytes   = 256
 )
 
 // wasiState holds the buffers of the WASI functions.
@@ -201,15 +203,30 @@ func (in *instance) handleExit(stack []uint64) {
 
 // describeCrash prefers the first line of the Go runtime's report to defaultMessage.
 func (in *instance) describeCrash(defaultMessage string) *wire.Rejection {
-	line, _, _ := bytes.Cut(in.fatalOutput, []byte("\n"))
+	line, traceback, _ := bytes.Cut(in.fatalOutput, []byte("\n"))
 	switch {
 	case len(line) == 0:
 		return &wire.Rejection{Code: execution.RejectionPanic, Message: defaultMessage}
 	case bytes.HasPrefix(line, []byte("fatal error: ")) && isMemoryError(line):
 		return &wire.Rejection{Code: execution.RejectionMemoryExhausted, Message: "module exceeded its memory limit"}
+	case bytes.HasPrefix(line, []byte("panic: ")):
+		return &wire.Rejection{Code: execution.RejectionPanic, Message: convertText(line, maxCrashLineBytes) + formatPanicLocation(traceback)}
 	default:
-		return &wire.Rejection{Code: execution.RejectionPanic, Message: convertText(line, maxFatalOutputBytes)}
+		return &wire.Rejection{Code: execution.RejectionPanic, Message: convertText(line, maxCrashLineBytes)}
 	}
+}
+
+// framePattern matches the file and line of a frame in a Go traceback.
+var framePattern = regexp.MustCompile(`(?m)^\t(.+\.go:\d+)( \+0x[0-9a-f]+)?$`)
+
+// formatPanicLocation locates a panic that the SDK cannot recover: one during initialization, or in another goroutine.
+func formatPanicLocation(traceback []byte) string {
+	for _, frame := range framePattern.FindAllSubmatch(traceback, -1) {
+		if !bytes.HasPrefix(frame[1], []byte("runtime/")) && !bytes.HasPrefix(frame[1], []byte("internal/")) {
+			return " (at " + convertText(frame[1], maxCrashLineBytes) + ")"
+		}
+	}
+	return ""
 }
 
 func isMemoryError(line []byte) bool {
