@@ -4,6 +4,7 @@ import { Connection } from "./connection.js";
 const probeTimeoutMs = 1000;
 const probeIntervalMs = 250;
 const clockLifetimeMs = 30_000;
+const clockAgreementMs = 250;
 
 export interface Node {
   readonly connection: Connection;
@@ -58,9 +59,10 @@ export class NodeSet {
     await new Promise<unknown>((resolve) => {
       const probes = this.#nodes.map(async (node) => {
         const sample = await this.#probeNode(node);
-        if (typeof sample === "string") failure = sample;
-        // The samples of a majority suffice to begin. Later ones refine the median.
-        else if (offsets.push(sample) > this.#nodes.length / 2) resolve(undefined);
+        if (typeof sample === "string") return void (failure = sample);
+        offsets.push(sample);
+        // Once a majority agrees, the remaining samples cannot move the median far.
+        if (offsets.filter((offset) => Math.abs(offset - sample) < clockAgreementMs).length > this.#nodes.length / 2) resolve(undefined);
       });
       void Promise.all(probes).then(resolve);
     });

@@ -75,6 +75,8 @@ export class Cluster {
     const child = spawn(quorateBinary, commandArguments, { cwd: this.directory, stdio: ["ignore", "ignore", "pipe"] });
     child.stderr.resume();
     this.#processes.push(child);
+    // A failure outside a test skips the after hooks.
+    process.once("uncaughtExceptionMonitor", () => child.kill());
     return child;
   }
 

@@ -1,0 +1,141 @@
+// Tests of the verifier on a real cluster's proofs, and on changed copies of them.
+import assert from "node:assert/strict";
+import { createHash, createPrivateKey, sign } from "node:crypto";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { Client, parseProof, ProofError, stringifyJSON, TrustRoot, type Proof } from "@nivara-health/quorate";
+import { Cluster, findFreePorts, quorateBinary, runProgram } from "./cluster.js";
+import { extremeValues, moduleDirectory } from "./fixture.js";
+
+const cluster = await Cluster.startCluster("--module", moduleDirectory);
+after(() => cluster.stopCluster());
+const client = new Client(cluster.config);
+const trustRoot = new TrustRoot(cluster.config.trustRoot!);
+
+const growTree = () => client.submit("fixture", "add", { id: "r01/filler" });
+for (let index = 0; index < 8; index++) await growTree();
+const response = await client.submit("fixture", "echo", extremeValues);
+const { receipt } = response;
+const founding = await client.getProof(receipt);
+
+// Replacing n1 with n4 lengthens the membership chain.
+await cluster.runCLI("cluster", "add", `http://127.0.0.1:${await findFreePorts(1)}`);
+const nodes: { command: string[] }[] = JSON.parse(await readFile(cluster.filePath, "utf8")).nodes;
+cluster.startProcess(...nodes[3]!.command.slice(1));
+const signingKeys: string[] = await Promise.all(nodes.map(async ({ command }) => JSON.parse(await readFile(command[command.indexOf("--config") + 1]!, "utf8")).signing_key));
+await cluster.runCLI("cluster", "remove", "n1");
+for (let index = 0; index < 24; index++) await growTree();
+const latest = (await growTree()).receipt;
+await client.getProof(latest);
+const proof = await client.getProof(receipt);
+
+function getNoteText(note: string): string {
+  return note.slice(0, note.lastIndexOf("\n\n") + 1);
+}
+
+/** Signs text with the keys of the nodes with nodeNumbers. */
+function signNote(text: string, ...nodeNumbers: number[]): string {
+  const lines = nodeNumbers.map((nodeNumber) => {
+    const [, name, keyId, seed] = /^PRIVATE\+KEY\+(\w+)\+(\w+)\+(.*)$/.exec(signingKeys[nodeNumber - 1]!)!;
+    const pkcs8Prefix = Buffer.from("302e020100300506032b657004220420", "hex");
+    const key = createPrivateKey({ format: "der", type: "pkcs8", key: Buffer.concat([pkcs8Prefix, Buffer.from(seed!, "base64").subarray(1)]) });
+    return `— ${name} ${Buffer.concat([Buffer.from(keyId!, "hex"), sign(null, Buffer.from(text), key)]).toString("base64")}\n`;
+  });
+  return `${text}\n${lines.join("")}`;
+}
+
+function checkRefused(change: Partial<Record<keyof Proof | "extra", unknown>>, message: RegExp): void {
+  assert.throws(() => trustRoot.verifyProof({ ...proof, ...change } as Proof), { name: "ProofError", message });
+}
+
+test("a proof holds across a membership change, and says what the CLI says", async () => {
+  assert.ok(proof.membership_chain.length > 1 && proof.consistency_path.length > 0);
+  const verified = trustRoot.verifyProof(proof, { ...response, request: extremeValues });
+  for (const [name, document] of Object.entries({ proof, response, request: extremeValues })) await writeFile(join(cluster.directory, name), stringifyJSON(document));
+  const commandArguments = "audit verify --trust-root D/trust-root --request request --result response proof".split(" ");
+  const printed = JSON.parse((await runProgram(quorateBinary, commandArguments, { cwd: cluster.directory })).stdout);
+  assert.deepEqual(verified, {
+    kind: printed.kind, commandId: printed.command_id, partition: printed.partition, epoch: BigInt(printed.epoch), logIndex: printed.log_index,
+    leafIndex: printed.leaf_index, time: new Date(printed.time), codeHash: printed.code_hash, module: printed.module, command: "echo",
+    origin: printed.origin, checkpointSize: printed.checkpoint_size, signatureCount: printed.signature_count, memberCount: printed.member_count,
+  });
+});
+
+test("every leaf verifies at every tree size", async () => {
+  const kinds = new Set<string>();
+  for (let treeSize = 1; treeSize <= latest.tree_size; treeSize++) {
+    await Promise.all(Array.from({ length: treeSize }, async (_, leafIndex) => {
+      kinds.add(trustRoot.verifyProof(await client.getProof({ ...receipt, leaf_index: leafIndex, tree_size: treeSize })).kind);
+    }));
+  }
+  assert.ok(kinds.has("epoch") && kinds.has("activation") && kinds.has("command"));
+});
+
+test("a change of any one character of a proof is refused", () => {
+  // With only the signatures that a majority needs, every one of them counts.
+  const minimal = {
+    ...proof,
+    membership_chain: [proof.membership_chain[0]!, signNote(getNoteText(proof.membership_chain[1]!), 2, 3)],
+    checkpoint: signNote(getNoteText(proof.checkpoint), 2, 3),
+  };
+  const text = stringifyJSON(minimal);
+  trustRoot.verifyProof(parseProof(text), { receipt });
+  for (let index = 0; index < text.length; index++) {
+    const changed = text.slice(0, index) + String.fromCharCode(text.charCodeAt(index) ^ 1) + text.slice(index + 1);
+    assert.throws(() => trustRoot.verifyProof(parseProof(changed), { receipt }), ProofError, `index ${index}`);
+  }
+});
+
+test("a path of the wrong length or a missing field is refused", () => {
+  for (const name of ["inclusion_path", "consistency_path"] as const) {
+    const path = proof[name];
+    for (const changed of [[], path.slice(1), path.slice(0, -1), [path[0], ...path], [...path, path[0]]]) checkRefused({ [name]: changed }, new RegExp(name));
+  }
+  for (const name of Object.keys(proof)) checkRefused({ [name]: undefined }, new RegExp(`field ${name} is`));
+  checkRefused({ extra: 1 }, /"extra" is unknown/);
+  checkRefused({ leaf_index: proof.tree_size }, /inclusion_path/);
+  assert.throws(() => parseProof(stringifyJSON(proof).replace("{", '{"partition":7,')), ProofError);
+  assert.deepEqual(parseProof(`\uFEFF${JSON.stringify(proof, null, 2).replaceAll("\n", "\r\n")}`), proof);
+});
+
+test("a checkpoint needs distinct signatures of a majority of the last membership", () => {
+  const text = getNoteText(proof.checkpoint);
+  assert.equal(trustRoot.verifyProof({ ...proof, checkpoint: signNote(text, 1, 2, 4) }).signatureCount, 2);
+  for (const nodeNumbers of [[2], [2, 2], [1, 2]]) checkRefused({ checkpoint: signNote(text, ...nodeNumbers) }, /checkpoint is not signed by a majority/);
+  checkRefused({ checkpoint: signNote(text.replace("/v1/1/", "/v1/0/"), 2, 3) }, /checkpoint is of partition 0/);
+  checkRefused({ checkpoint: signNote(text.replace("quorate/", "other/"), 2, 3) }, /checkpoint is of partition 1 of other/);
+  checkRefused({ checkpoint: signNote(text.replace(/\n\d+\n/, "\n1\n"), 2, 3) }, /consistency_path/);
+  checkRefused({ checkpoint: signNote(text.replace(/\S+=\n/, `${Buffer.alloc(32).toString("base64")}\n`), 2, 3) }, /consistency_path/);
+});
+
+test("a membership needs the trust root, or a majority of its parent", async () => {
+  const [first, second] = proof.membership_chain as [string, string];
+  const text = getNoteText(second);
+  checkRefused({ membership_chain: [second] }, /\[0\] is not signed by the trust root/);
+  checkRefused({ membership_chain: [first, signNote(text, 2, 4)] }, /\[1\] is not signed by a majority/);
+  const parentHash = createHash("sha256").update(getNoteText(first)).digest("hex");
+  checkRefused({ membership_chain: [first, signNote(text.replace(parentHash, "0".repeat(64)), 2, 3)] }, /does not name the preceding membership/);
+  checkRefused({ membership_chain: [first, signNote(text.replace(/n2 .*\n/, "$&$&"), 2, 3)] }, /ascending order/);
+  const otherPartition = await client.getProof((await client.submit("fixture", "add", { id: "r00/other" })).receipt);
+  checkRefused({ membership_chain: otherPartition.membership_chain }, /\[0\] is of partition 0/);
+  const otherRoot = new TrustRoot(/^n2 (.*)$/m.exec(first)![1]!);
+  assert.throws(() => otherRoot.verifyProof(founding), /not signed by the trust root/);
+});
+
+test("another receipt, request or result is refused", () => {
+  const checkMismatch = (change: object, message: RegExp) =>
+    assert.throws(() => trustRoot.verifyProof(proof, { ...response, request: extremeValues, ...change }), message);
+  for (const name of Object.keys(receipt)) checkMismatch({ receipt: { ...receipt, [name]: 99 } }, new RegExp(`differ in ${name}`));
+  for (const change of [
+    { unsigned: 2n ** 64n - 2n }, { unsigned: -1 }, { signed: 2n ** 63n }, { flag: false }, { flag: undefined }, { extra: 0 }, { bytes: "AP8R" },
+    { single: 0.2 }, { numbers: extremeValues.numbers.slice(1) }, { elements: extremeValues.elements.slice(1) },
+  ]) {
+    checkMismatch({ request: { ...extremeValues, ...change } }, /request is not the one/);
+    checkMismatch({ result: { ...extremeValues, ...change } }, /result is not the one/);
+  }
+  checkMismatch({ result: undefined, rejection: { code: "a", message: "" } }, /result is not the one/);
+  checkMismatch({ result: undefined, rejection: { code: "", message: "" } }, /no code/);
+  checkMismatch({ rejection: { code: "a", message: "" } }, /both/);
+  checkMismatch({ request: undefined }, /request is required/);
+});

@@ -1,0 +1,133 @@
+// Tests of the retry rules against scripted nodes on loopback.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { test, type TestContext } from "node:test";
+import { Client, Session, type ClientConfig, type ErrorCode } from "@nivara-health/quorate";
+import { findFreePorts, waitUntil } from "./cluster.js";
+
+type Reply = (response: ServerResponse, request: IncomingMessage) => void;
+
+interface Attempt {
+  nodeIndex: number;
+  id: unknown;
+  timeMs: number;
+}
+
+const sendReceipt: Reply = (response, request) =>
+  response.end(JSON.stringify({ result: {}, session_token: "AQ", receipt: { command_id: request.headers["idempotency-key"] } }));
+const dropConnection: Reply = (response) => response.destroy();
+const stayUnanswered: Reply = () => {};
+
+function refuseWith(status: number, code: ErrorCode, retryAfter = "0"): Reply {
+  return (response) => response.writeHead(status, { "retry-after": retryAfter }).end(JSON.stringify({ status, code, detail: "scripted" }));
+}
+
+/** Starts a node for each of clockSkewsMs. Together they answer with replies in order, and then repeat the last. */
+async function startNodes(context: TestContext, replies: Reply[], config: Partial<ClientConfig> = {}, clockSkewsMs = [0, 0, 0]) {
+  const attempts: Attempt[] = [];
+  const urls = await Promise.all(clockSkewsMs.map(async (skewMs, nodeIndex) => {
+    const server = createServer((request, response) => {
+      if (request.url === "/readyz") return void response.setHeader("quorate-time", Date.now() + skewMs).end();
+      const attemptCount = attempts.push({ nodeIndex, id: request.headers["idempotency-key"], timeMs: performance.now() });
+      replies[Math.min(attemptCount, replies.length) - 1]!(response, request);
+    }).listen(0, "127.0.0.1");
+    context.after(() => server.close().closeAllConnections());
+    await once(server, "listening");
+    return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  }));
+  const client = new Client({ urls, token: "token", ...config });
+  context.after(() => client.close());
+  return { client, attempts };
+}
+
+test("every retry keeps the command's ID", async (context) => {
+  const replies = [
+    refuseWith(425, "clock_skew"), refuseWith(429, "overloaded"), refuseWith(503, "unavailable"), refuseWith(504, "outcome_unknown"), dropConnection, sendReceipt,
+  ];
+  const { client, attempts } = await startNodes(context, replies);
+  const { receipt } = await client.submit("m", "c", {});
+  assert.deepEqual(attempts.map((attempt) => attempt.id), replies.map(() => receipt.command_id));
+  assert.equal(new Set(attempts.slice(0, 3).map((attempt) => attempt.nodeIndex)).size, 3);
+});
+
+test("a retry waits for Retry-After", async (context) => {
+  const { client, attempts } = await startNodes(context, [refuseWith(429, "overloaded", "1"), sendReceipt]);
+  await client.submit("m", "c", {});
+  assert.ok(attempts[1]!.timeMs - attempts[0]!.timeMs >= 1000);
+});
+
+test("too_old is final: the client stamps no new ID", async (context) => {
+  const { client, attempts } = await startNodes(context, [dropConnection, refuseWith(410, "too_old"), sendReceipt]);
+  await assert.rejects(client.submit("m", "c", {}), { code: "too_old" });
+  assert.equal(attempts.length, 2);
+});
+
+const ambiguousReplies: Record<string, Reply> = {
+  "a lost connection": dropConnection,
+  "no answer": stayUnanswered,
+  "a proxy's 503": (response) => response.writeHead(503).end("<html>"),
+  "a truncated body": (response) => response.writeHead(200, { "content-length": 99 }).write("{", () => response.destroy()),
+  "another command's receipt": (response) => response.end('{"result": {}, "session_token": "", "receipt": {"command_id": "other"}}'),
+};
+for (const [name, reply] of Object.entries(ambiguousReplies)) {
+  test(`after ${name}, a refusal is reported as outcome_unknown`, async (context) => {
+    const { client, attempts } = await startNodes(context, [reply, refuseWith(403, "forbidden")], { attemptTimeoutMs: 1000 });
+    const id = await client.createCommandId();
+    await assert.rejects(client.submit("m", "c", {}, { id }), { code: "outcome_unknown", commandId: id, message: /forbidden/ });
+    assert.notEqual(attempts[0]!.nodeIndex, attempts[1]!.nodeIndex);
+  });
+}
+
+test("an aborted command is outcome_unknown once it was sent, and a query never is", async (context) => {
+  const { client, attempts } = await startNodes(context, [stayUnanswered], { maxInFlight: 2 });
+  await assert.rejects(client.submit("m", "c", {}, { signal: AbortSignal.abort() }), { code: "unavailable" });
+  const controller = new AbortController();
+  const command = assert.rejects(client.submit("m", "c", {}, { signal: controller.signal }), { code: "outcome_unknown", message: /aborted/ });
+  const query = assert.rejects(client.query("m", "q", {}), { code: "unavailable", message: /closed/ });
+  await assert.rejects(client.query("m", "q", {}), { code: "overloaded", message: /maxInFlight/ });
+  await waitUntil("both calls have arrived", () => attempts.length === 2);
+  controller.abort();
+  await command;
+  client.close();
+  await query;
+});
+
+test("a command that reached no node is unavailable", async (context) => {
+  const id = await (await startNodes(context, [])).client.createCommandId();
+  const client = new Client({ urls: [`http://127.0.0.1:${await findFreePorts(1)}`], token: "token", timeoutMs: 200 });
+  await assert.rejects(client.submit("m", "c", {}, { id }), { code: "unavailable", commandId: id });
+  await assert.rejects(client.submit("m", "c", {}), { code: "unavailable", commandId: undefined });
+});
+
+test("IDs follow the majority of the nodes' clocks", async (context) => {
+  const dayMs = 86_400_000;
+  for (const [expectedDays, ...skewDays] of [[3, 3, 3, 3], [0, 9, 0, 0], [0, 0, -9, 0], [-3, -3], [0, 9, 9, 0, 0, 0], [3, 0, 3, 3]]) {
+    const { client } = await startNodes(context, [], {}, skewDays.map((days) => days * dayMs));
+    const id = await client.createCommandId();
+    assert.match(id, /^\w{8}-\w{4}-7\w{3}-[89ab]\w{3}-\w{12}$/);
+    assert.equal(Math.round((parseInt(id.replace("-", "").slice(0, 12), 16) - Date.now()) / dayMs) || 0, expectedDays, `skews ${skewDays}`);
+  }
+});
+
+test("an invalid configuration is refused", () => {
+  const valid = { urls: ["http://127.0.0.1:1"], token: "token" };
+  for (const [change, message] of [
+    [{ urls: [] }, /urls is empty/], [{ urls: ["http://node.invalid:7100"] }, /expected https/], [{ urls: ["http://127.0.0.1.invalid"] }, /expected https/],
+    [{ urls: ["127.0.0.1:7100"] }, /must have the form/], [{ token: "a\n" }, /token/], [{ timeoutMs: NaN }, /timeoutMs/], [{ trustRoot: "a+b+c" }, /trust root/],
+  ] as const) {
+    assert.throws(() => new Client({ ...valid, ...change }), message);
+  }
+});
+
+test("a session keeps the greatest index of each partition's four newest epochs", () => {
+  // Each position is the difference of partition, the zigzag difference of epoch, and the index.
+  const encodeToken = (...positions: number[][]) => Buffer.from([1, ...positions.flat()]).toString("base64url");
+  const session = new Session(encodeToken([0, 2, 9], [3, 0, 1]));
+  session.mergeToken(encodeToken([0, 2, 5], [0, 2, 1], [3, 1, 7]));
+  assert.equal(session.getToken(), encodeToken([0, 2, 9], [0, 2, 1], [3, 1, 7]));
+  session.mergeToken(encodeToken([0, 6, 3], [0, 2, 4], [0, 2, 5]));
+  assert.equal(session.getToken(), encodeToken([0, 4, 1], [0, 2, 3], [0, 2, 4], [0, 2, 5], [3, 7, 7]));
+  for (const token of ["?", "Ag", "AQ==", encodeToken([0, 2]), encodeToken([0, 2, 128])]) assert.throws(() => new Session(token), /malformed/, token);
+});
