@@ -104,6 +104,12 @@ type Replica interface {
 	Rebuild(reason string)
 }
 
+// EpochLeaver is a Replica that can give up its vote.
+type EpochLeaver interface {
+	// LeaveEpoch acts like a restart if the replica is a member of epoch. Once a majority has left, a cold start follows.
+	LeaveEpoch(epoch uint64)
+}
+
 // Service answers the requests of one group.
 type Service interface {
 	// Handle is safe for concurrent use and never blocks. It calls respond

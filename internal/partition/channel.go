@@ -184,6 +184,10 @@ func (l *leader) receiveChannelBatch(from group.NodeID, message *corepb.PeerMess
 	}
 	channel := l.channels.peers[batch.Sender]
 	if batch.SenderEpoch < channel.epoch {
+		if batch.ComparisonRequested && message.ReplyRequested {
+			// The sender's epoch has ended, or the reply tells it of a lost one. The reply requests none.
+			l.sendBatch(channel, from, false)
+		}
 		return
 	}
 	if batch.SenderEpoch > channel.epoch {
@@ -191,7 +195,8 @@ func (l *leader) receiveChannelBatch(from group.NodeID, message *corepb.PeerMess
 	}
 	channel.recordSender(from, message.Hop)
 	if message.ReceiverEpoch > l.machine.GetEpoch() {
-		return // This leader is of an epoch that has ended.
+		l.checkLostEpoch(message.ReceiverEpoch) // Usually this leader is of an epoch that has ended.
+		return
 	}
 	if message.ReceiverEpoch < l.machine.GetEpoch() {
 		stepEpochHandshake.Record()

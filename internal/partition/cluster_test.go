@@ -65,6 +65,7 @@ type testReplica struct {
 	// mayRebuild permits one call of Rebuild, which isolates the replica and sets rebuildReason.
 	mayRebuild    bool
 	rebuildReason string
+	leftEpoch     uint64
 }
 
 type testNetwork struct {

@@ -49,7 +49,8 @@ type leader struct {
 	unconfirmedCount int
 	signing          signingState
 	// scrubStepBasis is the full scrub as it was when this leader last proposed a step.
-	scrubStepBasis *corepb.FullScrub
+	scrubStepBasis         *corepb.FullScrub
+	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
 }

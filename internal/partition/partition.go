@@ -269,6 +269,8 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		switch {
 		case message.ChannelBatch != nil && p.leader != nil:
 			p.leader.receiveChannelBatch(from, message)
+		case message.EndedEpoch != 0:
+			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
 			p.receiveDigests(from, message.DigestReport, message.ReplyRequested)
 		case message.SignatureRequest != nil:

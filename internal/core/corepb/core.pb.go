@@ -2188,8 +2188,10 @@ type PeerMessage struct {
 	PreloadReply     []byte            `protobuf:"bytes,31,opt,name=preload_reply,json=preloadReply,proto3" json:"preload_reply,omitempty"`
 	SignatureRequest *SignatureRequest `protobuf:"bytes,32,opt,name=signature_request,json=signatureRequest,proto3" json:"signature_request,omitempty"`
 	SignatureReply   *SignatureReply   `protobuf:"bytes,33,opt,name=signature_reply,json=signatureReply,proto3" json:"signature_reply,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader asks its followers to leave this epoch.
+	EndedEpoch    uint64 `protobuf:"varint,34,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -2290,6 +2292,13 @@ func (x *PeerMessage) GetSignatureReply() *SignatureReply {
 		return x.SignatureReply
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetEndedEpoch() uint64 {
+	if x != nil {
+		return x.EndedEpoch
+	}
+	return 0
 }
 
 // SignatureRequest asks a replica for its key and, if it agrees with text, for its signature.
@@ -2635,7 +2644,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\x9e\x04\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\xbf\x04\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -2647,7 +2656,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fpreload_request\x18\x1e \x01(\fR\x0epreloadRequest\x12#\n" +
 	"\rpreload_reply\x18\x1f \x01(\fR\fpreloadReply\x12N\n" +
 	"\x11signature_request\x18  \x01(\v2!.quorate.core.v1.SignatureRequestR\x10signatureRequest\x12H\n" +
-	"\x0fsignature_reply\x18! \x01(\v2\x1f.quorate.core.v1.SignatureReplyR\x0esignatureReply\"&\n" +
+	"\x0fsignature_reply\x18! \x01(\v2\x1f.quorate.core.v1.SignatureReplyR\x0esignatureReply\x12\x1f\n" +
+	"\vended_epoch\x18\" \x01(\x04R\n" +
+	"endedEpoch\"&\n" +
 	"\x10SignatureRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"n\n" +
 	"\x0eSignatureReply\x12!\n" +

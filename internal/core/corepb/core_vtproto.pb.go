@@ -882,6 +882,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.DigestReport = m.DigestReport.CloneVT()
 	r.SignatureRequest = m.SignatureRequest.CloneVT()
 	r.SignatureReply = m.SignatureReply.CloneVT()
+	r.EndedEpoch = m.EndedEpoch
 	if rhs := m.PreloadRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3029,6 +3030,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndedEpoch))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.SignatureReply != nil {
 		size, err := m.SignatureReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4205,6 +4213,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.SignatureReply != nil {
 		l = m.SignatureReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EndedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9481,6 +9492,25 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedEpoch", wireType)
+			}
+			m.EndedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15035,6 +15065,25 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedEpoch", wireType)
+			}
+			m.EndedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

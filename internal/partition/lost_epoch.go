@@ -1,0 +1,42 @@
+package partition
+
+// An epoch's ID follows the wall clock in whole seconds, or runs ahead of it. After a
+// rollback, a peer may therefore have logged a lost epoch with a greater ID than the
+// current one, whose batches it then ignores for good. Another cold start ends that.
+
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+const lostEpochCheckInterval = 2 * time.Second
+
+// checkLostEpoch follows a batch for a later epoch. If this replica still leads, that epoch was lost.
+func (l *leader) checkLostEpoch(laterEpoch uint64) {
+	if l.loop.GetElapsed() < l.nextLostEpochCheckTime {
+		return
+	}
+	l.nextLostEpochCheckTime = l.loop.GetElapsed() + lostEpochCheckInterval
+	l.config.Replica.ConfirmRead(func(isConfirmed bool) {
+		if !isConfirmed || l.isStopped() {
+			return
+		}
+		epoch := l.machine.GetEpoch()
+		l.config.Logger.Warn("a peer has logged a lost epoch with a greater ID; beginning another epoch",
+			"partition", l.config.ID, "epoch", epoch, "lost_epoch", laterEpoch)
+		for _, node := range l.status.Voters {
+			if node != l.config.NodeID {
+				l.sendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: epoch})
+			}
+		}
+		l.leaveEpoch(epoch)
+	})
+}
+
+func (p *Partition) leaveEpoch(epoch uint64) {
+	if leaver, isSupported := p.config.Replica.(group.EpochLeaver); isSupported {
+		leaver.LeaveEpoch(epoch)
+	}
+}
