@@ -48,7 +48,7 @@ Two failures were the checks' own:
   never seen the member, so they were right. Such a read now counts as one of the empty set, and has the same bounds as any other.
 - Four of 1,611 seeds gave one attempt number to two commands. I had assumed that a rollback leaves a prefix of the
   history. It can also commit an old leader's tail that the lost history had replaced. The channels' hashes cover that, so the
-  check now applies to attempts that begin after the rollback.
+  check now applies to attempts that begin after the rollback. [A second reading](changed-tests.md) confirmed both, and narrowed this one.
 
 ## Planted bugs
 

@@ -31,6 +31,14 @@ mismatch, nobody else has seen it either, and running again is the only way to r
 Three mutations each failed a scripted test and the simulator within 50 seeds: firing the timer of a locked entity
 (seed 25), applying the fence to sends (seed 4), and dropping a send after a conflict (46 seeds).
 
+## A bound on the queue
+
+Rejecting the sender would commit a result that depends on placement. Refusing every command at admission would block the
+cancellations and the other modules, and would not stop sends that multiply. So a run that would add to a full queue is not
+committed: a client gets `overloaded`, and a sent command waits. Sent commands have twice the limit, or a full queue could not drain.
+
+A discard that scanned the queue would be unbounded in one entry. It stores a time for the target instead, and each blocked send checks that at its next try.
+
 ## Rollback
 
 Checking a rollback like a new version refused it whenever the newer one had added an effect. Callbacks could already

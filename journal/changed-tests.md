@@ -1,0 +1,50 @@
+# Tests that were changed after they failed
+
+## Problem
+
+Several checks were relaxed or replaced by the author of the code that had failed them. This is a second reading, by a
+model that wrote none of that code, of the commits from `d662eb5` to `bebdce4` that removed a line from a test, the simulator or
+the checker. It covers the edits of existing assertions; a test that was weakened before its first commit cannot be seen.
+
+## Verdicts
+
+| Change | Verdict | Action |
+|---|---|---|
+| `divergence` waits for equal applied indexes, and skips seeds with moves | It hid [a real bug](divergence.md#a-snapshot-spread-the-fault). | System fixed; both conditions removed |
+| `divergence` pauses other faults | Too wide. Only the end of a process can discard the corruption undetected. | Pauses, partitions, slow disks and stalls now run with it |
+| `divergence` skips read checks | The reason is true, and is a documented limit. But it skipped every read. | Only queries that one replica of that partition answers are skipped |
+| Attempt numbers may repeat before a rollback | The cause is confirmed, below. The exception also covered restores, and attempts stamped after the copies. | Narrowed to rollbacks, and to stamps before the last copy |
+| A session read may get `unknown_member` | Right. It counts as the empty set under the same bounds, fails once the session has seen the row, and does not apply to strong reads. | |
+| `TestDivergedLeaderPaysNobody` replaced | Stricter: the old test accepted the wrong result 42. | |
+| A proof test asks the leader | Right: only a leader collects signatures, and `proof_test.go` requires the follower's refusal. | |
+| Field presence replaces `Restriction` | As strict: the new test has the old one's retry and refusal, and adds missing fields and queries. | |
+| Two compatibility rules compare with the active version only | Sound. Types, numbers and homes still compare with every version, and a dropped effect falls back on the version that emitted it. | |
+| Replica moves exempt from the step counts | The exemptions were already gone. | Their mechanism is removed |
+| "An intact replica was wiped" is off for any machine with a target (`ba81d70`) | Weaker: that was every machine of the replacement tests. | Only machines that a target has omitted |
+| Node counts 2 and 3 became 1 and 3 (`ab630ea`) | A case was lost. | All three run |
+| The uniqueness of operator actions' leaves was dropped (`1ac9af9`) | Restored by `11b7a19`, with the fix. | |
+| The batch limit's test has 100 ms instead of 20 ms (`ca7a6df`) | The controller's target changed in that commit; the expected value is still exact. | |
+| The simulator rolls forward only from an archive that is not empty (`f1a6178`) | Right: the restore now refuses one, and `TestBackupAndRestore` requires that. | |
+| Pinned roots and state digests changed three times | Each came with a change of format; the roots changed once. | |
+
+## The attempt numbers
+
+The first failing seeds no longer reproduced. With the strict check and only uneven rollbacks, 3 of 1,200 seeds failed. A trace
+of each attempt showed the same in all three: the second command's entry had the same epoch and an earlier term than the first's,
+and was stamped before the copies. So it was an old leader's tail, as had been inferred.
+
+## A stall that the same run found
+
+One seed never finished the comparison of channels. A partition had two cold starts within one second, with the rollback between
+them, and the second epoch drew the smaller ID. Its peers had logged the lost one, and ignored it for good.
+
+| Option | Verdict |
+|---|---|
+| Put milliseconds into the ballot | Takes random bits from simultaneous proposers, and a round can be ahead of the clock anyway. |
+| Wait a second before each cold start | Every power loss pays, and it has the same gap. |
+| Halt | Permanent, although no transaction need be lost. |
+| **A leader that confirms its leadership after hearing of a later epoch forces another cold start** | Chosen. It equals a restart, which is always safe. That seed resumes after 0.26 s. |
+
+## Fuzzing
+
+The new fuzz tests found one fault: a leaf with a zero decision had a second, longer encoding. The parser now refuses it.
