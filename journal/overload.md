@@ -1,6 +1,6 @@
 # Overload and failover
 
-Current figures and their commands are in docs/benchmarks.md. All figures here are single runs.
+Current figures and their commands are in docs/benchmarks.md. A figure here is one run unless more are listed.
 
 ## Refusals were as slow as receipts
 
@@ -24,9 +24,9 @@ What went wrong:
   budget bounds them; its gain on a real cluster was not measured separately.
 - Beside a batch flood, 5,099 real-time attempts were refused, because both limits began together. With the batch limit first
   and a target of 45 ms there were none.
-- The target went from 30 to 45 ms so that a cluster near its capacity refuses less. The only run since had a refusal p99 of
-  206 ms instead of 38 ms, on a host that withheld CPU time and a commit with more work for each command. The three causes
-  have not been separated.
+- A target of 45 ms (`ca7a6df`) was meant to refuse less near the capacity, but it delayed the refusals. In three alternating
+  runs each at 30,000/s, on 12 cores of a heavily loaded machine, their p99 was 75, 80 and 138 ms with 30 ms, and 113, 123 and
+  155 ms with 45 ms. Goodput was 105% to 128%, against 77% to 141%. The target is 30 ms again.
 - 999-line claims were expected to need a queue of their own. At 100 a second they raised the others' p99 by 2% and 31% in two runs.
 
 ## A cut-off leader left a gap of 1.5 s

@@ -21,7 +21,7 @@ const (
 	// latency, and ends after as many within it and without a refusal.
 	limitPeriodCount = 3
 	// The target for the mean latency is targetQueueDelay above twice the unloaded commit time.
-	targetQueueDelay = 45 * time.Millisecond
+	targetQueueDelay = 30 * time.Millisecond
 	// batchQueueDelay is how much delay batch-priority requests may add to the others.
 	batchQueueDelay = 8 * time.Millisecond
 	// The unloaded commit time is the minimum of the current and the previous baselinePeriod.
