@@ -40,7 +40,8 @@ func TestBinaryInstalledFromAGitURLCreatesAndBuildsModules(t *testing.T) {
 	runTool(t, "..", gitEnvironment, "git", "add", "--all")
 	runTool(t, "..", gitEnvironment, "git", "-c", "user.name=test", "-c", "user.email=test@example.com", "commit", "--no-gpg-sign", "-m", "Test")
 
-	// Dependencies come from the local module cache, which go.sum has verified, and no network is used.
+	// Dependencies come from the local module cache, which go.sum has verified.
+	runTool(t, "..", nil, "go", "mod", "download")
 	runTool(t, directory, []string{
 		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://" + gitDirectory + ".insteadOf", "GIT_CONFIG_VALUE_0=https://github.com/nivara-health/quorate",
 		"GIT_ALLOW_PROTOCOL=file", "GONOPROXY=github.com/nivara-health", "GONOSUMDB=*", "GOFLAGS=-modcacherw",
