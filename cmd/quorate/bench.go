@@ -46,7 +46,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",backup,deployment,failover,overload,interference,outage,stranded,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, outage, stranded, timeline or dedup. --rate then defaults to 25000."`
+	Scenario       string        `enum:",backup,deployment,failover,overload,interference,outage,stranded,state,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, outage, stranded, state, timeline or dedup. --rate then defaults to 25000."`
 	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
@@ -60,6 +60,8 @@ type scenarioFlags struct {
 	Rates          []int         `placeholder:"N" help:"timeline: rates to offer in turn, instead of --rate."`
 	Interval       time.Duration `default:"1s" help:"timeline: length of each reported interval."`
 	StartAt        time.Time     `placeholder:"TIME" help:"timeline: when the load starts (RFC 3339), so that several generators run together."`
+	Operations     int           `default:"10400000" help:"state: operations to load before the measurement."`
+	LoadTimeout    time.Duration `default:"1h" help:"state: time after which the loading ends early."`
 	LiveIDs        int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
 }
 
@@ -81,6 +83,8 @@ func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) erro
 		}.Configure(options)
 	case "stranded":
 		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)
+	case "state":
+		return bench.State{Rate: rate, OperationCount: f.Operations, LoadTimeout: f.LoadTimeout}.Configure(options)
 	case "timeline":
 		if len(f.Rates) == 0 {
 			f.Rates = []int{rate}

@@ -10,6 +10,9 @@ import (
 	"github.com/nivara-health/quorate/internal/storage/faultdisk"
 )
 
+// StatePath is the state engine's directory inside a node's data directory.
+const StatePath = "store/state"
+
 // The fault files lie beside a node's config.
 const (
 	wallOffsetSuffix = ".wall-offset"
@@ -37,10 +40,9 @@ func (n *Node) SetDiskFault(fault faultdisk.Fault) error {
 
 // RollBackState is RollBackData for the state engine alone, which leaves it older than the log.
 func (n *Node) RollBackState(source string) error {
-	const statePath = "store/state"
 	if n.IsRunning() {
 		return errors.New("cannot change the state of " + n.Name + " while it is running")
 	}
-	destination := filepath.Join(n.DataDirectory, statePath)
-	return errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(filepath.Join(source, statePath))))
+	destination := filepath.Join(n.DataDirectory, StatePath)
+	return errors.Join(os.RemoveAll(destination), os.CopyFS(destination, os.DirFS(filepath.Join(source, StatePath))))
 }

@@ -165,3 +165,39 @@ func appendSerially(raftLoop loop.Loop, log *Log, count uint64, done func()) {
 	}
 	raftLoop.Post(appendNext)
 }
+
+// BenchmarkSnapshot copies a state of b.N claims to another store in chunks of
+// 256 KiB, and times the two sides separately. Run it with -benchtime 1000000x.
+func BenchmarkSnapshot(b *testing.B) {
+	source, _ := openBenchmarkStore(b)
+	random := rand.New(rand.NewPCG(1, 0))
+	claims := &claimGenerator{state: source.OpenOfflineState(1), random: random, providers: rand.NewZipf(random, 1.01, 1, providersPerGroup)}
+	for claims.sequence < uint64(b.N) {
+		claims.applyEntry()
+	}
+	snapshot, err := claims.state.NewSnapshot()
+	require.NoError(b, err)
+	defer snapshot.Close()
+	var chunks [][]byte
+	var megabytes float64
+	b.ResetTimer()
+	for isLast := false; !isLast; {
+		var chunk []byte
+		chunk, isLast, err = snapshot.ReadChunk(256 << 10)
+		require.NoError(b, err)
+		chunks, megabytes = append(chunks, chunk), megabytes+float64(len(chunk))/1e6
+	}
+	readSeconds := b.Elapsed().Seconds()
+
+	target, _ := openBenchmarkStore(b)
+	install := target.OpenOfflineState(1).BeginInstall()
+	startCPU := getProcessCPUTime(b)
+	b.ResetTimer()
+	for _, chunk := range chunks {
+		require.NoError(b, install.WriteChunk(chunk))
+	}
+	require.NoError(b, target.engine.Flush())
+	b.ReportMetric(megabytes/readSeconds, "read-MB/s")
+	b.ReportMetric(megabytes/b.Elapsed().Seconds(), "install-MB/s")
+	b.ReportMetric(float64((getProcessCPUTime(b)-startCPU).Microseconds())/megabytes, "install-cpu-µs/MB")
+}
