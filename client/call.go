@@ -189,13 +189,3 @@ func getBackoff(attemptCount int, code Code) time.Duration {
 	backoff := min(initialBackoff<<min(attemptCount-1, 10), limit)
 	return backoff/2 + rand.N(backoff/2)
 }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}

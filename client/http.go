@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 )
 
@@ -45,7 +46,7 @@ func (c *Client) retry(ctx context.Context, id CommandID, timeout time.Duration,
 		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable {
 			history.recordFailure(failure)
 		}
-		if c.config.DisableRetries || !failure.Code.IsRetryable() || !sleep(ctx, getBackoff(history.attemptCount, failure.Code)) {
+		if c.config.DisableRetries || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
 			break
 		}
 	}

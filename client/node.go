@@ -14,6 +14,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -85,7 +86,7 @@ func (n *node) enqueue(pending *call) {
 func (n *node) run() {
 	for {
 		n.failAttempts(n.runStream())
-		if !sleep(n.client.lifetime, reconnectDelay) {
+		if !delay.SleepFor(n.client.lifetime, reconnectDelay) {
 			return
 		}
 	}
@@ -170,7 +171,7 @@ func (n *node) sendBatches(ctx context.Context, stream *batchStream, abort conte
 		}
 		clear(batch.Requests)
 		if n.isBusy() {
-			sleep(ctx, busyBatchInterval)
+			delay.SleepFor(ctx, busyBatchInterval)
 		}
 	}
 }

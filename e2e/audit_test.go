@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -92,12 +91,7 @@ func TestDivergedReplicasAreRebuiltAndProofsFollowReceipts(t *testing.T) {
 		node.RowFaultDirectory = filepath.Join(faultDirectory, node.ID.String())
 		require.NoError(t, os.Mkdir(node.RowFaultDirectory, 0o700))
 	}})
-	parameters := workload.GetStandardParameters(rand.Uint64())
-	parameters.ProviderCount, parameters.MemberCount, parameters.CrossPartitionShare = 20, 100, 0.25
-	t.Logf("workload seed %d", parameters.Seed)
-	run, err := workload.NewClusterRun(t.Context(), cluster.Client, parameters)
-	require.NoError(t, err)
-	require.NoError(t, run.SetUp(t.Context()))
+	run := setUpWorkload(t, cluster.Client, workloadSize{providerCount: 20, memberCount: 100})
 
 	var isFinished atomic.Bool
 	ctx, cancelLoad := context.WithTimeout(t.Context(), 3*waitTimeout)

@@ -240,7 +240,7 @@ func (b *backupTest) verifyRestoredCluster(restored *devCluster, oldToken string
 		proof, err := restoredClient.GetProof(b.Context(), receipt)
 		require.NoError(b, err)
 		path := filepath.Join(b.TempDir(), "proof.json")
-		require.NoError(b, localcluster.WriteJSONFile(path, proof))
+		require.NoError(b, config.WriteJSONFile(path, proof))
 		runCommand(b.T, 0, "audit", "verify", "--trust-root", b.old.GetClusterFile().TrustRoot, path)
 	}
 }

@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -17,13 +16,7 @@ func TestReceiptsSurviveKillingTwoNodesAndThenAll(t *testing.T) {
 	t.Parallel()
 	const concurrency, receiptsPerPhase = 64, 1000
 	cluster := startLocalCluster(t, localcluster.Options{})
-	parameters := workload.GetStandardParameters(rand.Uint64())
-	parameters.ProviderCount, parameters.MemberCount = 100, 1000
-	parameters.CrossPartitionShare, parameters.ReadShare = 0.25, 0.05
-	t.Logf("workload seed %d", parameters.Seed)
-	run, err := workload.NewClusterRun(t.Context(), cluster.Client, parameters)
-	require.NoError(t, err)
-	require.NoError(t, run.SetUp(t.Context()))
+	run := setUpWorkload(t, cluster.Client, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.05})
 	// Latency keeps payouts in flight when their sender is killed.
 	require.NoError(t, cluster.UpdateGatewaySettings(t.Context(), map[string]any{"latency_ms": 20, "decline_percent": 2}))
 

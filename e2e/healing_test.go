@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
@@ -36,12 +35,7 @@ func TestThirtyNodesHealAfterLosingNodesAndAZone(t *testing.T) {
 	c := &healingCluster{t: t, Cluster: startLocalCluster(t, localcluster.Options{
 		NodeCount: 30, ZoneCount: 3, PartitionCount: 16, ReplaceAfter: healingReplaceAfter, UseTLS: true,
 	})}
-	parameters := workload.GetStandardParameters(rand.Uint64())
-	parameters.ProviderCount, parameters.MemberCount, parameters.CrossPartitionShare, parameters.ReadShare = 100, 1000, 0.25, 0.05
-	t.Logf("workload seed %d", parameters.Seed)
-	run, err := workload.NewClusterRun(t.Context(), c.Client, parameters)
-	require.NoError(t, err)
-	require.NoError(t, run.SetUp(t.Context()))
+	run := setUpWorkload(t, c.Client, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.05})
 	var isFinished atomic.Bool
 	loadContext, cancelLoad := context.WithTimeout(t.Context(), 10*waitTimeout)
 	defer cancelLoad()

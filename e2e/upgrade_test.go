@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,12 +43,7 @@ func TestRollingUpgradeUnderLoadWithTLS(t *testing.T) {
 		return runCommand(t, expectedExitCode, append(append([]string{"cluster"}, arguments...), "--cluster", cluster.GetClusterFilePath())...)
 	}
 
-	parameters := workload.GetStandardParameters(rand.Uint64())
-	parameters.ProviderCount, parameters.MemberCount, parameters.CrossPartitionShare = 100, 1000, 0.25
-	t.Logf("workload seed %d", parameters.Seed)
-	run, err := workload.NewClusterRun(t.Context(), cluster.Client, parameters)
-	require.NoError(t, err)
-	require.NoError(t, run.SetUp(t.Context()))
+	run := setUpWorkload(t, cluster.Client, workloadSize{providerCount: 100, memberCount: 1000})
 	var isFinished atomic.Bool
 	var failureCount atomic.Int64
 	loadContext, cancelLoad := context.WithTimeout(t.Context(), 3*waitTimeout)

@@ -87,7 +87,7 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 		return err
 	}
 	reportPath := filepath.Join(c.Directory, backup.ReportFileName)
-	if err := localcluster.WriteJSONFile(reportPath, report); err != nil {
+	if err := config.WriteJSONFile(reportPath, report); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. Effects are under reconciliation until 'quorate effects end-reconciliation'.\n", reportPath)

@@ -117,7 +117,7 @@ func writeClusterFile(directory string, created *daemon.CreatedCluster, gatewayU
 		})
 	}
 	path := filepath.Join(directory, localcluster.ClusterFileName)
-	if err := localcluster.WriteJSONFile(path, file); err != nil {
+	if err := config.WriteJSONFile(path, file); err != nil {
 		return err
 	}
 	fmt.Printf("Wrote %s. It holds the only copy of the token. Start each node:\n", path)

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/backup/export"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -59,10 +60,7 @@ func CreateFromCluster(ctx context.Context, file *client.ClusterFile, options Cr
 func (s *httpSource) GetUnixNanos() int64 { return time.Now().UnixNano() }
 
 func (s *httpSource) Sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
+	delay.SleepFor(ctx, duration)
 }
 
 func (s *httpSource) Export(ctx context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {

@@ -56,8 +56,8 @@ func Compile(source *wire.Catalog) (*Catalog, error) {
 	return catalog, nil
 }
 
-// Wire returns the catalog's source, which the caller must not change.
-func (c *Catalog) Wire() *wire.Catalog { return c.source }
+// GetWireCatalog returns the catalog's source, which the caller must not change.
+func (c *Catalog) GetWireCatalog() *wire.Catalog { return c.source }
 
 // IsNewer reports whether candidate is a later catalog than c. Any catalog is later than a nil one.
 func (c *Catalog) IsNewer(candidate *wire.Catalog) bool {

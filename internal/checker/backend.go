@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/workload"
 )
@@ -159,17 +160,8 @@ func (b *recordingBackend) ReadRoots(ctx context.Context, partition int, treeSiz
 // retryUntilRecovered calls action until it succeeds, for at most recoveryTimeout.
 func retryUntilRecovered(ctx context.Context, action func() error) error {
 	for deadline := time.Now().Add(recoveryTimeout); ; {
-		if err := action(); err == nil || time.Now().After(deadline) || !sleepFor(ctx, pollInterval) {
+		if err := action(); err == nil || time.Now().After(deadline) || !delay.SleepFor(ctx, pollInterval) {
 			return err
 		}
 	}
-}
-
-// sleepFor returns false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

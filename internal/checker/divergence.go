@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -12,7 +13,7 @@ const divergencePollInterval = 200 * time.Millisecond
 
 // watchDivergences polls the nodes in turn, because a restart resets their counts.
 func (r *runner) watchDivergences(ctx context.Context) {
-	for index := 0; sleepFor(ctx, divergencePollInterval); index++ {
+	for index := 0; delay.SleepFor(ctx, divergencePollInterval); index++ {
 		requestContext, cancel := context.WithTimeout(ctx, time.Second)
 		_ = r.recordDivergences(requestContext, r.cluster.Nodes[index%len(r.cluster.Nodes)]) // A fault may fail it.
 		cancel()

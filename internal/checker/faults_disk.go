@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/storage/faultdisk"
 )
@@ -52,6 +53,6 @@ func (i *injection) cutAllPower(ctx context.Context) error {
 	if err := setDiskFault(nodes, faultdisk.FaultVolatile); err != nil {
 		return err
 	}
-	sleepFor(ctx, 10*faultdisk.VolatileSyncDelay+i.drawDuration())
+	delay.SleepFor(ctx, 10*faultdisk.VolatileSyncDelay+i.drawDuration())
 	return i.restartNodes(ctx, nodes, nodes, func(node *localcluster.Node) error { return node.SetDiskFault(faultdisk.FaultNone) })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -22,11 +23,11 @@ func (i *injection) pauseUntilKeysExpire(ctx context.Context) error {
 	if err := i.cluster.UpdateGatewaySettings(ctx, map[string]any{"latency_ms": gatewayTimeout.Milliseconds() * 3 / 4}); err != nil {
 		return err
 	}
-	sleepFor(ctx, gatewayTimeout)
+	delay.SleepFor(ctx, gatewayTimeout)
 	if err := applyToNodes(paused, (*localcluster.Node).Pause); err != nil {
 		return err
 	}
 	err := errors.Join(i.waitForTakeover(ctx, others, true), i.cluster.UpdateGatewaySettings(ctx, map[string]any{"latency_ms": 0}))
-	sleepFor(ctx, shortKeyRetention+2*gatewayTimeout)
+	delay.SleepFor(ctx, shortKeyRetention+2*gatewayTimeout)
 	return errors.Join(err, applyToNodes(paused, (*localcluster.Node).Resume))
 }

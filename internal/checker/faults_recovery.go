@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/storage/faultdisk"
 )
@@ -91,7 +92,7 @@ func (i *injection) restartDuringRecovery(ctx context.Context, first []*localclu
 		if err := localcluster.StartNodes(restarted...); err != nil {
 			return err
 		}
-		sleepFor(ctx, time.Duration(i.random.Int64N(int64(3*faultdisk.SlowSyncDelay))))
+		delay.SleepFor(ctx, time.Duration(i.random.Int64N(int64(3*faultdisk.SlowSyncDelay))))
 	}
 	return setDiskFault(first, faultdisk.FaultNone)
 }
@@ -133,7 +134,7 @@ func (i *injection) rollBackWithLaggingPeers(ctx context.Context) error {
 		return err
 	}
 	// The side has three of five machines, and must still act as a minority once a cold start would be due.
-	sleepFor(ctx, coldStartDelay)
+	delay.SleepFor(ctx, coldStartDelay)
 	i.registers.sendMinorityWrites(ctx, nodes[:3])
 	return nil
 }

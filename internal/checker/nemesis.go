@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/storage/faultdisk"
 )
@@ -95,7 +96,7 @@ func (r *runner) injectFaults(ctx context.Context, isBackground bool, deadline t
 }
 
 func (i *injection) injectFault(ctx context.Context, kind faultKind) error {
-	if !sleepFor(ctx, i.drawDuration()/2) {
+	if !delay.SleepFor(ctx, i.drawDuration()/2) {
 		return context.Cause(ctx)
 	}
 	fault := &Fault{Name: kind.name, Start: i.recorder.getElapsed()}
@@ -129,7 +130,7 @@ func (i *injection) drawDuration() time.Duration {
 	return time.Duration((0.1 + 0.9*i.random.Float64()) * float64(i.FaultDuration))
 }
 
-func (i *injection) holdFault(ctx context.Context) { sleepFor(ctx, i.drawDuration()) }
+func (i *injection) holdFault(ctx context.Context) { delay.SleepFor(ctx, i.drawDuration()) }
 
 func (i *injection) addDetail(format string, arguments ...any) {
 	i.details = append(i.details, fmt.Sprintf(format, arguments...))

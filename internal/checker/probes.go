@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -42,7 +43,7 @@ func (r *registerLoad) waitForCommits(ctx context.Context, node *localcluster.No
 
 // sampleRoots records the latest root of random replicas while commits continue.
 func (r *runner) sampleRoots(ctx context.Context) {
-	for sleepFor(ctx, rootSampleInterval) {
+	for delay.SleepFor(ctx, rootSampleInterval) {
 		partition := rand.IntN(r.cluster.PartitionCount)
 		node := r.backend.drawReplica(partition)
 		record := &RootRecord{Node: node.Name, Partition: partition, IsUnderLoad: true}

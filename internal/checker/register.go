@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/workload"
 	"github.com/nivara-health/quorate/internal/workload/model"
@@ -149,7 +150,7 @@ func (r *registerLoad) sendLoad(ctx context.Context) {
 }
 
 func (r *registerLoad) createSpareRegisters(ctx context.Context, laneIndex int) {
-	for position := 1; sleepFor(ctx, pollInterval); position++ {
+	for position := 1; delay.SleepFor(ctx, pollInterval); position++ {
 		// A fault may fail a creation; that register is never used.
 		if created, err := r.createRegister(ctx, laneIndex, position); err == nil {
 			select {
@@ -167,7 +168,7 @@ func (r *registerLoad) drawNode() *localcluster.Node {
 // sendWrites never retries a failure, so that refused and unknown commands stay
 // so. It sends one write in four to two nodes at once, and reads each write back.
 func (r *registerLoad) sendWrites(ctx context.Context, current *lane, writerSession *session) {
-	for sleepFor(ctx, r.writeInterval) {
+	for delay.SleepFor(ctx, r.writeInterval) {
 		write, isBuilt := current.buildWrite(r.cluster.Client.NewCommandID())
 		if !isBuilt {
 			continue
@@ -184,7 +185,7 @@ func (r *registerLoad) sendWrites(ctx context.Context, current *lane, writerSess
 
 // sendSessionReads reads one half and at once the other, each at a random node.
 func (r *registerLoad) sendSessionReads(ctx context.Context, current *lane, readerSession *session) {
-	for sleepFor(ctx, r.writeInterval) {
+	for delay.SleepFor(ctx, r.writeInterval) {
 		target := current.getRegister()
 		for _, half := range rand.Perm(2) {
 			r.sendAttempt(ctx, r.drawNode(), target.buildRead(halfHandlers[half]), readerSession, shortTimeout)
@@ -197,7 +198,7 @@ func (r *registerLoad) sendSessionReads(ctx context.Context, current *lane, read
 func (r *registerLoad) sendStrongReads(ctx context.Context, current *lane) {
 	var requests errgroup.Group
 	requests.SetLimit(maxPendingReadCount)
-	for sleepFor(ctx, r.writeInterval/2) {
+	for delay.SleepFor(ctx, r.writeInterval/2) {
 		requests.TryGo(func() error {
 			request := current.getRegister().buildRead(halfHandlers[rand.IntN(2)])
 			if rand.IntN(4) == 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -145,7 +146,7 @@ func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail stri
 	if err != nil {
 		return "", err
 	}
-	sleepFor(ctx, time.Until(keyExpiry))
+	delay.SleepFor(ctx, time.Until(keyExpiry))
 	if err := r.startNodes(ctx); err != nil {
 		return "", err
 	}
@@ -177,7 +178,7 @@ func (r *restoreRun) backUpAndLoseCluster(ctx context.Context) (backupTime time.
 	stopLoad := r.startLoad(ctx)
 	defer stopLoad()
 	defer r.killNodes()
-	sleepFor(ctx, r.FaultDuration/2)
+	delay.SleepFor(ctx, r.FaultDuration/2)
 	backupTime = time.Now()
 	if err := r.runCommand(ctx, "backup", "create", "--cluster", r.clusterFilePath); err != nil {
 		return backupTime, err
@@ -187,7 +188,7 @@ func (r *restoreRun) backUpAndLoseCluster(ctx context.Context) (backupTime time.
 	}
 	laterIndex := r.claims.getCount()
 	err = retryUntilRecovered(ctx, func() error { return r.checkPaidAround(firstIndex, laterIndex) })
-	sleepFor(ctx, max(r.FaultDuration, minArchiveTime))
+	delay.SleepFor(ctx, max(r.FaultDuration, minArchiveTime))
 	return backupTime, err
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/workload"
 	"github.com/nivara-health/quorate/internal/workload/model"
@@ -104,7 +105,7 @@ func (r *restoreRun) startLoad(ctx context.Context) (stop func()) {
 	}
 	var sender sync.WaitGroup
 	sender.Go(func() {
-		for start, dueCount := time.Now(), 0; sleepFor(ctx, sendInterval); {
+		for start, dueCount := time.Now(), 0; delay.SleepFor(ctx, sendInterval); {
 			for ; float64(dueCount) < time.Since(start).Seconds()*float64(r.Rate); dueCount++ {
 				requests.TryGo(func() error {
 					sendClaim()

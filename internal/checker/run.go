@@ -16,6 +16,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/workload"
@@ -257,7 +258,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 		})
 	}
 	faults.Wait()
-	sleepFor(ctx, max(time.Until(deadline), r.FaultDuration/2))
+	delay.SleepFor(ctx, max(time.Until(deadline), r.FaultDuration/2))
 	stopLoad()
 	timer := time.AfterFunc(recoveryTimeout, func() {
 		abortRun(fmt.Errorf("operations had no final answer %s after the last fault", recoveryTimeout))
@@ -272,7 +273,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 func (r *runner) sendWorkload(ctx, loadContext context.Context) {
 	semaphore := make(chan struct{}, max(r.Rate/2, 64))
 	start := time.Now()
-	for dueCount := 0; sleepFor(loadContext, sendInterval); {
+	for dueCount := 0; delay.SleepFor(loadContext, sendInterval); {
 		for ; float64(dueCount) < time.Since(start).Seconds()*float64(r.Rate) && loadContext.Err() == nil; dueCount++ {
 			select {
 			case semaphore <- struct{}{}:

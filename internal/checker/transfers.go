@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/modulebuild"
 	"github.com/nivara-health/quorate/internal/transferload"
@@ -129,7 +130,7 @@ func (r *runner) sendTransfers(ctx, loadContext context.Context) {
 	var clients sync.WaitGroup
 	for range transferClientCount {
 		clients.Go(func() {
-			for sleepFor(loadContext, rand.N(2*interval)) {
+			for delay.SleepFor(loadContext, rand.N(2*interval)) {
 				r.transfers.mutex.Lock()
 				request := r.transfers.load.DrawCommand(r.transfers.random)
 				r.transfers.mutex.Unlock()
@@ -150,7 +151,7 @@ func (r *runner) verifyTransfers(ctx context.Context) error {
 	}
 	compareState := func() error { return r.compareTransferState(ctx) }
 	err := retryUntilRecovered(ctx, compareState)
-	if err == nil && sleepFor(ctx, time.Second) {
+	if err == nil && delay.SleepFor(ctx, time.Second) {
 		err = compareState()
 	}
 	if err != nil && ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -22,6 +23,15 @@ func WriteFileAtomically(path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// WriteJSONFile atomically replaces the file at path with indented JSON, with mode 0600.
+func WriteJSONFile(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return WriteFileAtomically(path, append(content, '\n'))
 }
 
 // SyncDirectory makes the creation, renaming and removal of directory's entries durable.

@@ -105,11 +105,7 @@ func LoadNode(path string) (*Node, error) {
 
 // Save writes the config to path atomically, with mode 0600.
 func (n *Node) Save(path string) error {
-	content, err := json.MarshalIndent(n, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode node config: %w", err)
-	}
-	return WriteFileAtomically(path, append(content, '\n'))
+	return WriteJSONFile(path, n)
 }
 
 // Validate returns an error that names the first invalid field.

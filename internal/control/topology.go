@@ -107,7 +107,7 @@ func (c *Control) advancePlacement() {
 	case current == nil:
 		// No replica can have moved yet. A node that was added later does not know the initial placement.
 		if len(c.config.Cluster.ControlReplicas) > 0 {
-			c.proposeTopology(topology.FromConfig(c.config.Cluster))
+			c.proposeTopology(topology.ConvertConfig(c.config.Cluster))
 		}
 	case len(p.queuedChanges) > 0:
 		next := current.CloneVT()

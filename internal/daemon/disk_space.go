@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -41,10 +43,8 @@ func (w *spaceWaiter) waitForSpace(ctx context.Context, cause error) error {
 	w.logger.Error("the disk is full; the node serves nothing until it has free space again",
 		"data_directory", w.directory, "required_free_bytes", minFreeBytes, "error", cause)
 	for {
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, w.delay) {
 			return nil
-		case <-time.After(w.delay):
 		}
 		var statistics unix.Statfs_t
 		if err := unix.Statfs(w.directory, &statistics); err != nil {

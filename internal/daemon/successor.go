@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -81,10 +82,8 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 // poll reports ErrSuperseded to onFault, unless ctx ends first.
 func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
 	for {
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, successorPollInterval) {
 			return
-		case <-time.After(successorPollInterval):
 		}
 		if err := w.check(ctx); err != nil {
 			onFault(err)

@@ -137,14 +137,14 @@ func (s drainScenario) runDrain(t testing.TB, seed uint64) (*testCluster, time.D
 	start := c.GetElapsed()
 	for !c.RunUntil(5*time.Second, func() bool { return c.partitions[0].state.PendingCount == 0 && c.countPending() == 0 }) {
 		require.Less(t, c.GetElapsed(), time.Hour)
-		victimIndex := c.GetRandom().IntN(5)
-		victim := c.nodes[victimIndex]
-		victim.killProcess()
-		c.Schedule(2*time.Second, victim.startProcess)
+		killedIndex := c.GetRandom().IntN(5)
+		killedNode := c.nodes[killedIndex]
+		killedNode.killProcess()
+		c.Schedule(2*time.Second, killedNode.startProcess)
 		for _, p := range c.partitions {
-			if p.leader.node == victim {
+			if p.leader.node == killedNode {
 				p.deposeLeader()
-				c.Schedule(500*time.Millisecond, func() { p.electLeader(c.nodes[(victimIndex+1+c.GetRandom().IntN(4))%5]) })
+				c.Schedule(500*time.Millisecond, func() { p.electLeader(c.nodes[(killedIndex+1+c.GetRandom().IntN(4))%5]) })
 			}
 		}
 	}

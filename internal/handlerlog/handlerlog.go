@@ -11,6 +11,8 @@ import (
 	"io"
 	"os"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -67,10 +69,8 @@ func (f *Follower) Run(ctx context.Context, report func(Record)) error {
 				return err
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, pollInterval) {
 			return nil
-		case <-time.After(pollInterval):
 		}
 	}
 }

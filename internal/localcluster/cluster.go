@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
@@ -200,7 +201,7 @@ func (c *Cluster) GetClusterFile() *client.ClusterFile {
 
 // WriteClusterFile atomically replaces cluster.json.
 func (c *Cluster) WriteClusterFile() error {
-	return WriteJSONFile(c.GetClusterFilePath(), c.GetClusterFile())
+	return config.WriteJSONFile(c.GetClusterFilePath(), c.GetClusterFile())
 }
 
 // CheckProcesses returns an error for each process that has ended other than by Kill or Stop.

@@ -136,7 +136,7 @@ func (c *Cluster) createFiles() (err error) {
 		return err
 	}
 	c.state.Token = created.Token
-	if err := WriteJSONFile(c.getPath(stateFileName), c.state); err != nil {
+	if err := config.WriteJSONFile(c.getPath(stateFileName), c.state); err != nil {
 		return err
 	}
 	_, err = c.loadNodeConfigs()
@@ -217,13 +217,4 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 	c.authorityPath = nodeConfigs[0].TLS.AuthorityFile
 	c.PartitionCount = nodeConfigs[0].Cluster.Placement.PartitionCount
 	return nodeConfigs, nil
-}
-
-// WriteJSONFile atomically replaces the file at path with indented JSON, with mode 0600.
-func WriteJSONFile(path string, value any) error {
-	content, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return fmt.Errorf("encode %s: %w", path, err)
-	}
-	return config.WriteFileAtomically(path, append(content, '\n'))
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -68,10 +70,8 @@ func (c *Cluster) waitUntil(ctx context.Context, condition string, check func(co
 		if time.Now().After(deadline) {
 			return fmt.Errorf("waited %s until %s: %w", waitTimeout, condition, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, pollInterval) {
 			return fmt.Errorf("wait until %s: %w (last state: %s)", condition, context.Cause(ctx), err.Error())
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
 const (
@@ -106,10 +106,8 @@ func WaitUntilEmpty(ctx context.Context, clusterClient *client.Client, names []s
 			previousCount = count
 			onProgress(count)
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, pollInterval) {
 			return fmt.Errorf("stopped waiting with %d replicas left; the moves continue: %w", count, ctx.Err())
-		case <-time.After(pollInterval):
 		}
 	}
 }
@@ -141,5 +139,5 @@ func editClusterFile(path string, edit func(*client.ClusterFile)) error {
 		return fmt.Errorf("update %s: %w", path, err)
 	}
 	edit(file)
-	return localcluster.WriteJSONFile(path, file)
+	return config.WriteJSONFile(path, file)
 }

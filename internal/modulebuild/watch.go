@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const watchInterval = 100 * time.Millisecond
@@ -33,10 +35,8 @@ func NewWatcher(ctx context.Context, directory string) *Watcher {
 // WaitForChange returns once the files differ from those at the previous return, and have been stable for one interval.
 func (w *Watcher) WaitForChange(ctx context.Context) error {
 	for previous := w.versions; ; {
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, watchInterval) {
 			return ctx.Err()
-		case <-time.After(watchInterval):
 		}
 		current := w.readVersions()
 		if maps.Equal(current, previous) && !maps.Equal(current, w.versions) {

@@ -59,7 +59,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		ServerUnixNanos: n.GetUnixNanos(),
 	}
 	if current := n.GetCatalog(); current != nil {
-		description.Catalog = current.Wire()
+		description.Catalog = current.GetWireCatalog()
 	}
 	for name, partition := range cluster.Placement.NamedGroups {
 		description.PlacementGroups[name] = uint32(partition)

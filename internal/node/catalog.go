@@ -58,7 +58,7 @@ func (k *catalogKeeper) getPosition() *nodepb.CatalogPosition {
 	if current == nil {
 		return nil
 	}
-	return &nodepb.CatalogPosition{Epoch: current.Wire().Epoch, LogIndex: current.Wire().LogIndex}
+	return &nodepb.CatalogPosition{Epoch: current.GetWireCatalog().Epoch, LogIndex: current.GetWireCatalog().LogIndex}
 }
 
 // isLater orders positions, with nil before all others.

@@ -106,7 +106,7 @@ func New(configuration Config) (*Node, error) {
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports = n.createExportService()
 	n.createGossiper()
-	n.adoptTopology(topology.FromConfig(configuration.Cluster))
+	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
 	n.catalogs.adopt(cachedCatalog)
 	return n, nil
 }

@@ -88,7 +88,7 @@ func TestCommandsContinueWithoutControlGroup(t *testing.T) {
 		c.machines[id].killProcess()
 	}
 	c.machines[4].startProcess()
-	require.NotEmpty(t, c.machines[4].GetCatalog().Wire().Modules[0].ActiveCodeHash)
+	require.NotEmpty(t, c.machines[4].GetCatalog().GetWireCatalog().Modules[0].ActiveCodeHash)
 	c.machines[4].requireSuccess(c.newCommand())
 	require.NotEqual(t, wire.Code_CODE_OK, c.machines[4].sendRequest(c.newDeployment()).Code)
 }
@@ -96,7 +96,7 @@ func TestCommandsContinueWithoutControlGroup(t *testing.T) {
 func TestDeploymentSurvivesLossOfControlLeader(t *testing.T) {
 	c := startDeployedCluster(t, 6)
 	c.isDropped = func(_ group.NodeID, message network.Message) bool {
-		if len(c.machines[5].GetCatalog().Wire().Modules[0].Versions) == 2 && message.Kind == network.KindResponse {
+		if len(c.machines[5].GetCatalog().GetWireCatalog().Modules[0].Versions) == 2 && message.Kind == network.KindResponse {
 			c.machines[5].killProcess()
 		}
 		return false
@@ -117,7 +117,7 @@ func TestRefreshFindsDeploymentWithoutHeartbeats(t *testing.T) {
 	isRefreshed := false
 	c.machines[4].RefreshCatalog(func() { isRefreshed = true })
 	c.waitUntil(func() bool { return isRefreshed })
-	require.Equal(t, codeHash, c.machines[4].GetCatalog().Wire().Modules[0].ActiveCodeHash)
+	require.Equal(t, codeHash, c.machines[4].GetCatalog().GetWireCatalog().Modules[0].ActiveCodeHash)
 }
 
 func TestHandOverFailsNoCommand(t *testing.T) {

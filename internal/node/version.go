@@ -6,7 +6,7 @@ import "github.com/nivara-health/quorate/internal/version"
 func (n *Node) GetProtocolVersion() uint32 {
 	active := max(n.config.Cluster.ProtocolVersion, version.First)
 	if current := n.GetCatalog(); current != nil {
-		active = max(active, current.Wire().GetProtocolVersion())
+		active = max(active, current.GetWireCatalog().GetProtocolVersion())
 	}
 	return active
 }

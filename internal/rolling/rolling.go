@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -80,10 +81,8 @@ func (r *Restarter) waitUntil(ctx context.Context, condition string, attempt fun
 		if condition != "" {
 			r.ReportProgress(fmt.Sprintf("Waiting until %s: %v", condition, err))
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, pollInterval) {
 			return context.Cause(ctx)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -26,7 +26,7 @@ var nodeAddressFields = []*wire.Field{
 func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	var current *wire.Topology
 	if loaded := s.refreshCatalog(r.Context()); loaded != nil {
-		current = loaded.Wire().GetTopology()
+		current = loaded.GetWireCatalog().GetTopology()
 	}
 	if current == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the topology is not loaded yet")

@@ -24,10 +24,10 @@ const (
 
 func (s *Server) getModules(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	modules := s.refreshCatalog(r.Context())
-	if modules == nil || modules.Wire() == nil {
+	if modules == nil || modules.GetWireCatalog() == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
-	return map[string]any{"modules": convertSlice(modules.Wire().Modules, func(module *wire.CatalogModule) client.Module {
+	return map[string]any{"modules": convertSlice(modules.GetWireCatalog().Modules, func(module *wire.CatalogModule) client.Module {
 		return client.Module{Name: module.Name, ActiveCodeHash: convertHash(module.ActiveCodeHash), Versions: convertSlice(module.Versions, convertVersion)}
 	})}, nil
 }

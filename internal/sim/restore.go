@@ -204,7 +204,7 @@ func (s *simulation) verifyDiscardedClaims() {
 func (s *simulation) waitForCatalog() {
 	s.waitUntil("the catalog to name the partitions' active versions", func() bool {
 		activeCodeHashes := map[string][]byte{}
-		for _, module := range s.machines[0].node.GetCatalog().Wire().Modules {
+		for _, module := range s.machines[0].node.GetCatalog().GetWireCatalog().Modules {
 			if module.ActiveCodeHash != nil {
 				activeCodeHashes[module.Name] = module.ActiveCodeHash
 			}

@@ -97,7 +97,7 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 
 // PlaceReplicas sets the replicas of each group of a new cluster, which must have at least as many nodes as either count.
 func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount int) {
-	t := FromConfig(cluster)
+	t := ConvertConfig(cluster)
 	p, partitionCount := newPlacer(t, acceptAnyNode), cluster.Placement.PartitionCount
 	for index, placement := range t.Groups {
 		count := replicaCount

@@ -19,9 +19,9 @@ const maxNodeID = 1<<16 - 1
 // ErrUnknownNode is the error of a change to a node that the topology does not list.
 var ErrUnknownNode = errors.New("is not a node of this cluster")
 
-// FromConfig returns the topology at the cluster's creation. For a node that
+// ConvertConfig returns the topology at the cluster's creation. For a node that
 // was added later it holds only the seeds, and groups without replicas.
-func FromConfig(cluster *config.Cluster) *wire.Topology {
+func ConvertConfig(cluster *config.Cluster) *wire.Topology {
 	t := &wire.Topology{}
 	for _, peer := range cluster.Nodes {
 		t.Nodes = append(t.Nodes, &wire.TopologyNode{Id: uint32(peer.ID), Url: peer.URL, Zone: peer.Zone})

@@ -26,7 +26,7 @@ func newTestCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: fmt.Sprint(index + 1), Zone: fmt.Sprint(index * 3 / nodeCount)})
 	}
 	PlaceReplicas(cluster, 5, 5)
-	return &testCluster{Topology: FromConfig(cluster), t: t, liveness: map[uint32]Liveness{}}
+	return &testCluster{Topology: ConvertConfig(cluster), t: t, liveness: map[uint32]Liveness{}}
 }
 
 func (c *testCluster) observe() Observation {

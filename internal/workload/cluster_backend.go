@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -147,10 +148,8 @@ func (b *clusterBackend) waitForRoot(ctx context.Context, node string, partition
 		if err == nil {
 			return root, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.SleepFor(ctx, catchUpInterval) {
 			return root, fmt.Errorf("read the root of partition %d at tree size %d on %s: %w", partition, treeSize, node, err)
-		case <-time.After(catchUpInterval):
 		}
 	}
 }

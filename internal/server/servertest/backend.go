@@ -71,7 +71,7 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 func (n *Node) Describe() *wire.ClusterDescription {
 	description := &wire.ClusterDescription{PartitionCount: PartitionCount, PlacementGroups: map[string]uint32{}, ServerUnixNanos: n.GetUnixNanos()}
 	if current := n.GetCatalog(); current != nil {
-		description.Catalog = current.Wire()
+		description.Catalog = current.GetWireCatalog()
 	}
 	for name, partition := range placementTable.NamedGroups {
 		description.PlacementGroups[name] = uint32(partition)
@@ -143,7 +143,7 @@ func (c *Cluster) GetExecutionCount() int {
 func (c *Cluster) Execute(request *wire.Request) *wire.Response {
 	c.ledger.mutex.Lock()
 	defer c.ledger.mutex.Unlock()
-	response := &wire.Response{CodeHash: c.Catalog.Load().Wire().Modules[0].ActiveCodeHash}
+	response := &wire.Response{CodeHash: c.Catalog.Load().GetWireCatalog().Modules[0].ActiveCodeHash}
 	partition := group.ID(request.Group)
 	switch operation := request.Operation.(type) {
 	case *wire.Request_Command:
