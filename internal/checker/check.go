@@ -99,9 +99,10 @@ func (c *command) isCommitted() bool {
 // index is a History, arranged for the checks.
 type index struct {
 	*History
-	commands  []*command
-	claims    map[claimKey]*command
-	registers []*registerHistory
+	commands     []*command
+	commandsByID map[client.CommandID]*command
+	claims       map[claimKey]*command
+	registers    []*registerHistory
 }
 
 // Check checks history against every guarantee.
@@ -114,7 +115,7 @@ func Check(history *History) Report {
 	}{
 		{CheckReceipts, "acknowledged commands", x.checkReceipts},
 		{CheckSingleRun, "repeated receipts", x.checkSingleRun},
-		{CheckNotExecuted, "commands that were only refused", x.checkNotExecuted},
+		{CheckNotExecuted, "refused commands", x.checkNotExecuted},
 		{CheckPayouts, "gateway calls", x.checkPayouts},
 		{CheckAtomicity, "claims read on both halves", x.checkAtomicity},
 		{CheckStrongReads, "strong reads", x.checkStrongReads},
@@ -143,18 +144,17 @@ func Check(history *History) Report {
 }
 
 func buildIndex(history *History) *index {
-	x := &index{History: history, claims: map[claimKey]*command{}}
+	x := &index{History: history, commandsByID: map[client.CommandID]*command{}, claims: map[claimKey]*command{}}
 	attempts := slices.Clone(history.Attempts)
 	slices.SortStableFunc(attempts, func(a, b *Attempt) int { return cmp.Compare(a.End, b.End) })
-	commandsByID := map[client.CommandID]*command{}
 	for _, attempt := range attempts {
 		if attempt.isRead() {
 			continue
 		}
-		current := commandsByID[attempt.CommandID]
+		current := x.commandsByID[attempt.CommandID]
 		if current == nil {
 			current = &command{}
-			commandsByID[attempt.CommandID], x.commands = current, append(x.commands, current)
+			x.commandsByID[attempt.CommandID], x.commands = current, append(x.commands, current)
 			if attempt.Handler == handlerSubmitClaim {
 				x.claims[parseClaimKey(attempt.Request)] = current
 			}
@@ -248,6 +248,7 @@ func (x *index) checkSingleRun(result *CheckResult) {
 }
 
 func (x *index) checkNotExecuted(result *CheckResult) {
+	x.checkLeafOrder(result)
 	for _, current := range x.commands {
 		if current.mayHaveExecuted {
 			continue

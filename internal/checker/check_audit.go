@@ -1,6 +1,10 @@
 package checker
 
-import "github.com/nivara-health/quorate/client"
+import (
+	"fmt"
+
+	"github.com/nivara-health/quorate/client"
+)
 
 type treePosition struct {
 	partition int
@@ -15,10 +19,28 @@ func (x *index) checkProofs(result *CheckResult) {
 	}
 	for _, record := range x.Proofs {
 		result.SubjectCount++
-		if err := trustRoot.VerifyReceipt(&record.Proof, record.Receipt); err != nil {
+		if err := x.verifyProof(trustRoot, record); err != nil {
 			result.addViolation("the proof of leaf %d on partition %d: %v", record.Receipt.LeafIndex, record.Receipt.Partition, err)
 		}
 	}
+}
+
+// verifyProof also checks that the leaf binds the request that the client sent and the result that it got.
+func (x *index) verifyProof(trustRoot *client.TrustRoot, record *ProofRecord) error {
+	verified, err := trustRoot.Verify(&record.Proof)
+	if err != nil {
+		return err
+	}
+	if err := record.Proof.Verify(record.Receipt); err != nil {
+		return err
+	}
+	proved := x.commandsByID[record.Receipt.CommandID]
+	if proved == nil || proved.acknowledgement == nil {
+		return fmt.Errorf("command %s has no acknowledged attempt", record.Receipt.CommandID)
+	}
+	// A rejection has no Result, and the history lacks its message, so only its request is confirmed.
+	_, err = verified.ConfirmContent(proved.acknowledgement.Request, proved.acknowledgement.Result)
+	return err
 }
 
 // checkRoots checks that receipts and replicas give one root for each position,

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"bytes"
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
@@ -41,16 +42,9 @@ var quickFaults = []string{
 }
 
 var historyEdits = map[string]func(*History){
-	CheckReceipts:  func(h *History) { appendAttempt(h, *findWrite(h)).Code = client.CodeTooOld },
-	CheckSingleRun: func(h *History) { appendAttempt(h, *findWrite(h)).Receipt.LeafIndex++ },
-	CheckNotExecuted: func(h *History) {
-		id := findWrite(h).CommandID
-		for _, attempt := range h.Attempts {
-			if attempt.CommandID == id {
-				attempt.Code = client.CodeUnavailable
-			}
-		}
-	},
+	CheckReceipts:    func(h *History) { appendAttempt(h, *findWrite(h)).Code = client.CodeTooOld },
+	CheckSingleRun:   func(h *History) { appendAttempt(h, *findWrite(h)).Receipt.LeafIndex++ },
+	CheckNotExecuted: func(h *History) { refuseAttempts(h, findWrite(h).CommandID) },
 	CheckPayouts: func(h *History) {
 		index := slices.IndexFunc(h.Calls, func(call *gatewaystub.Call) bool { return call.Outcome == gatewaystub.OutcomeApplied })
 		h.Calls = append(h.Calls, h.Calls[index])
@@ -63,6 +57,34 @@ var historyEdits = map[string]func(*History){
 	CheckMinority:     func(h *History) { findAttempt(h, func(a *Attempt) bool { return a.IsToMinority }).End += time.Hour },
 	CheckModel:        func(h *History) { findWrite(h).Code = client.CodeIDConflict },
 	CheckRecovery:     func(h *History) { h.Header.IsComplete = false },
+}
+
+var furtherEdits = []struct {
+	name, check string
+	editHistory func(*History)
+}{
+	{"MissingRegisterAfterTheSessionsWrite", CheckSessionReads, func(h *History) {
+		read := appendEmptyRead(h)
+		read.Session, read.Result, read.Rejection = findWrite(h).Session, nil, "unknown_provider"
+	}},
+	{"RetryGetsTheReceiptOfARefusedAttempt", CheckNotExecuted, func(h *History) {
+		retry := *findWrite(h)
+		refuseAttempts(h, retry.CommandID)
+		appendAttempt(h, retry).IsReplayed = true
+	}},
+	{"ProofOfAnotherResult", CheckProofs, func(h *History) {
+		for _, attempt := range h.Attempts {
+			attempt.Result = bytes.Replace(attempt.Result, []byte(`"allowed_cents":`), []byte(`"allowed_cents":1`), 1)
+		}
+	}},
+}
+
+func refuseAttempts(h *History, id client.CommandID) {
+	for _, attempt := range h.Attempts {
+		if attempt.CommandID == id {
+			attempt.Code = client.CodeUnavailable
+		}
+	}
 }
 
 func TestRunPassesAndEachCheckFailsOnADoctoredHistory(t *testing.T) {
@@ -81,13 +103,14 @@ func TestRunPassesAndEachCheckFailsOnADoctoredHistory(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
 	require.NoError(t, history.WriteFile(path))
 
-	t.Run("MissingRegisterAfterTheSessionsWrite", func(t *testing.T) {
-		saved, err := ReadHistory(path)
-		require.NoError(t, err)
-		read := appendEmptyRead(saved)
-		read.Session, read.Result, read.Rejection = findWrite(saved).Session, nil, "unknown_provider"
-		require.Contains(t, Check(saved).GetFailedChecks(), CheckSessionReads)
-	})
+	for _, edit := range furtherEdits {
+		t.Run(edit.name, func(t *testing.T) {
+			saved, err := ReadHistory(path)
+			require.NoError(t, err)
+			edit.editHistory(saved)
+			require.Contains(t, Check(saved).GetFailedChecks(), edit.check)
+		})
+	}
 	for _, result := range report {
 		t.Run(result.Name, func(t *testing.T) {
 			require.Positive(t, result.SubjectCount)

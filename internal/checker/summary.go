@@ -35,6 +35,8 @@ func PrintSummary(output io.Writer, history *History, report Report) {
 		verdict := "passed"
 		if result.ViolationCount > 0 {
 			verdict = fmt.Sprintf("FAILED %d times", result.ViolationCount)
+		} else if result.SubjectCount == 0 {
+			verdict = "not exercised"
 		}
 		fmt.Fprintf(output, "  %-16s %8d %-32s %s\n", result.Name, result.SubjectCount, result.Subject, verdict)
 		for _, message := range result.Messages {
