@@ -14,9 +14,9 @@ type NodeState string
 const (
 	// NodeActive receives replicas.
 	NodeActive NodeState = "active"
-	// NodeDraining gives up its replicas and goes on routing requests.
+	// NodeDraining releases its replicas and goes on routing requests.
 	NodeDraining NodeState = "draining"
-	// NodeLeaving gives up its replicas and then becomes NodeRemoved.
+	// NodeLeaving releases its replicas and then becomes NodeRemoved.
 	NodeLeaving NodeState = "leaving"
 	// NodeRemoved is refused by its peers, for good.
 	NodeRemoved NodeState = "removed"

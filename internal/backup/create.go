@@ -55,9 +55,9 @@ type creation struct {
 	nodes    map[uint32]*wire.NodeDescription
 
 	// mutex guards the fields below.
-	mutex          sync.Mutex
-	leaseBeginners map[uint32]func() error
-	leasedNodes    []uint32
+	mutex            sync.Mutex
+	beginLeaseByNode map[uint32]func() error
+	leasedNodes      []uint32
 	// readyUnixNanos is when the rate limit permits the next read.
 	readyUnixNanos, renewalUnixNanos int64
 }
@@ -74,7 +74,7 @@ type groupExport struct {
 // Create makes one attempt at a backup. After an error it deletes what it has stored, if it can.
 func Create(ctx context.Context, options CreateOptions) (*Manifest, error) {
 	options.PartBytes = cmp.Or(options.PartBytes, defaultPartBytes)
-	c := &creation{CreateOptions: options, nodes: map[uint32]*wire.NodeDescription{}, leaseBeginners: map[uint32]func() error{}}
+	c := &creation{CreateOptions: options, nodes: map[uint32]*wire.NodeDescription{}, beginLeaseByNode: map[uint32]func() error{}}
 	groups, err := c.describeCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -180,7 +180,7 @@ func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Man
 // beginLease contacts each node once, so that one that is down delays only the first group.
 func (c *creation) beginLease(ctx context.Context, node uint32) error {
 	c.mutex.Lock()
-	begin := c.leaseBeginners[node]
+	begin := c.beginLeaseByNode[node]
 	if begin == nil {
 		begin = sync.OnceValue(func() error {
 			_, err := c.sendStep(ctx, node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_BEGIN})
@@ -191,7 +191,7 @@ func (c *creation) beginLease(ctx context.Context, node uint32) error {
 			}
 			return err
 		})
-		c.leaseBeginners[node] = begin
+		c.beginLeaseByNode[node] = begin
 	}
 	c.mutex.Unlock()
 	return begin()

@@ -87,7 +87,7 @@ func refuseAttempts(h *History, id client.CommandID) {
 	}
 }
 
-func TestRunPassesAndEachCheckFailsOnADoctoredHistory(t *testing.T) {
+func TestRunPassesAndEachCheckFailsOnAModifiedHistory(t *testing.T) {
 	executable := filepath.Join(t.TempDir(), "quorate")
 	output, err := exec.Command("go", "build", "-o", executable, "../../cmd/quorate").CombinedOutput()
 	require.NoError(t, err, "%s", output)

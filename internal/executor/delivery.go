@@ -51,13 +51,13 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 	margin := retention / retentionMarginDivisor
 	safePeriod := retention - margin
 	// The real retention may be below the configured one, so any doubt is worth a look-up.
-	isDoubtful := d.mayBeApplied || reconcileSinceUnixNanos != 0 || e.now.elapsed < e.stallTime+stallRecoveryPeriod
+	isOutcomeUnknown := d.mayBeApplied || reconcileSinceUnixNanos != 0 || e.now.elapsed < e.stallTime+stallRecoveryPeriod
 
 	var remaining time.Duration
 	switch {
 	case d.isAuthorized && d.lookupTime.elapsed >= e.stallTime:
 		remaining = e.now.getTimeUntil(d.lookupTime.addDuration(min(safePeriod, 2*requestTimeout+authorizationSlack)))
-	case isDoubtful && gateway.LookupURL != "":
+	case isOutcomeUnknown && gateway.LookupURL != "":
 	case d.createdTime.elapsed > e.now.elapsed+margin/2:
 		// A clock was wrong when the intent was created or loaded, so its age is unknown.
 	default:

@@ -92,7 +92,7 @@ func (r *router) receiveResponse(from group.NodeID, payload []byte) error {
 	return nil
 }
 
-// notifyDisconnect is safe for concurrent use. It gives up the attempts that
+// notifyDisconnect is safe for concurrent use. It aborts the attempts that
 // peer may have received, so that their calls can try again.
 func (r *router) notifyDisconnect(peer group.NodeID) {
 	r.loop.Post(func() {

@@ -6,7 +6,7 @@ package replica
 // Phase 2 proves that the whole quorum was frozen at one moment, when the last
 // report arrived. At that moment every older epoch had lost its Raft quorum for
 // good, so it can commit nothing that the reports do not show. Without phase 2, a
-// replica could report, give up, rejoin the old epoch and acknowledge more entries.
+// replica could report, time out, rejoin the old epoch and acknowledge more entries.
 
 import (
 	"cmp"

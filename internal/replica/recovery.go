@@ -15,7 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
-// freezeTicks is the silence of a proposer after which a frozen replica gives up.
+// freezeTicks is the silence of a proposer after which a frozen replica aborts the cold start.
 const freezeTicks = 10
 
 var (

@@ -93,16 +93,16 @@ func TestReplacedMachinesCannotColdStartWithOneOldDisk(t *testing.T) {
 
 func TestMachineWithEmptyDiskAndOutdatedTargetFindsItsGroup(t *testing.T) {
 	c, _ := returnAfterMove(t)
-	forgetful := c.machines[3]
-	forgetful.target = c.founders
-	forgetful.replaceDisk(nil)
+	wipedMachine := c.machines[3]
+	wipedMachine.target = c.founders
+	wipedMachine.replaceDisk(nil)
 	startMachines(c.machines[3:]...)
 	c.waitUntilHealthy()
 
 	// The leader's heartbeats are all that reaches it now.
-	c.waitUntil("another leader", func() bool { return c.getLeader() != forgetful })
-	forgetful.replaceDisk(nil)
-	forgetful.startProcess()
+	c.waitUntil("another leader", func() bool { return c.getLeader() != wipedMachine })
+	wipedMachine.replaceDisk(nil)
+	wipedMachine.startProcess()
 	c.waitUntilHealthy()
 }
 
