@@ -45,6 +45,9 @@ them, and the second epoch drew the smaller ID. Its peers had logged the lost on
 | Halt | Permanent, although no transaction need be lost. |
 | **A leader that confirms its leadership after hearing of a later epoch forces another cold start** | Chosen. It equals a restart, which is always safe. That seed resumes after 0.26 s. |
 
+My first version relied on the clock to pass the lost ID. In another seed a wrong clock had put it two days ahead, and the
+partition began cold starts without end. The replicas now promise the lost ballot, so one cold start exceeds it.
+
 ## Fuzzing
 
 The new fuzz tests found one fault: a leaf with a zero decision had a second, longer encoding. The parser now refuses it.

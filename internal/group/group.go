@@ -106,8 +106,9 @@ type Replica interface {
 
 // EpochLeaver is a Replica that can give up its vote.
 type EpochLeaver interface {
-	// LeaveEpoch acts like a restart if the replica is a member of epoch. Once a majority has left, a cold start follows.
-	LeaveEpoch(epoch uint64)
+	// LeaveEpoch acts like a restart if the replica is a member of an epoch whose ID is below
+	// lostEpoch. Once a majority has left, a cold start follows, with an ID above it.
+	LeaveEpoch(lostEpoch uint64)
 }
 
 // Service answers the requests of one group.

@@ -23,20 +23,19 @@ func (l *leader) checkLostEpoch(laterEpoch uint64) {
 		if !isConfirmed || l.isStopped() {
 			return
 		}
-		epoch := l.machine.GetEpoch()
 		l.config.Logger.Warn("a peer has logged a lost epoch with a greater ID; beginning another epoch",
-			"partition", l.config.ID, "epoch", epoch, "lost_epoch", laterEpoch)
+			"partition", l.config.ID, "epoch", l.machine.GetEpoch(), "lost_epoch", laterEpoch)
 		for _, node := range l.status.Voters {
 			if node != l.config.NodeID {
-				l.sendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: epoch})
+				l.sendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: laterEpoch})
 			}
 		}
-		l.leaveEpoch(epoch)
+		l.leaveEpoch(laterEpoch)
 	})
 }
 
-func (p *Partition) leaveEpoch(epoch uint64) {
+func (p *Partition) leaveEpoch(lostEpoch uint64) {
 	if leaver, isSupported := p.config.Replica.(group.EpochLeaver); isSupported {
-		leaver.LeaveEpoch(epoch)
+		leaver.LeaveEpoch(lostEpoch)
 	}
 }

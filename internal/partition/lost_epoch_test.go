@@ -10,7 +10,7 @@ import (
 )
 
 // LeaveEpoch implements group.EpochLeaver.
-func (r *testReplica) LeaveEpoch(epoch uint64) { r.leftEpoch = epoch }
+func (r *testReplica) LeaveEpoch(lostEpoch uint64) { r.leftEpoch = lostEpoch }
 
 func TestEpochBelowALostOneIsLeft(t *testing.T) {
 	c := newTestCluster(t, 1, 2, 3)
@@ -25,7 +25,7 @@ func TestEpochBelowALostOneIsLeft(t *testing.T) {
 	c.RunFor(3 * time.Second)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
 	for _, replica := range g.replicas {
-		require.EqualValues(t, 5, replica.leftEpoch)
+		require.EqualValues(t, 9, replica.leftEpoch)
 	}
 
 	g.beginEpoch(10)

@@ -2188,7 +2188,7 @@ type PeerMessage struct {
 	PreloadReply     []byte            `protobuf:"bytes,31,opt,name=preload_reply,json=preloadReply,proto3" json:"preload_reply,omitempty"`
 	SignatureRequest *SignatureRequest `protobuf:"bytes,32,opt,name=signature_request,json=signatureRequest,proto3" json:"signature_request,omitempty"`
 	SignatureReply   *SignatureReply   `protobuf:"bytes,33,opt,name=signature_reply,json=signatureReply,proto3" json:"signature_reply,omitempty"`
-	// The leader asks its followers to leave this epoch.
+	// An epoch that a rollback has discarded. The leader asks its followers to leave any epoch with a smaller ID.
 	EndedEpoch    uint64 `protobuf:"varint,34,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
