@@ -23,7 +23,6 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
 var fixtureName = flag.String("write-format-fixture", "", "name of a new file in testdata/formats, without its extension")
@@ -56,7 +55,7 @@ func (f fixtureCluster) startNode(address string, overrides map[string]any) (*ba
 		fields[name], err = json.Marshal(value)
 		require.NoError(f, err)
 	}
-	require.NoError(f, localcluster.WriteJSONFile(f.getPath("n1.json"), fields))
+	require.NoError(f, config.WriteJSONFile(f.getPath("n1.json"), fields))
 	process := startInBackground(f.T, newCommand(f.T, "node", "--config", f.getPath("n1.json")))
 
 	file, err := client.LoadClusterFile(f.getPath("cluster.json"))
@@ -125,7 +124,7 @@ func writeFormatFixture(t *testing.T, path string) {
 	})
 	process.stopWithSignal(syscall.SIGKILL)
 	require.NoError(t, errors.Join(os.Remove(f.getPath("offset")), os.RemoveAll(f.getPath("n1.json.clock")),
-		localcluster.WriteJSONFile(f.getPath("receipts.json"), receipts), localcluster.WriteJSONFile(f.getPath("roots.json"), roots)))
+		config.WriteJSONFile(f.getPath("receipts.json"), receipts), config.WriteJSONFile(f.getPath("roots.json"), roots)))
 
 	var packed bytes.Buffer
 	compressor, err := zstd.NewWriter(&packed, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithWindowSize(64<<20))
