@@ -56,7 +56,7 @@ func main() { os.Exit(runCommandLine(os.Args[1:])) }
 func runCommandLine(arguments []string) (exitCode int) {
 	ctx, stop := signal.NotifyContext(context.Background(), getStopSignals()...)
 	defer stop()
-	parser := kong.Must(&commandLine{},
+	parser := kong.Must(selectGrammar(arguments),
 		kong.Name("quorate"),
 		kong.Description("Quorate runs Go modules as replicated deterministic state machines."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),

@@ -108,7 +108,7 @@ for (; round < warmUpCount + roundCount; round++) {
   await timeCall(operation, "TypeScript", () => client.getProof(receipt));
   await writeFile(join(cluster.directory, "response"), JSON.stringify({ receipt: await submitClaim() }));
   await timeCall(operation, "CLI", () => cluster.runCLI("audit", "proof", "response"));
-  await timeCall("Process start alone", "CLI", () => runProgram(quorateBinary, ["--help"]));
+  await timeCall("Process start alone", "CLI", () => runProgram(quorateBinary, ["version"]));
 }
 
 function formatPercentiles(samples: number[]): string {
