@@ -1,5 +1,6 @@
 // Tests of the retry rules against scripted nodes on loopback.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -130,4 +131,18 @@ test("a session keeps the greatest index of each partition's four newest epochs"
   session.mergeToken(encodeToken([0, 6, 3], [0, 2, 4], [0, 2, 5]));
   assert.equal(session.getToken(), encodeToken([0, 4, 1], [0, 2, 3], [0, 2, 4], [0, 2, 5], [3, 7, 7]));
   for (const token of ["?", "Ag", "AQ==", encodeToken([0, 2]), encodeToken([0, 2, 128])]) assert.throws(() => new Session(token), /malformed/, token);
+});
+
+test("a random session token is either refused, or merged into a token that parses", () => {
+  for (let seed = 0; seed < 5000; seed++) {
+    const bytes = createHash("sha512").update(String(seed)).digest().subarray(0, seed % 40);
+    const token = Buffer.from([1, ...bytes]).toString("base64url");
+    const session = new Session();
+    try {
+      session.mergeToken(token);
+    } catch (error) {
+      assert.deepEqual([(error as Error).message, session.getToken()], ["session token is malformed", ""]);
+    }
+    assert.equal(new Session(session.getToken()).getToken(), session.getToken(), token);
+  }
 });
