@@ -17,6 +17,9 @@ const (
 	// maxProposalsInFlight bounds the entries that are proposed and not yet
 	// applied. Whatever arrives meanwhile forms the next batch.
 	maxProposalsInFlight = 3
+	// minPipelinedItems must wait for a busy partition to propose an entry while another is in flight. Between
+	// machines, the packets of more small entries cost more time than pipelining saves (journal/scale.md).
+	minPipelinedItems = maxItemsPerEntry / 2
 	// An entry takes up to maxItemsPerEntry internal items and as many requests,
 	// and no more of either once it has maxEntryBytes.
 	maxItemsPerEntry = 128
@@ -32,6 +35,10 @@ type leader struct {
 	// internalItems finish work that has been admitted, so they precede new
 	// requests and are never refused. Their senders' windows bound them.
 	internalItems []*corepb.Item
+	// deferredCount of the internal items wait for an entry that something else causes, until the next tick.
+	deferredCount int
+	// lastRequestTime is the monotonic time of this term's last proposal with a request.
+	lastRequestTime time.Duration
 	// lastStampTime is the monotonic time of this term's last proposal.
 	lastStampTime time.Duration
 	// lastStampUnixNanos is the wall-clock time of the last proposal that emptied the queues.
@@ -93,6 +100,7 @@ func (l *leader) notifyApplied() {
 // runTick reports whether there is work for another tick.
 func (l *leader) runTick() bool {
 	l.shedQueuedRequests()
+	l.deferredCount = 0
 	l.triggerPropose()
 	isSigning := l.tickSigning()
 	return l.tickChannels() || isSigning || len(l.internalItems) > 0
@@ -104,14 +112,32 @@ func (l *leader) addInternalItem(item *corepb.Item) {
 	l.armBusyTick()
 }
 
+// addDeferrableItem adds an item that no client waits for. While requests arrive, it joins their next
+// entry: between machines, the packets of an entry of its own cost more than applying it.
+func (l *leader) addDeferrableItem(item *corepb.Item) {
+	if l.loop.GetElapsed()-l.lastRequestTime < busyTickInterval && l.deferredCount < maxItemsPerEntry {
+		l.deferredCount++
+	}
+	l.addInternalItem(item)
+}
+
 func (l *leader) proposeEntries() {
 	defer l.proposeDueSends()
 	for !l.isStopped() && l.hasProposalSlot() && !l.status.HandingOver {
 		l.shedQueuedRequests()
-		if len(l.internalItems) == 0 && l.admission.isEmpty() || l.waitForSlot() || !l.proposeEntry() {
+		if !l.isEntryDue() || l.waitForSlot() || !l.proposeEntry() {
 			return
 		}
 	}
+}
+
+func (l *leader) isEntryDue() bool {
+	if len(l.internalItems) == l.deferredCount && l.admission.isEmpty() {
+		return false
+	}
+	waitingCount := len(l.internalItems) + len(l.admission.normal.requests) + len(l.admission.batch.requests)
+	isBusy := l.loop.GetElapsed()-l.lastEntryTime < busyTickInterval
+	return len(l.proposals) == l.unconfirmedCount || waitingCount >= minPipelinedItems || !isBusy
 }
 
 // proposeEntry proposes whatever waits, if the clock permits it.
@@ -139,7 +165,7 @@ func (l *leader) proposeEntry() bool {
 		entry.Items = append(entry.Items, item)
 		byteCount += item.SizeVT()
 	}
-	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
+	l.internalItems, l.deferredCount = slices.Delete(l.internalItems, 0, len(entry.Items)), 0
 
 	proposed := &proposal{term: l.term, proposeTime: now}
 	for len(proposed.requests) < maxItemsPerEntry && byteCount < maxEntryBytes {
@@ -147,7 +173,7 @@ func (l *leader) proposeEntry() bool {
 		if r == nil {
 			break
 		}
-		r.inLog = true
+		r.inLog, l.lastRequestTime = true, now
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
 		byteCount += r.byteCount
 	}
