@@ -36,6 +36,10 @@ const (
 	pipelineCapacity = maxProposalsInFlight * maxItemsPerEntry
 	ioBoundLoad      = 0.7
 
+	// A node's partitions together may have pipelineCapacity requests pending, up to a latency of maxBatchingDelay.
+	// Fewer requests make smaller entries, not fewer of them, so a node that is busy with packets would gain nothing.
+	maxBatchingDelay = 150 * time.Millisecond
+
 	minNormalLimit = 16
 	minBatchLimit  = 2
 )
@@ -117,6 +121,8 @@ type concurrencyLimits struct {
 	// minCommitTimes covers the current and the previous baselinePeriod; 0 if it had no commit.
 	minCommitTimes [2]time.Duration
 	baselineStart  time.Duration
+	// nodeShare is the partition's share of its node's load.
+	nodeShare float64
 }
 
 // selectLimit returns nil for an operator's request, which is never limited.
@@ -166,7 +172,8 @@ func (l *concurrencyLimits) updateLimits(now time.Duration) {
 		normalLoad = min(normalLoad, 1) // Refusing batch priority can still remove most of the delay.
 	}
 	l.batch.endPeriod(duration, batchLoad, minBatchLimit)
-	l.normal.endPeriod(duration, normalLoad, minNormalLimit)
+	batchingCount := min(l.nodeShare*pipelineCapacity, float64(l.normal.resultCount)*float64(maxBatchingDelay)/float64(duration))
+	l.normal.endPeriod(duration, normalLoad, max(minNormalLimit, int64(batchingCount)))
 }
 
 func (l *concurrencyLimits) removeLimits() {

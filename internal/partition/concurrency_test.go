@@ -66,6 +66,41 @@ func TestLongCommitTimeAloneBeginsNoLimit(t *testing.T) {
 	require.Zero(t, limits.normal.maxCount.Load())
 }
 
+func TestLimitLeavesANodeItsPipelineCapacity(t *testing.T) {
+	for _, row := range []struct {
+		nodeShare     float64
+		resultCount   int
+		expectedLimit int64
+	}{{1, 300, pipelineCapacity}, {1, 100, 150}, {0.5, 300, pipelineCapacity / 2}, {0.01, 300, 96}} {
+		limits := concurrencyLimits{nodeShare: row.nodeShare}
+		limits.recordCommit(time.Millisecond, 0)
+		for period := range time.Duration(limitPeriodCount) {
+			limits.normal.resultCount, limits.normal.totalLatency = row.resultCount, time.Duration(row.resultCount)*64*time.Millisecond
+			limits.totalLoopDelay = limits.normal.totalLatency / 4
+			limits.updateLimits((period + 1) * limitPeriod)
+		}
+		require.Equal(t, row.expectedLimit, limits.normal.maxCount.Load(), "%+v", row)
+	}
+}
+
+func TestBusyPartitionGathersRequestsWhileAnEntryIsInFlight(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	g := c.groups[0]
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	leader := g.getLeader().leader
+	g.isStalled = true
+	for range 3 {
+		c.start(c.newCommand("add:a/1:a", "a/1"))
+		c.RunFor(time.Millisecond)
+	}
+	require.Len(t, leader.proposals, 1)
+	for range minPipelinedItems {
+		c.start(c.newCommand("add:a/1:a", "a/1"))
+	}
+	c.RunFor(time.Millisecond)
+	require.Len(t, leader.proposals, 2)
+}
+
 func TestBatchPriorityIsLimitedWhenItDelaysOtherRequests(t *testing.T) {
 	var limits concurrencyLimits
 	limits.recordCommit(time.Millisecond, 0)

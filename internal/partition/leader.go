@@ -100,7 +100,7 @@ func (l *leader) notifyApplied() {
 // runTick reports whether there is work for another tick.
 func (l *leader) runTick() bool {
 	l.shedQueuedRequests()
-	l.deferredCount = 0
+	l.deferredCount, l.limits.nodeShare = 0, l.workers.getNodeShare()
 	l.triggerPropose()
 	isSigning := l.tickSigning()
 	return l.tickChannels() || isSigning || len(l.internalItems) > 0

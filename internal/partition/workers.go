@@ -27,11 +27,13 @@ func (w *parallelWorkers) recordItems(itemCount int) {
 	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal
 }
 
+// getNodeShare returns this replica's share of the items that its node has applied lately.
+func (w *parallelWorkers) getNodeShare() float64 { return w.itemCount / max(w.nodeItemCount, 1) }
+
 // GetWorkerCount implements core.Workers.
 func (w *parallelWorkers) GetWorkerCount(commandCount int) int {
 	const roundingMargin = 0.25
-	share := w.itemCount / max(w.nodeItemCount, 1)
-	return min(int(share*float64(w.processorCount)+roundingMargin), commandCount/minCommandsPerWorker, maxWorkerCount)
+	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), commandCount/minCommandsPerWorker, maxWorkerCount)
 }
 
 // RunWorkers implements core.Workers.
