@@ -46,10 +46,12 @@ type Config struct {
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
 	ApplyLoop loop.Loop
-	Network   network.Network
-	Log       *storage.Log
-	State     *storage.State
-	Logger    *slog.Logger
+	// SnapshotLoop reads the snapshots that the replica sends, which would delay commits on RaftLoop.
+	SnapshotLoop loop.Loop
+	Network      network.Network
+	Log          *storage.Log
+	State        *storage.State
+	Logger       *slog.Logger
 	// SnapshotChunkBytes is the size of a snapshot message; 0 selects the default.
 	SnapshotChunkBytes int
 

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
@@ -31,8 +32,14 @@ var stepSendSnapshot = probe.NewStep("replica.send_snapshot")
 type upload struct {
 	id     uint64
 	raftID uint64
-	// snapshot is nil until the apply loop has opened it.
+	// snapshot is nil until the apply loop has opened it. Only readLoop reads and closes it.
 	snapshot *storage.Snapshot
+	readLoop loop.Loop
+	// hasReadEnded belongs to readLoop, and makes it skip the reads that follow the last chunk.
+	hasReadEnded bool
+	// readingCount is the number of chunks that readLoop has yet to return.
+	readingCount int
+	isClosed     bool
 	// configuration is at least as recent as the snapshot.
 	configuration *replicapb.Configuration
 	// window holds the chunks after the first ackedCount.
@@ -60,7 +67,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 	r.finishUpload(m, peer, raft.SnapshotFailure)
 	stepSendSnapshot.Record()
 	l.lastTransferID++
-	u := &upload{id: l.lastTransferID, raftID: to, probeID: 1, isVerified: r.snapshotGate == nil}
+	u := &upload{id: l.lastTransferID, raftID: to, readLoop: r.config.SnapshotLoop, probeID: 1, isVerified: r.snapshotGate == nil}
 	peer.upload, peer.retainedIndex = u, r.applied.Index
 	r.config.ApplyLoop.Post(func() {
 		if !r.applier.isUsable() {
@@ -93,8 +100,9 @@ func (r *Replica) startUpload(m *member, to uint64) {
 }
 
 func (p *peer) closeUpload() {
-	if p.upload != nil && p.upload.snapshot != nil {
-		p.upload.snapshot.Close()
+	if u := p.upload; u != nil && u.snapshot != nil {
+		u.isClosed = true
+		u.readLoop.Post(u.snapshot.Close)
 	}
 	p.upload = nil
 }
@@ -174,22 +182,42 @@ func (r *Replica) advanceUpload(m *member, u *upload, ack *replicapb.SnapshotAck
 			r.sendChunk(u, chunk)
 		}
 	}
-	for !u.hasReadAll && len(u.window) < snapshotWindowChunks {
-		data, isLast, err := u.snapshot.ReadChunk(r.config.SnapshotChunkBytes)
-		if err != nil {
-			r.fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
-			return
-		}
-		chunk := u.newChunk(m.term)
-		chunk.Sequence, chunk.Data, chunk.IsLast = u.ackedCount+uint64(len(u.window))+1, data, isLast
-		if isLast {
-			u.heldChunk, u.hasReadAll = chunk, true
-			break
-		}
-		u.window = append(u.window, chunk)
-		r.sendChunk(u, chunk)
-	}
+	r.readChunks(m, u)
 	r.sendHeldChunk(u)
+}
+
+// readChunks has the snapshot loop read as many chunks as the window has room for.
+func (r *Replica) readChunks(m *member, u *upload) {
+	for !u.hasReadAll && len(u.window)+u.readingCount < snapshotWindowChunks {
+		u.readingCount++
+		u.readLoop.Post(func() {
+			if u.hasReadEnded {
+				return
+			}
+			data, isLast, err := u.snapshot.ReadChunk(r.config.SnapshotChunkBytes)
+			u.hasReadEnded = isLast || err != nil
+			r.post(func() {
+				if err != nil {
+					r.fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
+				} else if !u.isClosed {
+					r.addChunk(m, u, data, isLast)
+				}
+			})
+		})
+	}
+}
+
+func (r *Replica) addChunk(m *member, u *upload, data []byte, isLast bool) {
+	u.readingCount--
+	chunk := u.newChunk(m.term)
+	chunk.Sequence, chunk.Data, chunk.IsLast = u.ackedCount+uint64(len(u.window))+1, data, isLast
+	if isLast {
+		u.heldChunk, u.hasReadAll = chunk, true
+		r.sendHeldChunk(u)
+		return
+	}
+	u.window = append(u.window, chunk)
+	r.sendChunk(u, chunk)
 }
 
 // sendHeldChunk sends the last chunk if the snapshot is verified, or if an operator has forced a recovery.
