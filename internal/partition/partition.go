@@ -102,11 +102,12 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
-	agreement     agreement
-	heldOutputs   []heldOutput
-	heldSnapshots []*heldSnapshot
-	triggerReport func()
-	notary        notary
+	agreement         agreement
+	heldOutputs       []heldOutput
+	heldSnapshots     []*heldSnapshot
+	isScrubTimerArmed bool
+	triggerReport     func()
+	notary            notary
 
 	archiveReadCount int
 	busyTickArmed    bool

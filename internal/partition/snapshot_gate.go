@@ -20,6 +20,10 @@ import (
 // resume. It is counted in ticks, so a pause of this process does not count.
 const witnessTimeout = 10 * time.Second
 
+// idleScrubInterval is the time between two steps of a full scrub while each is applied within
+// it and no command waits for admission. Otherwise the next step waits for the busy tick.
+const idleScrubInterval = 8 * time.Millisecond
+
 var (
 	stepVerifySnapshot = probe.NewStep("partition.verify_snapshot")
 
@@ -52,17 +56,14 @@ func (p *Partition) tickHeldSnapshots() bool {
 	if !p.checkMachine() {
 		return false
 	}
-	needsStep := false
 	p.heldSnapshots = slices.DeleteFunc(p.heldSnapshots, func(held *heldSnapshot) bool {
 		if held.silentTicks++; p.leader != nil && held.confirmedIndex != a.confirmedIndex || a.getDisputedIndex() != 0 {
 			held.silentTicks, held.confirmedIndex = 0, a.confirmedIndex
 		}
-		isScrubbed := pass.FirstIndex > held.index && pass.LastIndex != 0
 		switch {
-		case isScrubbed && pass.LastIndex <= a.confirmedIndex:
+		case held.isCoveredBy(pass) && pass.LastIndex <= a.confirmedIndex:
 			stepVerifySnapshot.Record()
 		case held.silentTicks <= int(witnessTimeout/busyTickInterval):
-			needsStep = needsStep || !isScrubbed
 			return false
 		case p.status.Leader == p.config.NodeID:
 			p.config.Logger.Warn("snapshot is sent without a comparison, because no majority can confirm the state",
@@ -71,10 +72,38 @@ func (p *Partition) tickHeldSnapshots() bool {
 		held.release()
 		return true
 	})
-	// One step is in flight at a time: each step changes the pass.
-	if l := p.leader; needsStep && l != nil && !proto.Equal(pass, l.scrubStepBasis) {
-		l.scrubStepBasis = pass
-		l.addInternalItem(&corepb.Item{Operation: &corepb.Item_FullScrubStep{FullScrubStep: &corepb.FullScrubStep{}}})
-	}
+	p.proposeScrubStep(pass)
 	return len(p.heldSnapshots) > 0
+}
+
+func (h *heldSnapshot) isCoveredBy(pass *corepb.FullScrub) bool {
+	return pass.FirstIndex > h.index && pass.LastIndex != 0
+}
+
+// proposeScrubStep continues pass, or begins the next, if this replica leads and a held snapshot needs it.
+func (p *Partition) proposeScrubStep(pass *corepb.FullScrub) {
+	l := p.leader
+	if l == nil || !slices.ContainsFunc(p.heldSnapshots, func(held *heldSnapshot) bool { return !held.isCoveredBy(pass) }) {
+		return
+	}
+	// One step is in flight at a time: each step changes the pass.
+	if proto.Equal(pass, l.scrubStepBasis) {
+		return
+	}
+	l.scrubStepBasis = pass
+	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_FullScrubStep{FullScrubStep: &corepb.FullScrubStep{}}})
+	if !p.isScrubTimerArmed {
+		p.isScrubTimerArmed = true
+		p.loop.PostAfter(idleScrubInterval, p.runScrubTimer)
+	}
+}
+
+func (p *Partition) runScrubTimer() {
+	p.isScrubTimerArmed = false
+	if p.machine == nil || p.leader == nil || !p.leader.admission.isEmpty() {
+		return
+	}
+	if pass := p.machine.ReadFullScrub(); p.checkMachine() {
+		p.proposeScrubStep(pass)
+	}
 }
