@@ -71,3 +71,9 @@ With the hold removed, the simulator's fixed seeds fail in the fault `divergence
 
 The first injector corrupted the next 64 rows. Detection took one entry, so the rest hit the rebuilt replica, and the
 test counted a second rebuild. It now corrupts one entry.
+
+## A logged query escaped the digest
+
+Simulator seed 102166 at `81de9e7`, one of 3,066, failed P5: a query over two partitions returned a row with a flipped bit. Its
+home was also its decider, so the result was in no channel message, and a query has no leaf. The digest assumed that the root
+covers every answer that is not a replay. It now includes the results of logged queries.

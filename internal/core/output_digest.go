@@ -30,13 +30,14 @@ func (m *Machine) advanceOutputDigest() {
 	m.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
 }
 
-// appendResult appends what the audit root does not cover: a replayed record comes from the store and has no new leaf.
+// appendResult appends what the audit root does not cover: a replayed record comes from
+// the store and has no new leaf, and a query's has no leaf and no tree size.
 func appendResult(input []byte, result *Result) []byte {
 	input = binary.AppendUvarint(append(input, byte(result.Code)), result.PendingAttempt)
 	if result.Conflict {
 		input = append(input, 1)
 	}
-	if record := result.Record; result.Replayed && record != nil {
+	if record := result.Record; record != nil && (result.Replayed || record.Receipt.GetTreeSize() == 0) {
 		receipt := record.Receipt
 		for _, number := range []uint64{xxhash.Sum64(record.Result), receipt.GetEpoch(), receipt.GetLogIndex(), receipt.GetLeafIndex(), receipt.GetTreeSize()} {
 			input = binary.AppendUvarint(input, number)
