@@ -82,3 +82,10 @@ Pebble; on real files a crash loses queued frames and memtables but tears nothin
 bugs each failed the suite: a sync that does nothing, a callback before the sync, compaction past
 the durable state, a stale checkpoint, no cache invalidation on a range deletion, and a scan that
 skips the frozen buffer.
+
+## Two torn writes made one frame
+
+Simulator seed 200603 at `cb378fa` restarted a node twice in a few milliseconds with power loss. The first start dropped a torn
+frame that ended its segment, and removed the prepared successor. A second torn write at the same offset then completed the old
+frame, and the next start reported a missing successor as corruption. No data was lost, but the node would have rebuilt for no
+reason. Opening now zeroes the header after the last valid frame; the same schedule then passes.

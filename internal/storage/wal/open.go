@@ -142,6 +142,9 @@ func (w *WAL) adoptTail(r *replayer, index int) error {
 	if first := w.segments[0]; first.sequence > max(r.last.oldestSequence, 1) {
 		return first.newCorruptionError("its predecessor is missing")
 	}
+	if err := w.eraseTornHeader(w.segments[index]); err != nil {
+		return err
+	}
 	if err := w.removeSegmentsAfter(index); err != nil {
 		return err
 	}
@@ -156,6 +159,15 @@ func (w *WAL) adoptTail(r *replayer, index int) error {
 		return err
 	}
 	return r.last.segment.file.Sync()
+}
+
+// eraseTornHeader zeroes the header after the last frame of tail. Otherwise a second torn
+// write could complete the dropped frame, which may name a successor that has been removed.
+func (w *WAL) eraseTornHeader(tail *segment) error {
+	if _, err := tail.file.WriteAt(zeroBlock[:frameHeaderBytes], int64(w.end-tail.start)); err != nil {
+		return err
+	}
+	return tail.file.Sync()
 }
 
 // removeSegmentsAfter removes prepared segments that no frame reached. There
