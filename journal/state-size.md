@@ -5,7 +5,7 @@
 Nothing had measured a partition of the intended size: 3.1 million members, 1.3 million dedup IDs and 10 million claims.
 `quorate bench --scenario state` loads one through the client API, so that every answer is checked. The machine had two to
 four runnable threads for each core, and loading ran at 3,700 to 6,200 claims a second, so 11 minutes gave 3.3 million
-claims. That state missed every target. The figures are in [docs/storage.md](../docs/storage.md#measurements).
+operations. That state missed every target. The figures are in [docs/storage.md](../docs/storage.md#measurements).
 
 ## Rebuild
 
@@ -42,6 +42,11 @@ loop full, with a median latency of 25 to 60 ms. The present one falls back to 2
 
 Three earlier runs had a p99 of 0.8 to 2.5 s at the start of the rebuild, one of them with the chunks already off the Raft
 loop. Each followed the expiry of a burst of dedup records. The cause was not found.
+
+A repeat on the large state with both changes gave no comparable figure. At a load average of 110 to 140, 3,000 operations a second
+were at the capacity before the wipe (p99 2.8 s). During the rebuild the rate fell as low as 1,150 a second, with a p99 of up to 23 s.
+The snapshot was installed after 120 s, and the run was stopped 90 s later, before the replica had caught up. So on a saturated
+machine the scrub takes capacity that commands need, and a replica that applies no faster than the leader does not catch up.
 
 The scrub still sets the ceiling. A key takes about 50 bytes on disk, so 50 MB/s is a million keys a second, and hashing one
 costs about 0.7 µs on the apply loop of every replica. Reaching the target needs a scrub of a storage snapshot off that loop.
