@@ -32,7 +32,7 @@ Cells are medians; packets are the TCP segments of all nodes at 1,600/s, the tun
 | The first two, with two entries in flight | 132,000 | 11.3, 28.7 ms | 89, 93, 76 ms |
 | All three | 116,000 | 11.8, 26.2 ms | 53, 52, 59 ms |
 
-No change helps alone, and the combination does. `75e7fb5` keeps the first and the third, the third only while a partition is busy,
+No change lowers p99 alone, and the combination does. `75e7fb5` keeps the first and the third, the third only while a partition is busy,
 so that a light load does not pay its 1 ms. I expected `TCP_QUICKACK` to save a quarter of the packets. It saved 3%, and was not committed.
 The committed pair was not measured apart from it, nor on one machine.
 
