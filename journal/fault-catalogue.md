@@ -73,3 +73,9 @@ At commit `e88bf14`, on a shared 32-core VM under other load:
 
 - Seeds 20,000 to 22,437 passed, 27 simulated hours. The run was stopped after 13 minutes, short of its 10,000 seeds.
 - `quorate check --duration 120s --rate 2000 --seed 6` passed with every fault: 269,323 receipts and 243,044 gateway calls.
+
+## Housekeeping proposed a request that had to be refused
+
+Simulator seed 203029 at `455800f` executed a claim on a partition that had not yet compared its channels after a cold start. The
+leader refuses queued requests just before it proposes, but the idle tick proposed its entry for dedup collection by another path,
+and took a request that had arrived in the task before. Every proposal now refuses first.

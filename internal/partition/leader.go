@@ -142,6 +142,7 @@ func (l *leader) isEntryDue() bool {
 
 // proposeEntry proposes whatever waits, if the clock permits it.
 func (l *leader) proposeEntry() bool {
+	l.shedQueuedRequests() // An entry for housekeeping or for due sends takes queued requests too.
 	unixNanos, trusted := l.config.ReadTrustedClock()
 	if !trusted {
 		return false
