@@ -9,9 +9,8 @@ that ledger for two consensus rounds, which caps it at a few hundred transaction
 ## Choice
 
 Linear two-phase commit with the hot entity last: the member's partition locks and ships rows, and the
-provider's runs the handler and commits in one entry, with no lock. It is the only protocol built so
-far. Deterministic timestamp ordering is the rival that still has to be built and compared, so this
-choice rests on reasoning and not on a measured comparison.
+provider's runs the handler and commits in one entry, with no lock. Deterministic timestamp ordering was
+also built, and lost the [comparison](commit-comparison.md).
 
 ## Decisions, and the options rejected
 

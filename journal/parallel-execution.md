@@ -28,6 +28,19 @@ concern the same hot provider.
 Speculation adds CPU time, which a node with evenly loaded partitions does not have to spare. A replica therefore gets
 its share of the node's items times the processors, at most 4 workers, and one for each 8 commands of an entry.
 
+## Gain
+
+`quorate bench --partitions 1 --cross-partition 0 --node-cpus 0-23 --payouts pause --members 30000 --providers 10000 --duration 2s
+--warmup 500ms --start-rate 16000` on an idle 32-core AMD EPYC VM, alternately, three runs each:
+
+| Commit | Claims/s with p99 at most 50 ms | Cores used by five nodes |
+|---|---|---|
+| Serial, `b5e3c35` | 9,402; 12,562; 8,283 | 5.0; 5.2; 4.7 |
+| Parallel, `b71cf21` | 12,596; 11,150; 15,621 | 6.5; 8.1; 7.3 |
+
+The median rose by 34% for 46% more cores. The ranges overlap, so three short runs do not establish the gain. Both commits precede the
+[cheaper guest](guest-cost.md), which leaves less to run in parallel.
+
 ## Checks
 
 `TestParallelExecutionEqualsSerialOrder` replays random logs with 2 to 4 goroutines and compares the root and every stored
