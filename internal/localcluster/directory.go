@@ -210,7 +210,6 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 			}
 		}
 		node.cpus = c.options.NodeCPUs
-		node.shareProcessors(len(configPaths))
 		c.Nodes = append(c.Nodes, node)
 		nodeConfigs = append(nodeConfigs, nodeConfig)
 	}

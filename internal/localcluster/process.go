@@ -1,14 +1,12 @@
 package localcluster
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -29,8 +27,6 @@ type Process struct {
 	LogPath string
 	// cpus, if not empty, are the only CPUs on which the process runs.
 	cpus []int
-	// environment holds variables that apply unless this process has them itself.
-	environment []string
 	// onUnexpectedExit is called when the process ends other than by Kill or Stop.
 	onUnexpectedExit func(error)
 
@@ -76,7 +72,6 @@ func (p *Process) Start() error {
 	defer logFile.Close()
 	command := exec.Command(p.Command[0], p.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, getChildAttributes()
-	command.Env = slices.Concat(p.environment, os.Environ())
 	instance, started := &processInstance{exited: make(chan struct{})}, make(chan error)
 	go p.runInstance(command, instance, started)
 	if err := <-started; err != nil {
@@ -207,11 +202,4 @@ func (p *Process) ReadLogTail() string {
 		return err.Error()
 	}
 	return strings.TrimSpace(string(tail))
-}
-
-// shareProcessors limits the Go scheduler of p to twice its share of the CPUs, which
-// processCount processes use together. With more, idle threads spin on the others' CPUs.
-func (p *Process) shareProcessors(processCount int) {
-	cpuCount := cmp.Or(len(p.cpus), runtime.GOMAXPROCS(0))
-	p.environment = []string{fmt.Sprintf("GOMAXPROCS=%d", max(min(2*cpuCount/processCount, cpuCount), 2))}
 }
