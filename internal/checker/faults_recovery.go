@@ -17,9 +17,12 @@ import (
 
 const interruptionCount = 3
 
-// waitForStep waits until the count of step on node exceeds that of baseStep, which may be empty, by minCount.
-func (i *injection) waitForStep(ctx context.Context, node *localcluster.Node, step, baseStep string, minCount int) error {
+// waitForStep waits until the count of step on one of nodes exceeds that of baseStep, which may be empty, by minCount.
+func (i *injection) waitForStep(ctx context.Context, nodes []*localcluster.Node, step, baseStep string, minCount int) error {
+	pollCount := 0
 	return retryUntilRecovered(ctx, func() error {
+		node := nodes[pollCount%len(nodes)]
+		pollCount++
 		counts, err := i.cluster.ReadStepCounts(ctx, node)
 		if expectedCount := counts[baseStep] + minCount; err == nil && counts[step] < expectedCount {
 			err = fmt.Errorf("%s has reached the step %s %d times, expected at least %d", node.Name, step, counts[step], expectedCount)
@@ -47,7 +50,7 @@ func (i *injection) interruptSnapshots(ctx context.Context) error {
 		if err := errors.Join(wiped[0].WipeData(), wiped[0].Start()); err != nil {
 			return err
 		}
-		if err := i.waitForStep(ctx, wiped[0], "replica.begin_download", "replica.install_snapshot", 1); err != nil {
+		if err := i.waitForStep(ctx, wiped, "replica.begin_download", "replica.install_snapshot", 1); err != nil {
 			return err
 		}
 		if err := interrupt(); err != nil {
@@ -69,7 +72,7 @@ func (i *injection) rollBackState(ctx context.Context) error {
 	if err := i.copyData(ctx, nodes); err != nil {
 		return err
 	}
-	if err := i.waitForStep(ctx, nodes[0], "storage.remove_segment", "", logSegmentCount); err != nil {
+	if err := i.waitForStep(ctx, nodes, "storage.remove_segment", "", logSegmentCount); err != nil {
 		return err
 	}
 	return i.restartNodes(ctx, nodes, nodes, func(node *localcluster.Node) error {
@@ -83,7 +86,8 @@ func (i *injection) restartDuringRecovery(ctx context.Context, first []*localclu
 	if err := errors.Join(setDiskFault(first, faultdisk.FaultSlow), i.restartNodes(ctx, first, nil, nil)); err != nil {
 		return err
 	}
-	if err := i.waitForStep(ctx, first[0], step, "", 1); err != nil {
+	// A node that starts late misses the cold start of the other four, and rejoins.
+	if err := i.waitForStep(ctx, first, step, "", 1); err != nil {
 		return err
 	}
 	for range interruptionCount {
