@@ -35,3 +35,76 @@ them logged a checksum mismatch on that node; `TestAbandonedEngineDoesNotAffectI
 
 After that fix, at `53b6cc9`, seeds 11 and 12 each ran for 60 s at an offered 5,000/s, side by side on 32 cores. Both passed all
 twelve checks, with 35 and 37 faults and 251,791 and 262,961 acknowledged commands.
+
+## Independent check at `ad6ed38`
+
+A model that wrote none of the product read the checker against P1 to P7 and the docs, and then recorded new histories.
+No run gave a wrong answer. One run failed because of the checker, and one was stopped.
+
+### Gaps in the checker, closed in `ab1e9b9`
+
+| Gap | Now |
+|---|---|
+| `proofs` accepted a leaf with the command's ID, whatever request and result it bound. | It confirms both against the history; for a rejection, only the request. |
+| `not-executed` saw only commands that were never retried. A refused attempt could run, and its retry return that receipt. | A leaf must lie outside every tree that was acknowledged before the first attempt without a refusal began. |
+| A check without subjects was printed as `passed`. | It is printed as `not exercised`. |
+
+### Plain HTTP against `quorate dev`
+
+Before the freeze, a Python client tried each route, each error code except `overloaded`, the rules of `claims`
+and the stub's settings. It restarted nodes from `command` with a current, an old and a deleted directory, and then put old copies
+back on all five. The lost commands then got `too_old` and their token `session_lost`, and resubmitted claims were paid once. Its own
+RFC 6962 and Ed25519 code verified the proofs up to the trust root, and `audit verify` refused eight edited ones.
+
+### Every fault
+
+`quorate check --rate R --duration 120s --seed S`, each on its own 8-core AMD EPYC VM. On such a VM, one `quorate bench` run
+reached 6,000/s with p99 at most 50 ms. Seed 72109 also had `--dedup-retention 8s`.
+
+| Seed | Rate | Load | Faults | Acknowledged | Refused commands | Strong reads | Session reads | Gateway calls | Proofs | Result |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 72106 | 2,000/s | 162 s | 56 | 228,118 | 29,968 | 55,031 | 41,230 | 202,656 | 776 | All 14 checks passed |
+| 72107 | 3,000/s | Over 235 s | 47 | 457,716 | 147,211 | 64,133 | 38,452 | 416,237 | 776 | All 14 passed |
+| 72109 | 2,000/s | 191 s | 54 | 257,181 | 57,029 | 56,622 | 32,610 | 230,851 | 776 | All 14 passed |
+| 72108 | 4,000/s | 459 s | 47 | 939,376 | 402,349 | 147,789 | 90,757 | 621,695 | 0 | `recovery` failed |
+
+In seed 72108, `restart-cold-start` waited for `n1` to freeze. On its slow disk `n1` took 7 s to start, the other four completed the
+cold start a second earlier, and `n1` had none to join. That is the protocol, so the fault now waits for any restarted node. The run
+had ended without its final reads: `atomicity`, `proofs`, `sends`, `restore` and the model were not checked, and the other checks passed.
+With the change, that seed and rate passed 70 s of only the two restart faults (132,583 commands), which does not show that `n1` was late
+again. The whole run was not repeated.
+
+Seed 4102 at `455800f`, at 10,000/s on 32 cores with a load average above 100, was stopped after 604 s without a verdict. A restarted
+node needed up to 88 s to catch up there, and up to about 50 s in seed 72108. Both builds limited a local node to four processors.
+
+### Five machines
+
+Five 4-core VMs with TLS and an S3 archive, and `quorate check --cluster --rate 10000 --duration 225s --seed 72110` on a sixth. The ten faults:
+three power losses of one node (one with a deleted directory), two of all nodes (one during a partition), two partitions of two against
+three, one into three sides, a one-way cut and a pause. These power losses drop the kernel's unsynced writes, those of the state too.
+
+| Promise | Evidence; all passed |
+|---|---|
+| P1 | 1,330,357 acknowledged commands, and the final state against the model |
+| P2 | 1,356,031 repeated receipts; 480,574 refused commands |
+| P3 | 1,190,828 gateway calls |
+| P4 | 15,762 claims read on both halves |
+| P5 | 62,485 strong and 34,968 session reads |
+| P6 | 776 proofs and 5,084 roots. `audit replay` reproduced all 2,853,108 archived leaves, and 574,594 of seed 72109. |
+| P7 | A separate script selected the attempts at minority nodes by the times of the three two-way partitions. None of 88,952 writes got a receipt, and none of 10,176 strong reads a result. In the first 2 s, 4,905 writes got `outcome_unknown`, within 1.21 s, and 24 met the client's 300 ms timeout. Later, all were refused within 60 ms. |
+
+The cluster's capacity was not measured. It acknowledged about 5,900 commands a second, outages included, and refused 5.3 million
+attempts as `overloaded`, so the offered rate was probably above it.
+
+### Two changed benchmark scenarios
+
+- `outage` delays a fault only while two of five nodes are down, and prints its count of kills. Its checks of payouts are unchanged. Its drain
+  rate no longer includes a cold start, after which each payout costs two calls.
+- `dedup` repeats a probe only after a retryable error. Another receipt, or `too_old` within the retention, still fails it. It prints
+  the count of `too_old` answers but does not require one.
+
+### Not checked
+
+The limits in [docs/guarantees.md](../docs/guarantees.md) apply. This check also left out the speed of refusals under overload, a rollback of a majority
+under load, clock steps and restores on separate machines, the TypeScript client, and the performance figures. Most node faults ran once
+for each seed.
