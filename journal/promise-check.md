@@ -64,7 +64,7 @@ reached 6,000/s with p99 at most 50 ms. Seed 72109 also had `--dedup-retention 8
 | Seed | Rate | Load | Faults | Acknowledged | Refused commands | Strong reads | Session reads | Gateway calls | Proofs | Result |
 |---|---|---|---|---|---|---|---|---|---|---|
 | 72106 | 2,000/s | 162 s | 56 | 228,118 | 29,968 | 55,031 | 41,230 | 202,656 | 776 | All 14 checks passed |
-| 72107 | 3,000/s | Over 235 s | 47 | 457,716 | 147,211 | 64,133 | 38,452 | 416,237 | 776 | All 14 passed |
+| 72107 | 3,000/s | 239 s | 47 | 457,716 | 147,211 | 64,133 | 38,452 | 416,237 | 776 | All 14 passed |
 | 72109 | 2,000/s | 191 s | 54 | 257,181 | 57,029 | 56,622 | 32,610 | 230,851 | 776 | All 14 passed |
 | 72108 | 4,000/s | 459 s | 47 | 939,376 | 402,349 | 147,789 | 90,757 | 621,695 | 0 | `recovery` failed |
 
@@ -74,8 +74,8 @@ had ended without its final reads: `atomicity`, `proofs`, `sends`, `restore` and
 With the change, that seed and rate passed 70 s of only the two restart faults (132,583 commands), which does not show that `n1` was late
 again. The whole run was not repeated.
 
-Seed 4102 at `455800f`, at 10,000/s on 32 cores with a load average above 100, was stopped after 604 s without a verdict. A restarted
-node needed up to 88 s to catch up there, and up to about 50 s in seed 72108. Both builds limited a local node to four processors.
+Seed 4102 at `455800f`, at 10,000/s on 32 cores with a load average above 100, was stopped after 604 s without a verdict. One fault
+with its recovery took up to 80 s there, and the last was unfinished after 88 s. In seed 72108 they took up to 52 s.
 
 ### Five machines
 
