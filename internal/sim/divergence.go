@@ -91,13 +91,14 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	return true
 }
 
-// waitForDetection waits until m has found its divergence or lost its replica to a move.
+// waitForDetection waits until m has found its divergence lost its replica to a move, or
+// had its corrupt state replaced by a snapshot.
 // If the replicas that need no snapshot hold no agreeing majority, it acts as the operator of docs/divergence.md.
 func (s *simulation) waitForDetection(m *machine, previousCount uint64) {
 	partition, operatorTime := s.getDivergingPartition(), s.GetElapsed()+forcedRecoveryDelay
 	isDetected := func() bool {
 		report, isHosted := m.findReplica(partition)
-		return !isHosted || report.Divergence.Count > previousCount
+		return !isHosted || report.Divergence.Count > previousCount || m.faultStores[partition].IsCorruptionDiscarded()
 	}
 	s.waitUntil("the detection of a diverged replica", func() bool {
 		return isDetected() || s.GetElapsed() > operatorTime && s.isDivergenceUndecided(m)
