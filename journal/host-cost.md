@@ -40,6 +40,9 @@ of the processors as `GOMAXPROCS` (one pair of overloaded runs: 547 against 476 
 
 ## What failed
 
+- **That share of the processors** lengthened the tail, presumably because a compaction, a flush and the collector can hold three of four.
+  At 24,000/s for 14 s (`ad6ed38`, alternately), p99 was 91, 79 and 86 ms with 4, and 65, 52 and 47 ms with 12, for the same CPU. Reverted.
+  One pair of overloaded runs had been too little evidence.
 - **Transparent huge pages** for every anonymous mapping: 636 against 633 µs. Removed.
 - **512 requests in an entry** gained nothing, and showed that the concurrency limit collapsed when the commit time itself
   was long ([overload](overload.md)).
@@ -59,3 +62,10 @@ skips the read cache if the filter excludes its key, because such a key cannot b
 the load stayed cached as absent after its first write. The unit tests and the simulator's fixed seeds passed. Twenty minutes
 later, replicas on separate machines diverged after a power loss; output confirmation kept it from the receipts there, but a
 majority that restarted together could have agreed on the wrong answer. `83b43ac` fixed it, and `quorate check` now fails on any divergence.
+
+## What remains
+
+At 64 partitions and 8,000/s, p99 is 81 ms against the baseline's 32 ms. Nearly every command has an entry of its own there, and
+output confirmation has added a round of messages to each entry; that cause is a guess. The pacer's slot follows the rate of items,
+and should probably follow that of entries. At 8 partitions, periodic stalls fail trials at 18,000/s although 36,000/s is sustained. All
+replicas of a partition flush at the same entry, and all nodes compact together; staggering them has not been tried.
