@@ -78,12 +78,17 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	if before.Status.Leading {
 		s.counts[counterDivergedLeader]++
 	}
+	hadDiverged := m.hasDiverged
 	s.nemesis.divergedMachine, m.hasDiverged = m, true
 	m.faultStores[partition].CorruptNextRows()
 	if s.drawChance(0.5) {
 		drawElement(s, s.pauseNode, s.splitNetwork, s.cutOneDirection, s.cutRandomLinks, s.slowDownDisk, s.stallApplyLoop)(s.drawTarget())
 	}
 	s.waitForDetection(m, before.Divergence.Count)
+	if after, isHosted := m.findReplica(partition); isHosted && after.Divergence.Count == before.Divergence.Count &&
+		m.faultStores[partition].IsCorruptionDiscarded() {
+		m.hasDiverged = hadDiverged // The snapshot must have left nothing to detect.
+	}
 	s.waitUntil("the rebuild of a diverged replica", s.areAllReady)
 	s.runFor(clientTimeout)
 	s.verifyNoDivergence()

@@ -3,6 +3,8 @@ package faultstore
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/kv"
@@ -20,9 +22,9 @@ type Store struct {
 	kv.Store
 	isArmed       atomic.Bool
 	hasChangedRow bool
-	// changedKey and changedValue are a corrupt row, until it is next written.
-	changedKey, changedValue []byte
-	isDiscarded              atomic.Bool
+	// corruptRows holds the corrupt rows that have not been written since.
+	corruptRows map[string][]byte
+	isDiscarded atomic.Bool
 }
 
 // CorruptNextRows changes the rows of the next entry that writes any. It is safe for concurrent use.
@@ -31,23 +33,23 @@ func (s *Store) CorruptNextRows() {
 	s.isArmed.Store(true)
 }
 
-// IsCorruptionDiscarded reports whether a corrupt row has changed other than by a write,
-// as it does when a snapshot replaces the state. It is safe for concurrent use.
+// IsCorruptionDiscarded reports whether every corrupt row has changed other than by a write,
+// as they do when a snapshot replaces the state. It is safe for concurrent use.
 func (s *Store) IsCorruptionDiscarded() bool { return s.isDiscarded.Load() }
 
 // Set implements kv.Store.
 func (s *Store) Set(key, value []byte) {
 	// This bit changes a number or a character, and leaves the encoding valid.
 	const flippedBit = 2
-	if bytes.Equal(key, s.changedKey) {
-		s.isDiscarded.Store(!s.isArmed.Load() && !bytes.Equal(s.Get(key), s.changedValue))
-		s.changedKey = nil
-	}
+	s.forgetCorruptRow(key)
 	switch {
 	case s.isArmed.Load() && key[0] == rowPrefix && len(value) > 1:
-		value, s.hasChangedRow = bytes.Clone(value), true
+		value = bytes.Clone(value)
 		value[len(value)-1] ^= flippedBit
-		s.changedKey, s.changedValue = bytes.Clone(key), value
+		if !s.hasChangedRow {
+			s.corruptRows = map[string][]byte{}
+		}
+		s.corruptRows[string(key)], s.hasChangedRow = value, true
 	case s.hasChangedRow && key[0] == metadataKey:
 		s.isArmed.Store(false)
 		s.hasChangedRow = false
@@ -57,8 +59,19 @@ func (s *Store) Set(key, value []byte) {
 
 // Delete implements kv.Store.
 func (s *Store) Delete(key []byte) {
-	if bytes.Equal(key, s.changedKey) {
-		s.changedKey = nil
-	}
+	s.forgetCorruptRow(key)
 	s.Store.Delete(key)
+}
+
+// forgetCorruptRow precedes each write. A write over a row that is still corrupt may have spread the corruption.
+func (s *Store) forgetCorruptRow(key []byte) {
+	if s.corruptRows[string(key)] == nil || s.isArmed.Load() {
+		return
+	}
+	isDiscarded := true
+	for _, corruptKey := range slices.Sorted(maps.Keys(s.corruptRows)) {
+		isDiscarded = isDiscarded && !bytes.Equal(s.Get([]byte(corruptKey)), s.corruptRows[corruptKey])
+	}
+	s.isDiscarded.Store(isDiscarded)
+	s.corruptRows = nil
 }
