@@ -57,4 +57,4 @@ The new fuzz tests found one fault: a leaf with a zero decision had a second, lo
 | Change | Verdict |
 |---|---|
 | `restart-cold-start` waits for any restarted node to freeze, not for the first (`0f30b40`) | As strict: the interruptions still begin only once a cold start has frozen a replica. |
-| The simulator stops waiting for a divergence that a snapshot has discarded (`0e128a6`) | Seeds 204402 and 206477 at `ad6ed38` waited for a detection after a snapshot had replaced the corrupt rows. An independent review found the first replacement weaker, since it watched one row. It now requires that every corrupt row is gone, and a later divergence of that machine fails the run. That second version has not been reviewed. |
+| The simulator stops waiting for a divergence that a snapshot has discarded (`0e128a6`) | Seeds 204402 and 206477 at `ad6ed38` waited for a detection after a snapshot had replaced the corrupt rows. An independent review found the first replacement weaker, since it watched one row. It now requires that every corrupt row is gone, and a later divergence of that machine fails the run. A second review found a narrower gap, which is open: after a discard, a faulty installation that kept rows derived from the corrupt ones would be caught only by the scrub or a query. Comparing all rows with a healthy replica would close it. |
