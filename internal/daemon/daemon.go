@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"time"
 
@@ -25,9 +24,6 @@ const (
 	// A disk that is corrupt more than maxQuarantineCount times in quarantineWindow needs an operator.
 	maxQuarantineCount = 3
 	quarantineWindow   = time.Hour
-	// heapBallastBytes is never touched, so it occupies no memory itself. It lets that much
-	// more garbage accumulate between collections, which a small live heap would run constantly.
-	heapBallastBytes = 128 << 20
 )
 
 // Options configures Run.
@@ -52,7 +48,7 @@ func Run(ctx context.Context, options Options) error {
 	}
 	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		defer runtime.KeepAlive(make([]byte, heapBallastBytes))
+		defer startGarbageLimiter()()
 	}
 	certificates, err := loadCertificates(nodeConfig)
 	if err != nil {

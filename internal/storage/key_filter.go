@@ -5,103 +5,104 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nivara-health/quorate/internal/prefetch"
 )
 
-const (
-	filterBlockBytes = 64
-	// keysPerFilterBlock gives 16 bits per key, and about 0.1% false positives per layer.
-	keysPerFilterBlock = 32
-	filterGrowthFactor = 4
-)
+// keysPerFilterBlock gives a full filter 12.8 bits per key, and about 0.3% false positives.
+const keysPerFilterBlock = 40
 
 func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
-// filterBudget is shared by the filters of a node.
-type filterBudget struct {
-	minLayerBytes int
-	limitBytes    int64
-	usedBytes     atomic.Int64
-}
-
 // filterBlock is one cache line, in which a key sets one bit of each word.
-type filterBlock [filterBlockBytes / 8]uint64
+type filterBlock [cacheLineBytes / 8]uint64
 
-// keyFilter is a Bloom filter over all the keys of a state, except ledger
-// keys. Half of a command's reads look for a key that is new, and the filter
-// answers those without a search of each level of the engine.
-//
-// It grows by adding layers. Once the budget is spent its last layer fills
-// up, which only sends more reads to the engine.
-type keyFilter struct {
-	budget *filterBudget
-	layers [][]filterBlock
-	// freeCount is the number of keys that the last layer can still take.
-	freeCount int
-	// loader is set while the filter lacks the stored keys, and so excludes none.
-	loader *filterLoader
-}
+// bloomFilter is a set of key hashes. One without blocks contains every hash.
+type bloomFilter []filterBlock
 
-func getFilterBlock(layer []filterBlock, hash uint64) *filterBlock {
-	index, _ := bits.Mul64(hash, uint64(len(layer)))
-	return &layer[index]
+func (f bloomFilter) getBlock(hash uint64) *filterBlock {
+	index, _ := bits.Mul64(hash, uint64(len(f)))
+	return &f[index]
 }
 
 // getBitSelectors returns 6 bits for each word of a block, independent of the block's index.
 func getBitSelectors(hash uint64) uint64 { return (hash * 0x9E3779B97F4A7C15) >> 16 }
 
-func (f *keyFilter) mayContain(hash uint64) bool {
-	selectors := getBitSelectors(hash)
-	// No branch depends on a block, so the cache misses of all layers overlap.
-	var found uint64
-	for _, layer := range f.layers {
-		b := getFilterBlock(layer, hash)
-		found |= (b[0] >> (selectors & 63)) & (b[1] >> (selectors >> 6 & 63)) &
-			(b[2] >> (selectors >> 12 & 63)) & (b[3] >> (selectors >> 18 & 63)) &
-			(b[4] >> (selectors >> 24 & 63)) & (b[5] >> (selectors >> 30 & 63)) &
-			(b[6] >> (selectors >> 36 & 63)) & (b[7] >> (selectors >> 42 & 63))
-	}
-	return found&1 != 0 || f.loader != nil
-}
-
-func (f *keyFilter) addKey(key []byte) {
-	if !isLedgerKey(key) {
-		f.addHash(hashKey(key))
+func (f bloomFilter) prefetchBlock(hash uint64) {
+	if len(f) > 0 {
+		prefetch.LoadLine(f.getBlock(hash))
 	}
 }
 
-func (f *keyFilter) addHash(hash uint64) {
-	if f.freeCount == 0 {
-		f.addLayer()
+func (f bloomFilter) mayContain(hash uint64) bool {
+	if len(f) == 0 {
+		return true
 	}
-	f.freeCount--
-	block, selectors := getFilterBlock(f.layers[len(f.layers)-1], hash), getBitSelectors(hash)
-	for word := range block {
-		block[word] |= 1 << (selectors & 63)
+	found, selectors := uint64(1), getBitSelectors(hash)
+	for _, word := range f.getBlock(hash) {
+		found &= word >> (selectors & 63)
+		selectors >>= 6
+	}
+	return found != 0
+}
+
+// addHash reports whether the filter excluded hash before.
+func (f bloomFilter) addHash(hash uint64) (isNew bool) {
+	if f.mayContain(hash) {
+		return false
+	}
+	block, selectors := f.getBlock(hash), getBitSelectors(hash)
+	for index := range block {
+		block[index] |= 1 << (selectors & 63)
+		selectors >>= 6
+	}
+	return true
+}
+
+func (f bloomFilter) addHashAtomically(hash uint64) {
+	block, selectors := f.getBlock(hash), getBitSelectors(hash)
+	for index := range block {
+		atomic.OrUint64(&block[index], 1<<(selectors&63))
 		selectors >>= 6
 	}
 }
 
-func (f *keyFilter) addLayer() {
-	blockCount := max(f.budget.minLayerBytes/filterBlockBytes, 1)
-	if len(f.layers) > 0 {
-		lastCount := len(f.layers[len(f.layers)-1])
-		blockCount = lastCount * filterGrowthFactor
-		if f.budget.usedBytes.Load()+int64(blockCount*filterBlockBytes) > f.budget.limitBytes {
-			f.freeCount = lastCount // Check the budget again later.
-			return
-		}
-	}
-	f.budget.usedBytes.Add(int64(blockCount * filterBlockBytes))
-	f.layers = append(f.layers, make([]filterBlock, blockCount))
-	f.freeCount = blockCount * keysPerFilterBlock
+// keyFilter contains every key that has a value in a state, except ledger
+// keys. Half of a command's reads look for a key that is new, and the filter
+// answers those without a search of each level of the engine.
+//
+// A Bloom filter can neither grow nor delete. So a full one is replaced by one
+// that is loaded from the engine, and its size follows the number of live keys.
+type keyFilter struct {
+	// current has no blocks until the first load has finished.
+	current bloomFilter
+	// keyCount includes deleted keys, and false positives: a saturated filter
+	// recognizes no key as new. At maxKeyCount the filter is full.
+	keyCount, maxKeyCount int
+	// loadedKeyCount is the number of keys that the last load found.
+	loadedKeyCount int
+	// loader is nil unless a replacement is being loaded.
+	loader *filterLoader
+	// chargedBytes is this filter's part of Store.filterBytes.
+	chargedBytes int
 }
 
-func (f *keyFilter) releaseLayers() {
-	if f.loader != nil && f.loader.isSettled.Swap(true) {
-		f.adoptLoadedKeys()
+func (f *keyFilter) prefetchBlocks(hash uint64) {
+	f.current.prefetchBlock(hash)
+	if f.loader != nil {
+		f.loader.filter.prefetchBlock(hash)
 	}
-	for _, layer := range f.layers {
-		f.budget.usedBytes.Add(-int64(len(layer) * filterBlockBytes))
-	}
-	f.layers, f.freeCount, f.loader = nil, 0, nil
 }
+
+// addHash reports whether the filter excluded hash before.
+func (f *keyFilter) addHash(hash uint64) (isNew bool) {
+	if f.loader != nil {
+		f.loader.filter.addHashAtomically(hash)
+	}
+	if isNew = f.current.addHash(hash); isNew {
+		f.keyCount++
+	}
+	return isNew
+}
+
+func (f *keyFilter) needsLoad() bool { return f.loader == nil && f.keyCount >= f.maxKeyCount }

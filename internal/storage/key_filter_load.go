@@ -3,63 +3,143 @@ package storage
 import (
 	"bytes"
 	"sync/atomic"
+	"time"
 
+	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
-var stepLoadFilterInBackground = probe.NewStep("storage.load_filter_in_background")
+const (
+	// A new filter has room for smallFilterGrowth times its keys if that takes at most
+	// 1/smallFilterDivisor of the node's budget, and for at least minFilterGrowth times.
+	smallFilterGrowth  = 8
+	smallFilterDivisor = 16
+	minFilterGrowth    = 2
+	// filterLoadPause separates the steps of a load while the previous filter still serves.
+	filterLoadPause = 20 * time.Millisecond
+)
 
-// filterLoader reads the keys that a state had when the Store was opened, so that
-// opening need not. The state's own filter takes the keys that are written meanwhile.
+var (
+	stepLoadFilterInBackground = probe.NewStep("storage.load_filter_in_background")
+	stepReplaceFullFilter      = probe.NewStep("storage.replace_full_filter")
+)
+
+// filterLoader adds the engine's keys to a new filter, in steps on the loop that
+// writes state. The apply loop adds every key that it sets meanwhile.
 type filterLoader struct {
-	store        *Store
-	nextKey, end []byte
-	filter       keyFilter
-	// isSettled is set by the loader when it has finished, or by the state when it drops its
-	// filter. The side that finds it already set owns filter.
-	isSettled atomic.Bool
+	store  *Store
+	filter bloomFilter
+	pause  time.Duration
+	// remaining holds the ranges of engine keys that were not read yet.
+	remaining []keyRange
+	hashes    []uint64
+	// The apply loop may read keyCount once isComplete is set.
+	keyCount               int
+	isComplete, isCanceled atomic.Bool
 }
 
-// loadFilter reads a small state at once, and the rest of a large one on the loop that writes state.
-func (s *State) loadFilter() error {
-	loader := &filterLoader{store: s.store, nextKey: s.prefix.encodeKey(nil, nil), end: s.prefix.getEnd(), filter: keyFilter{budget: s.filter.budget}}
-	s.filter.loader = loader
-	if err := loader.loadKeys(); err != nil {
-		return err
+// resetFilter replaces the filter of a state that has no buffered rows. It
+// reads a small state at once, and the rest of a large one in the background.
+func (s *State) resetFilter() error {
+	if s.filter.loader != nil {
+		s.filter.loader.isCanceled.Store(true)
 	}
-	s.filter.adoptLoadedKeys()
-	return nil
-}
-
-func (l *filterLoader) loadKeys() error {
-	rowCount, isComplete := 0, true
-	err := l.store.engine.Scan(l.nextKey, l.end, func(key, _ []byte) bool {
-		if rowCount++; rowCount > l.store.limits.FilterLoadRows {
-			l.nextKey, isComplete = bytes.Clone(key), false
-			return false
-		}
-		l.filter.addKey(key[statePrefixBytes:])
-		return true
-	})
-	switch {
-	case err != nil:
-	case !isComplete && !l.isSettled.Load():
-		stepLoadFilterInBackground.Record()
-		l.store.commitLoop.Post(func() { _ = l.store.recordFault(l.loadKeys()) })
-	case l.isSettled.Swap(true):
-		l.filter.releaseLayers()
+	s.filter = keyFilter{chargedBytes: s.filter.chargedBytes}
+	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
+	if err == nil {
+		err = s.beginFilterLoad(keyCount, 0).loadKeys()
+		s.adoptLoadedFilter()
 	}
 	return err
 }
 
-// adoptLoadedKeys completes the filter if its loader has finished.
-func (f *keyFilter) adoptLoadedKeys() {
-	if f.loader == nil || !f.loader.isSettled.Load() {
+// replaceFullFilter must directly follow freezeDirty: the loader then finds every earlier key in the engine.
+func (s *State) replaceFullFilter() {
+	stepReplaceFullFilter.Record()
+	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
+	if s.store.recordFault(err) != nil {
 		return
 	}
-	// The loaded layers are the larger ones, so they come last and take the new keys.
-	if loaded := &f.loader.filter; len(loaded.layers) > 0 {
-		f.layers, f.freeCount = append(f.layers, loaded.layers...), loaded.freeCount
+	loader := s.beginFilterLoad(max(min(keyCount+s.frozen.rowCount, s.filter.keyCount), s.filter.loadedKeyCount), filterLoadPause)
+	s.store.commitLoop.PostAfter(loader.pause, func() {
+		s.commitFrozen()
+		loader.continueLoad()
+	})
+}
+
+// allocateFilter returns an empty filter for keyCount keys and their growth, and charges it in place of the
+// state's previous one. Past the node's budget a filter is too small, which only sends more reads to the engine.
+func (s *State) allocateFilter(keyCount int) bloomFilter {
+	limits := &s.store.limits
+	size := keyCount * cacheLineBytes / keysPerFilterBlock
+	size = max(minFilterGrowth*size, min(smallFilterGrowth*size, limits.FilterBytes/smallFilterDivisor))
+	for {
+		usedBytes := s.store.filterBytes.Load()
+		otherBytes := int(usedBytes) - s.filter.chargedBytes
+		blockCount := max(min(size, limits.FilterBytes-otherBytes), limits.MinFilterBytes, cacheLineBytes) / cacheLineBytes
+		if s.store.filterBytes.CompareAndSwap(usedBytes, int64(otherBytes+blockCount*cacheLineBytes)) {
+			s.filter.chargedBytes = blockCount * cacheLineBytes
+			return make(bloomFilter, blockCount)
+		}
 	}
-	f.loader = nil
+}
+
+func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader {
+	s.filter.loader = &filterLoader{store: s.store, filter: s.allocateFilter(keyCount), pause: pause, remaining: []keyRange{
+		{s.prefix.encodeKey(nil, nil), s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix})},
+		{s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix + 1}), s.prefix.getEnd()},
+	}}
+	return s.filter.loader
+}
+
+func (l *filterLoader) continueLoad() {
+	if !l.isCanceled.Load() && l.store.Err() == nil {
+		_ = l.store.recordFault(l.loadKeys())
+	}
+}
+
+// loadKeys reads the next FilterLoadRows keys, and schedules the next step.
+func (l *filterLoader) loadKeys() error {
+	l.hashes = l.hashes[:0]
+	for isStepFull := false; !isStepFull && len(l.remaining) > 0; {
+		next := &l.remaining[0]
+		err := l.store.engine.Scan(next.start, next.end, func(key, _ []byte) bool {
+			if isStepFull = len(l.hashes) == l.store.limits.FilterLoadRows; isStepFull {
+				next.start = bytes.Clone(key)
+			} else {
+				l.hashes = append(l.hashes, hashKey(key[statePrefixBytes:]))
+			}
+			return !isStepFull
+		})
+		if err != nil {
+			return err
+		}
+		if !isStepFull {
+			l.remaining = l.remaining[1:]
+		}
+	}
+	for index, hash := range l.hashes {
+		l.filter.prefetchBlock(l.hashes[min(index+2*prefetchDistance, len(l.hashes)-1)])
+		l.filter.addHashAtomically(hash)
+	}
+	l.keyCount += len(l.hashes)
+	if len(l.remaining) == 0 {
+		l.isComplete.Store(true)
+		return nil
+	}
+	stepLoadFilterInBackground.Record()
+	l.store.commitLoop.PostAfter(l.pause, l.continueLoad)
+	return nil
+}
+
+func (s *State) adoptLoadedFilter() {
+	if loader := s.filter.loader; loader != nil && loader.isComplete.Load() {
+		s.filter.setCurrent(loader.filter, loader.keyCount)
+	}
+}
+
+func (f *keyFilter) setCurrent(filter bloomFilter, keyCount int) {
+	f.current, f.loader, f.keyCount, f.loadedKeyCount = filter, nil, keyCount, keyCount
+	// A filter that is too small from the start is not replaced at once, which would repeat for ever.
+	f.maxKeyCount = max(len(filter)*keysPerFilterBlock, keyCount+keyCount/4)
 }

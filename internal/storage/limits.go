@@ -14,8 +14,9 @@ type Limits struct {
 	// EntryCacheBytes is the length of the log's tail that stays in memory.
 	EntryCacheBytes int
 	// A group's dirty keys are written when they reach DirtyBytes, and every DirtyInterval.
-	DirtyBytes    int
-	DirtyInterval time.Duration
+	// NodeDirtyBytes bounds those of all groups together.
+	DirtyBytes, NodeDirtyBytes int
+	DirtyInterval              time.Duration
 	// FlushInterval is the period at which written state is made durable.
 	FlushInterval time.Duration
 	// ReadCacheBytes is the node's budget for cached rows.
@@ -35,6 +36,7 @@ func GetSmallLimits() Limits {
 		LogBytes:        32 << 10,
 		EntryCacheBytes: 4 << 10,
 		DirtyBytes:      4 << 10,
+		NodeDirtyBytes:  8 << 10,
 		DirtyInterval:   200 * time.Millisecond,
 		FlushInterval:   time.Second,
 		ReadCacheBytes:  8 << 10,
@@ -51,12 +53,13 @@ func (l Limits) applyDefaults() Limits {
 		MaxSegmentBytes: cmp.Or(l.MaxSegmentBytes, min(max(logBytes/16, 512<<10), 32<<20)),
 		LogBytes:        logBytes,
 		EntryCacheBytes: cmp.Or(l.EntryCacheBytes, 32<<20),
-		DirtyBytes:      cmp.Or(l.DirtyBytes, 16<<20),
+		DirtyBytes:      cmp.Or(l.DirtyBytes, 64<<20),
+		NodeDirtyBytes:  cmp.Or(l.NodeDirtyBytes, 160<<20),
 		DirtyInterval:   cmp.Or(l.DirtyInterval, 4*time.Second),
 		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
-		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 256<<20),
-		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 256<<10),
+		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 448<<20),
+		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 512<<10),
 		FilterLoadRows:  cmp.Or(l.FilterLoadRows, 16<<10),
-		FilterBytes:     cmp.Or(l.FilterBytes, 512<<20),
+		FilterBytes:     cmp.Or(l.FilterBytes, 160<<20),
 	}
 }

@@ -26,7 +26,6 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, limits: options.Limits.applyDefaults()}
 	s.cacheBudget.limitBytes = int64(s.limits.ReadCacheBytes)
-	s.filterBudget.limitBytes, s.filterBudget.minLayerBytes = int64(s.limits.FilterBytes), s.limits.MinFilterBytes
 	// Errors during Open are returned, not reported to OnFault.
 	var isOpen openFlag
 	s.options.OnFault = isOpen.guardCallback(options.OnFault)
@@ -147,7 +146,7 @@ func (s *Store) loadMarker(id group.ID, encoded []byte) error {
 	}
 	state := s.getOrCreateGroup(id).state
 	state.loadMarker(marker)
-	return state.loadFilter()
+	return state.resetFilter()
 }
 
 // reconcileLogs makes each log continue its group's state. It checks all

@@ -4,84 +4,174 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sync/atomic"
+
+	"github.com/nivara-health/quorate/internal/prefetch"
 )
 
-// cachedRowOverheadBytes estimates a row's memory beyond its key and value.
-const cachedRowOverheadBytes = 64
+const (
+	// A row's address is the number of its chunk, and then its offset in units of cachedRowAlignment.
+	cacheOffsetBits    = 15
+	cachedRowAlignment = 8
+	maxCacheChunkBytes = cachedRowAlignment << cacheOffsetBits
+	// minRowsPerCacheChunk bounds the size of a cached row, which must fit 16 bits.
+	minRowsPerCacheChunk = 5
+)
 
-// cacheBudget divides time into periods, in each of which all the caches of a
-// node together admit half of limitBytes. A cache keeps the rows used in the
-// last two periods, so busy groups get more memory without a shared lock.
+// cacheBudget is shared by the caches of a node. A chunk expires once all of them together
+// have allocated the limit since, so busy groups get more memory without a shared lock.
 type cacheBudget struct {
-	limitBytes    int64
-	admittedBytes atomic.Int64
+	limitBytes int64
+	// allocatedBytes counts all chunks ever allocated, and indexBytes the present indexes.
+	allocatedBytes, indexBytes atomic.Int64
 }
 
-// cachedRow is one allocation without pointers: the version of the key's class
-// (4), the key's length (4), the key, and the value, which is empty if the key is absent.
+func (b *cacheBudget) getChunkBytes() int { return int(min(b.limitBytes/4, maxCacheChunkBytes)) }
+
+func (b *cacheBudget) isExpired(chunk *cacheChunk) bool {
+	return b.allocatedBytes.Load()-chunk.allocatedBytes >= max(b.limitBytes-b.indexBytes.Load(), b.limitBytes/2)
+}
+
+type cacheChunk struct {
+	rows []byte
+	// allocatedBytes is that of the budget just after this chunk's allocation.
+	allocatedBytes int64
+}
+
+// cachedRow is: its tag (4), the version of its key's class (4), its size (2), the key's length (2), the
+// value's length (2), which is 0 for an absent key, isReferenced (1), the key, the value, and free space.
 type cachedRow []byte
 
-const cachedRowHeaderBytes = 8
+const (
+	cachedRowHeaderBytes = 15
+	isReferencedOffset   = 14
+)
 
-// readCache maps key hashes to rows. Colliding keys replace each other.
+func (r cachedRow) getTag() uint32 { return binary.LittleEndian.Uint32(r) }
+
+func (r cachedRow) getClassVersion() uint32 { return binary.LittleEndian.Uint32(r[4:]) }
+
+func (r cachedRow) getSize() int { return int(binary.LittleEndian.Uint16(r[8:])) }
+
+func (r cachedRow) getKey() []byte {
+	return r[cachedRowHeaderBytes:][:binary.LittleEndian.Uint16(r[10:])]
+}
+
+func (r cachedRow) getValue() []byte {
+	return r[cachedRowHeaderBytes+len(r.getKey()):][:binary.LittleEndian.Uint16(r[12:])]
+}
+
+func (r cachedRow) setValue(value []byte, classVersion uint32) {
+	binary.LittleEndian.PutUint32(r[4:], classVersion)
+	binary.LittleEndian.PutUint16(r[12:], uint16(len(value)))
+	copy(r.getValue(), value)
+}
+
+// readCache holds rows in a queue of chunks without pointers, and updates them in place. When the
+// oldest chunk expires, its rows that were read again move to the newest (the CLOCK algorithm).
+//
+// The index has at most one slot for a key, and a row without a slot is garbage.
 type readCache struct {
-	budget            *cacheBudget
-	period            int64
-	current, previous map[uint64]cachedRow
-	// unreportedBytes were admitted since the last settleBudget.
-	unreportedBytes int
+	budget *cacheBudget
+	index  cacheIndex
+	chunks []cacheChunk
+	// firstChunkNumber is that of chunks[0].
+	firstChunkNumber uint64
+	// reportedIndexBytes is this cache's part of budget.indexBytes.
+	reportedIndexBytes int
 	// A row with an older version of its class may have been covered by a DeleteRange.
 	classVersions [256]uint32
 }
 
-func (c *readCache) getRowHeader(key []byte) uint64 {
-	return uint64(c.classVersions[getKeyClass(key)]) | uint64(len(key))<<32
+func (c *readCache) getRow(slot cacheSlot) cachedRow {
+	chunkIndex := (uint64(slot)>>cacheOffsetBits - c.firstChunkNumber) % (1 << (cacheAddressBits - cacheOffsetBits))
+	return c.chunks[chunkIndex].rows[slot%(1<<cacheOffsetBits)*cachedRowAlignment:]
 }
 
-// getValue reports whether key is cached. The value is nil if the key is known to be absent.
-func (c *readCache) getValue(key []byte, hash uint64) (value []byte, isCached bool) {
-	row, isCurrent := c.current[hash]
-	if !isCurrent {
-		row = c.previous[hash]
+func (c *readCache) makeSlot(tag uint32, chunkIndex, offset int) cacheSlot {
+	return makeCacheSlot(tag, (c.firstChunkNumber+uint64(chunkIndex))<<cacheOffsetBits|uint64(offset/cachedRowAlignment))
+}
+
+func (c *readCache) prefetchBucket(hash uint64) {
+	prefetch.LoadLine(c.index.findBucket(getCacheTag(hash)))
+}
+
+// prefetchRow waits for the bucket of hash.
+func (c *readCache) prefetchRow(hash uint64) {
+	tag := getCacheTag(hash)
+	if bucket := c.index.findBucket(tag); bucket != nil {
+		for _, slot := range bucket {
+			if slot.getTag() == tag {
+				prefetchBytes(c.getRow(slot))
+			}
+		}
 	}
-	valueOffset := cachedRowHeaderBytes + len(key)
-	if row == nil || binary.LittleEndian.Uint64(row) != c.getRowHeader(key) || !bytes.Equal(row[cachedRowHeaderBytes:valueOffset], key) {
+}
+
+func (c *readCache) findRow(key []byte, hash uint64) (cachedRow, cacheSlot) {
+	tag := getCacheTag(hash)
+	if bucket := c.index.findBucket(tag); bucket != nil {
+		for _, slot := range bucket {
+			if slot.getTag() != tag {
+				continue
+			}
+			if row := c.getRow(slot); bytes.Equal(row.getKey(), key) {
+				return row, slot
+			}
+		}
+	}
+	return nil, 0
+}
+
+// getValue reports whether key is cached. The value is empty if the key is
+// known to be absent, and is valid until the next write to the cache.
+func (c *readCache) getValue(key []byte, hash uint64) (value []byte, isCached bool) {
+	row, _ := c.findRow(key, hash)
+	if row == nil || row.getClassVersion() != c.classVersions[getKeyClass(key)] {
 		return nil, false
 	}
-	if !isCurrent {
-		c.admitRow(hash, row)
-	}
-	if len(row) == valueOffset {
-		return nil, true
-	}
-	return row[valueOffset:], true
+	row[isReferencedOffset] = 1
+	return row.getValue(), true
 }
 
-func (c *readCache) encodeRow(key, value []byte) cachedRow {
-	row := binary.LittleEndian.AppendUint64(make([]byte, 0, cachedRowHeaderBytes+len(key)+len(value)), c.getRowHeader(key))
-	return append(append(row, key...), value...)
-}
-
-func (c *readCache) addRow(key []byte, hash uint64, value []byte) {
-	c.admitRow(hash, c.encodeRow(key, value))
-}
-
-func (c *readCache) admitRow(hash uint64, row cachedRow) {
-	if c.current == nil {
-		c.current = map[uint64]cachedRow{}
+// writeRow leaves key either cached with value or not cached. It admits a new key only if shouldAdmit is set.
+func (c *readCache) writeRow(key []byte, hash uint64, value []byte, shouldAdmit bool) {
+	size := cachedRowHeaderBytes + len(key) + len(value)
+	row, slot := c.findRow(key, hash)
+	switch {
+	case row != nil && size <= row.getSize():
+		row.setValue(value, c.classVersions[getKeyClass(key)])
+		return
+	case row != nil:
+		c.index.removeSlot(slot)
+	case !shouldAdmit:
+		return
 	}
-	c.current[hash] = row
-	c.unreportedBytes += len(row) + cachedRowOverheadBytes
+	// The free space lets the counters in a value grow without moving the row.
+	if size = roundUp(size+cachedRowAlignment, cachedRowAlignment); size > c.budget.getChunkBytes()/minRowsPerCacheChunk {
+		return
+	}
+	row = c.addRow(getCacheTag(hash), size)
+	binary.LittleEndian.PutUint16(row[10:], uint16(len(key)))
+	copy(row.getKey(), key)
+	row.setValue(value, c.classVersions[getKeyClass(key)])
+	c.evictExpiredChunks()
 }
 
-// updateRow changes the value of key if it is cached, and reports whether it was.
-func (c *readCache) updateRow(key []byte, hash uint64, value []byte) bool {
-	oldValue, isCached := c.getValue(key, hash)
-	if isCached {
-		c.unreportedBytes += len(value) - len(oldValue)
-		c.current[hash] = c.encodeRow(key, value)
+func (c *readCache) addRow(tag uint32, size int) cachedRow {
+	last, chunkBytes := len(c.chunks)-1, c.budget.getChunkBytes()
+	if last < 0 || len(c.chunks[last].rows)+size > chunkBytes {
+		c.chunks = append(c.chunks, cacheChunk{make([]byte, 0, chunkBytes), c.budget.allocatedBytes.Add(int64(chunkBytes))})
+		last++
+		c.reportIndexBytes()
 	}
-	return isCached
+	chunk := &c.chunks[last]
+	offset := len(chunk.rows)
+	chunk.rows = chunk.rows[:offset+size]
+	c.index.addSlot(c.makeSlot(tag, last, offset))
+	row := cachedRow(chunk.rows[offset:])
+	binary.LittleEndian.PutUint32(row, tag)
+	binary.LittleEndian.PutUint16(row[8:], uint16(size))
+	return row
 }
 
 // invalidateRange drops at least the rows in [start, end), in constant time.
@@ -91,21 +181,38 @@ func (c *readCache) invalidateRange(start, end []byte) {
 	}
 }
 
-// settleBudget reports the admitted bytes and drops the rows of expired periods.
-func (c *readCache) settleBudget() {
-	totalBytes := c.budget.admittedBytes.Load()
-	if c.unreportedBytes > 0 {
-		totalBytes, c.unreportedBytes = c.budget.admittedBytes.Add(int64(c.unreportedBytes)), 0
+func (c *readCache) evictExpiredChunks() {
+	for len(c.chunks) > 0 && c.budget.isExpired(&c.chunks[0]) {
+		c.evictOldestChunk()
 	}
-	period := totalBytes / max(c.budget.limitBytes/2, 1)
-	switch period - c.period {
-	case 0:
-	case 1:
-		c.current, c.previous = nil, c.current
-	default:
-		c.dropRows()
-	}
-	c.period = period
 }
 
-func (c *readCache) dropRows() { c.current, c.previous = nil, nil }
+// evictOldestChunk keeps at most half of the chunk's bytes, so that eviction always frees memory.
+func (c *readCache) evictOldestChunk() {
+	rows := cachedRow(c.chunks[0].rows)
+	c.chunks[0], c.chunks = cacheChunk{}, c.chunks[1:]
+	c.firstChunkNumber++
+	for offset := 0; offset < len(rows); offset += rows[offset:].getSize() {
+		prefetch.LoadLine(c.index.findBucket(rows[offset:].getTag()))
+	}
+	keptBytes := 0
+	for offset := 0; offset < len(rows); offset += rows[offset:].getSize() {
+		row := rows[offset:]
+		if c.index.removeSlot(c.makeSlot(row.getTag(), -1, offset)) && row[isReferencedOffset] != 0 && keptBytes+row.getSize() <= cap(rows)/2 {
+			row[isReferencedOffset] = 0
+			keptBytes += copy(c.addRow(row.getTag(), row.getSize()), row)
+		}
+	}
+	c.reportIndexBytes()
+}
+
+func (c *readCache) reportIndexBytes() {
+	indexBytes := c.index.bucketCount * cacheLineBytes
+	c.budget.indexBytes.Add(int64(indexBytes - c.reportedIndexBytes))
+	c.reportedIndexBytes = indexBytes
+}
+
+func (c *readCache) dropRows() {
+	c.index, c.chunks = cacheIndex{}, nil
+	c.reportIndexBytes()
+}

@@ -81,8 +81,8 @@ type Install struct {
 	store      *Store
 	generation uint32
 	prefix     statePrefix
-	// filter is nil once the Install is finished or aborted.
-	filter     *keyFilter
+	// isEnded is set once the Install is finished or aborted.
+	isEnded    bool
 	sequence   uint64
 	isComplete bool
 }
@@ -94,7 +94,6 @@ func (s *State) BeginInstall() *Install {
 		store:      s.store,
 		generation: generation,
 		prefix:     newStatePrefix(s.id, generation),
-		filter:     &keyFilter{budget: &s.store.filterBudget},
 	}
 }
 
@@ -113,7 +112,6 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		}
 		engineKey = i.prefix.encodeKey(engineKey, key)
 		batch.Set(engineKey, value)
-		i.filter.addKey(key)
 		rows = rows[keySize+valueSize:]
 	}
 	i.sequence++
@@ -123,7 +121,7 @@ func (i *Install) WriteChunk(chunk []byte) error {
 
 func (i *Install) checkChunk(chunk []byte) error {
 	switch {
-	case i.filter == nil || i.isComplete:
+	case i.isEnded || i.isComplete:
 		return fmt.Errorf("%w: the installation has ended", ErrInvalidChunk)
 	case len(chunk) < chunkHeaderBytes || binary.LittleEndian.Uint32(chunk) != wal.ComputeChecksum(chunk[4:]):
 		return fmt.Errorf("%w: checksum mismatch", ErrInvalidChunk)
@@ -140,11 +138,10 @@ func (i *Install) IsComplete() bool { return i.isComplete }
 
 // Abort deletes what was written. It does nothing after FinishInstall or Abort.
 func (i *Install) Abort() {
-	if i.filter == nil {
+	if i.isEnded {
 		return
 	}
-	i.filter.releaseLayers()
-	i.filter = nil
+	i.isEnded = true
 	batch := i.store.engine.NewBatch(0)
 	i.prefix.deleteAll(batch)
 	_ = i.store.commitBatch(batch) // Reported as a fault.
@@ -154,7 +151,7 @@ func (i *Install) Abort() {
 // holds the entries up to position. Reads switch at once. done runs on the
 // apply loop when the switch is durable; only then may the log be reset to position.
 func (s *State) FinishInstall(install *Install, position Position, done func()) {
-	if !install.isComplete || install.filter == nil {
+	if !install.isComplete || install.isEnded {
 		s.store.reportFault(fmt.Errorf("group %d: FinishInstall needs a complete installation", s.id))
 		return
 	}
@@ -168,11 +165,9 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 		return
 	}
 	s.setCommittedMarker(marker)
-	s.filter.releaseLayers()
-	s.filter, install.filter = install.filter, nil
+	install.isEnded = true
 	s.prefix, s.stateMarker, s.frozenMarker = install.prefix, marker, marker
-	s.dirty, s.frozen, s.isInEntry = newWriteBuffer(), nil, false
-	s.cache.dropRows()
+	s.resetRows()
 	s.runDeferredFlushes()
 	s.Flush(done)
 }

@@ -2,17 +2,21 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/prefetch"
 )
 
-// State is one group's kv.Store, used from its apply loop. A read looks at the
-// key filter, the dirty buffer, the read cache, the frozen buffer and the engine,
-// in that order; for a record key, at the read cache first. A cached value is always current.
+// State is one group's kv.Store, used from its apply loop. A read looks at the read cache,
+// the key filter, the dirty buffer, the frozen buffer and the engine, in that order.
+//
+// A cached value is always current, because every write of a key that can be cached goes
+// through the cache. Whether it can depends on the key alone: all but ledger keys can.
 type State struct {
 	store *Store
 	id    group.ID
@@ -26,9 +30,13 @@ type State struct {
 	frozenMarker stateMarker
 	// frozen is nil, or on its way to the engine. spare is nil, or empty.
 	dirty, frozen, spare *writeBuffer
-	filter               *keyFilter
-	cache                readCache
-	engineKey            []byte
+	// reportedDirtyBytes is this state's part of Store.dirtyBytes.
+	reportedDirtyBytes int
+	engineKey          []byte
+	// valueChunk receives the copies that Get returns. It is never reused.
+	valueChunk []byte
+	filter     keyFilter
+	cache      readCache
 	// deferredFlushes wait for the current entry to finish.
 	deferredFlushes []func()
 
@@ -65,14 +73,15 @@ func (a *attachment) post(task func()) {
 var _ kv.Store = (*State)(nil)
 
 func newState(store *Store, id group.ID) *State {
-	return &State{
+	s := &State{
 		store:  store,
 		id:     id,
 		prefix: newStatePrefix(id, 0),
 		dirty:  newWriteBuffer(),
-		filter: &keyFilter{budget: &store.filterBudget},
 		cache:  readCache{budget: &store.cacheBudget},
 	}
+	s.filter.setCurrent(s.allocateFilter(0), 0)
+	return s
 }
 
 func (s *State) loadMarker(marker stateMarker) {
@@ -82,47 +91,77 @@ func (s *State) loadMarker(marker stateMarker) {
 	s.lastGeneration.Store(marker.generation)
 }
 
-// Get implements kv.Store.
-func (s *State) Get(key []byte) []byte {
-	hash, isRecord := hashKey(key), kv.IsRecordKey(key)
-	if isRecord {
-		if value, isCached := s.cache.getValue(key, hash); isCached {
-			return value
+// prefetchIndexes overlaps the cache misses of the three hash tables that an access reads.
+func (s *State) prefetchIndexes(hash uint64) {
+	s.cache.prefetchBucket(hash)
+	s.filter.prefetchBlocks(hash)
+	prefetch.LoadLine(s.dirty.getFirstSlot(hash))
+}
+
+// PrefetchKeys implements kv.Store.
+func (s *State) PrefetchKeys(keys [][]byte) {
+	var hashes [32]uint64
+	for batch := range slices.Chunk(keys, len(hashes)) {
+		for index, key := range batch {
+			hashes[index] = hashKey(key)
+			s.prefetchIndexes(hashes[index])
+		}
+		for _, hash := range hashes[:len(batch)] {
+			s.cache.prefetchRow(hash)
 		}
 	}
-	if !isLedgerKey(key) && !s.filter.mayContain(hash) {
+}
+
+// Get implements kv.Store.
+func (s *State) Get(key []byte) []byte {
+	hash := hashKey(key)
+	if isLedgerKey(key) {
+		return s.readUncachedValue(key, hash)
+	}
+	s.prefetchIndexes(hash)
+	if value, isCached := s.cache.getValue(key, hash); isCached {
+		return s.copyValue(value)
+	}
+	if !s.filter.current.mayContain(hash) {
 		return nil
 	}
-	if value, isDecided := s.dirty.getValue(key, hash); isDecided {
-		return value
+	return s.readUncachedValue(key, hash)
+}
+
+// copyValue returns a copy that later writes leave alone, or nil if value is empty.
+func (s *State) copyValue(value []byte) []byte {
+	const chunkBytes = 4 << 10
+	switch {
+	case len(value) == 0:
+		return nil
+	case len(value) > chunkBytes/8:
+		return bytes.Clone(value)
+	case len(value) > len(s.valueChunk):
+		s.valueChunk = make([]byte, chunkBytes)
 	}
-	if isLedgerKey(key) {
-		return s.readOlderValue(key, hash)
-	}
-	if value, isCached := s.cache.getValue(key, hash); isCached {
-		return value
-	}
-	value := s.readOlderValue(key, hash)
-	// writeRow does not update the cache for a key that the filter excludes,
-	// and a filter that is loading may exclude an absent key later.
-	if value != nil || s.filter.loader == nil {
-		s.cache.addRow(key, hash, value)
-		s.cache.settleBudget()
-	}
+	length := copy(s.valueChunk, value)
+	value, s.valueChunk = s.valueChunk[:length:length], s.valueChunk[length:]
 	return value
 }
 
-func (s *State) readOlderValue(key []byte, hash uint64) []byte {
-	if s.frozen != nil {
-		if value, isDecided := s.frozen.getValue(key, hash); isDecided {
-			return value
-		}
+func (s *State) readUncachedValue(key []byte, hash uint64) []byte {
+	value, isDecided := s.dirty.getValue(key, hash)
+	if !isDecided && s.frozen != nil {
+		value, isDecided = s.frozen.getValue(key, hash)
+	}
+	if isDecided {
+		return s.copyValue(value)
 	}
 	s.store.engineReadCount.Add(1)
 	s.engineKey = s.prefix.encodeKey(s.engineKey, key)
 	value, err := s.store.engine.Get(s.engineKey)
 	if err != nil {
 		s.store.reportFault(err)
+	} else if !isLedgerKey(key) {
+		s.cache.writeRow(key, hash, value, true)
+		if value == nil {
+			s.filter.keyCount++
+		}
 	}
 	return value
 }
@@ -154,27 +193,17 @@ func (s *State) Delete(key []byte) { s.writeRow(key, nil) }
 func (s *State) writeRow(key, value []byte) {
 	s.isInEntry = true
 	hash := hashKey(key)
-	if kv.IsRecordKey(key) && !isLedgerKey(key) && !s.cache.updateRow(key, hash, value) {
-		s.cache.addRow(key, hash, value)
-	}
-	row := s.dirty.findRow(key, hash)
-	isNew := row != nil && row.isNew
-	switch {
-	case row != nil:
-		s.dirty.updateRow(row, value)
-	case isLedgerKey(key) || s.filter.mayContain(hash):
-		if s.filter.loader != nil {
-			s.filter.addKey(key)
+	isAbsent := false
+	if !isLedgerKey(key) {
+		s.prefetchIndexes(hash)
+		s.cache.writeRow(key, hash, value, kv.IsRecordKey(key))
+		if len(value) > 0 {
+			isAbsent = s.filter.addHash(hash)
+		} else {
+			isAbsent = !s.filter.current.mayContain(hash)
 		}
-		s.dirty.addRow(key, hash, value, false)
-	case value != nil:
-		isNew = true
-		s.filter.addHash(hash)
-		s.dirty.addRow(key, hash, value, true)
 	}
-	if !isNew && !kv.IsRecordKey(key) {
-		s.cache.updateRow(key, hash, value)
-	}
+	s.dirty.writeRow(key, hash, value, isAbsent)
 }
 
 // DeleteRange implements kv.Store.

@@ -23,9 +23,10 @@ func (s *State) attach(applyLoop loop.Loop) {
 			applyLoop.PostAfter(interval, tick)
 		}
 	}
-	// The offset spreads the batches of the groups over the interval.
-	const offsetCount = 16
-	applyLoop.PostAfter(interval+interval*time.Duration(s.id%offsetCount)/offsetCount, tick)
+	// A random phase spreads the batches of a node's groups, and of a group's replicas, over the interval.
+	a.post(func() {
+		applyLoop.PostAfter(interval/2+time.Duration(applyLoop.GetRandom().Int64N(int64(interval))), tick)
+	})
 }
 
 func (s *State) getAttachment() *attachment {
@@ -49,21 +50,55 @@ func (s *State) Close() {
 		s.dirty, s.stateMarker, s.isInEntry = newWriteBuffer(), s.frozenMarker, false
 	}
 	s.commitAll()
+	s.reportDirtyBytes()
 	s.cache.dropRows()
 	s.spare, s.deferredFlushes = nil, nil
+}
+
+// resetRows discards what memory holds of a generation that was replaced.
+func (s *State) resetRows() {
+	s.dirty, s.frozen, s.isInEntry = newWriteBuffer(), nil, false
+	s.reportDirtyBytes()
+	s.cache.dropRows()
+	_ = s.store.recordFault(s.resetFilter())
 }
 
 // FinishEntry marks the end of the writes of the entry at position. Writes
 // reach the disk only up to such a mark, atomically with its position.
 func (s *State) FinishEntry(position Position) {
 	s.applied, s.isInEntry = position, false
-	s.filter.adoptLoadedKeys()
-	s.releaseFrozen()
-	s.cache.settleBudget()
-	if s.dirty.size >= s.store.limits.DirtyBytes || len(s.dirty.ranges) >= maxDirtyRanges {
+	s.releaseMemory()
+	if s.isDirtyBufferFull() {
 		s.commitInBackground()
 	}
 	s.runDeferredFlushes()
+}
+
+// releaseMemory drops a replaced filter, a committed buffer and expired cache chunks.
+func (s *State) releaseMemory() {
+	s.adoptLoadedFilter()
+	s.releaseFrozen()
+	s.cache.evictExpiredChunks()
+}
+
+// isDirtyBufferFull also applies the node's limit, to the buffers of at least average size.
+func (s *State) isDirtyBufferFull() bool {
+	const reportsPerBuffer = 256
+	limits, size := &s.store.limits, s.dirty.size
+	if size >= limits.DirtyBytes || len(s.dirty.ranges) >= maxDirtyRanges {
+		return true
+	}
+	if size-s.reportedDirtyBytes <= limits.DirtyBytes/reportsPerBuffer {
+		return false
+	}
+	return s.reportDirtyBytes() >= limits.NodeDirtyBytes && size >= limits.NodeDirtyBytes/len(s.store.listGroups())
+}
+
+// reportDirtyBytes returns the size of all the node's dirty buffers.
+func (s *State) reportDirtyBytes() int {
+	addedBytes := s.dirty.size - s.reportedDirtyBytes
+	s.reportedDirtyBytes = s.dirty.size
+	return int(s.store.dirtyBytes.Add(int64(addedBytes)))
 }
 
 func (s *State) runDeferredFlushes() {
@@ -77,13 +112,11 @@ func (s *State) runDeferredFlushes() {
 func (s *State) hasUnfrozenEntries() bool { return s.dirty.size > 0 || s.stateMarker != s.frozenMarker }
 
 func (s *State) writeOldRows() {
-	s.filter.adoptLoadedKeys()
-	s.releaseFrozen()
-	s.cache.settleBudget()
+	s.releaseMemory()
 	switch {
 	case !s.hasUnfrozenEntries():
 		// An idle group keeps no buffer memory.
-		if s.spare = nil; cap(s.dirty.rows) > 0 {
+		if s.spare = nil; len(s.dirty.table) > minTableSlots {
 			s.dirty = newWriteBuffer()
 		}
 	case !s.isInEntry && s.frozen == nil:
@@ -95,6 +128,9 @@ func (s *State) writeOldRows() {
 func (s *State) commitInBackground() {
 	s.freezeDirty()
 	s.store.commitLoop.Post(s.commitFrozen)
+	if s.filter.needsLoad() {
+		s.replaceFullFilter()
+	}
 }
 
 // commitAll returns once the engine has every finished entry.
@@ -116,6 +152,7 @@ func (s *State) freezeDirty() {
 	if s.dirty == nil {
 		s.dirty = newWriteBuffer()
 	}
+	s.reportDirtyBytes()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.uncommitted = s.frozen

@@ -43,7 +43,7 @@ func TestStateLargerThanItsBudgets(t *testing.T) {
 		require.Nil(t, state.Get(fmt.Appendf(nil, "absent%06d", index)))
 	}
 	require.LessOrEqual(t, f.store.GetStatistics().FilterBytes, uint64(f.limits.FilterBytes))
-	require.LessOrEqual(t, len(state.cache.current)+len(state.cache.previous), f.limits.ReadCacheBytes/cachedRowOverheadBytes)
+	require.LessOrEqual(t, len(state.cache.chunks)*f.store.cacheBudget.getChunkBytes(), f.limits.ReadCacheBytes)
 }
 
 func TestAbsentAndCachedKeysAvoidEngine(t *testing.T) {
@@ -85,7 +85,7 @@ func TestKeysWrittenWhileFilterLoadsStayReadable(t *testing.T) {
 	for index := range rowCount {
 		require.NotNil(t, state.Get(fmt.Appendf(nil, "row%06d", index)))
 	}
-	require.False(t, state.filter.mayContain(hashKey([]byte("absent"))))
+	require.False(t, state.filter.current.mayContain(hashKey([]byte("absent"))))
 }
 
 func TestKeyReadAsAbsentWhileFilterLoadsIsReadableOnceWritten(t *testing.T) {
@@ -211,14 +211,14 @@ func TestCloneIsIndependent(t *testing.T) {
 
 func TestCollidingHashesKeepKeysApart(t *testing.T) {
 	const hash = 1
-	buffer, cache := newWriteBuffer(), readCache{}
+	buffer, cache := newWriteBuffer(), readCache{budget: &cacheBudget{limitBytes: 1 << 20}}
 	for index := range 100 {
-		buffer.addRow([]byte{byte(index)}, hash, []byte{byte(index)}, false)
+		buffer.writeRow([]byte{byte(index)}, hash, []byte{byte(index)}, false)
 	}
 	for index := range 100 {
-		require.Equal(t, []byte{byte(index)}, buffer.findRow([]byte{byte(index)}, hash).getValue())
+		require.Equal(t, []byte{byte(index)}, buffer.getRowValue(buffer.findRow([]byte{byte(index)}, hash)))
 	}
-	cache.addRow([]byte("a"), hash, []byte("value"))
+	cache.writeRow([]byte("a"), hash, []byte("value"), true)
 	_, isCached := cache.getValue([]byte("b"), hash)
 	require.False(t, isCached)
 }

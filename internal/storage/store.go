@@ -58,9 +58,10 @@ type Store struct {
 	gate                                       taskGate
 	writeLoop, fileLoop, commitLoop, flushLoop loop.Loop
 
-	cacheBudget     cacheBudget
-	filterBudget    filterBudget
-	engineReadCount atomic.Uint64
+	cacheBudget cacheBudget
+	// filterBytes and dirtyBytes are sums over all groups.
+	filterBytes, dirtyBytes atomic.Int64
+	engineReadCount         atomic.Uint64
 
 	mutex sync.Mutex
 	// groups is sorted by ID, and is replaced on each change.
@@ -122,7 +123,7 @@ func (s *Store) GetStatistics() Statistics {
 	return Statistics{
 		Statistics:      s.wal.GetStatistics(),
 		LogBytes:        logBytes,
-		FilterBytes:     uint64(s.filterBudget.usedBytes.Load()),
+		FilterBytes:     uint64(s.filterBytes.Load()),
 		EngineReadCount: s.engineReadCount.Load(),
 	}
 }

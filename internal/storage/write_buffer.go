@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"encoding/binary"
 	"sync/atomic"
 
 	"github.com/google/btree"
@@ -9,59 +10,74 @@ import (
 
 const (
 	// dirtyRowOverheadBytes estimates a row's memory beyond its key and value.
-	dirtyRowOverheadBytes = 64
+	dirtyRowOverheadBytes = 48
 	// maxDirtyRanges is the number of range deletions at which a buffer is full; reads search them linearly.
 	maxDirtyRanges = 64
-	// Chunks grow with the buffer up to maxChunkBytes.
-	maxChunkBytes = 32 << 10
 	// minTableSlots is a power of two.
 	minTableSlots = 16
+	// dirtyValueAlignment leaves a value room to grow in place.
+	dirtyValueAlignment = 8
 )
 
-type dirtyRow struct {
-	// data is the key and then the value, which is empty for a deletion.
-	data      []byte
-	keyLength uint32
-	// isNew means that no older layer has the key, so its deletion need not be written.
-	isNew bool
+// dirtyRow is: the key's length (4), the value's length (4), which is 0 for a
+// deletion, its capacity (4) and its address (4), isNew (1), and the key.
+type dirtyRow []byte
+
+const dirtyRowHeaderBytes = 17
+
+func (r dirtyRow) getKey() []byte { return r[dirtyRowHeaderBytes:][:binary.LittleEndian.Uint32(r)] }
+
+func (r dirtyRow) getValueLength() int { return int(binary.LittleEndian.Uint32(r[4:])) }
+
+func (r dirtyRow) getValueCapacity() int { return int(binary.LittleEndian.Uint32(r[8:])) }
+
+func (r dirtyRow) getValueAddress() arenaAddress {
+	return arenaAddress(binary.LittleEndian.Uint32(r[12:]))
 }
 
-func (r *dirtyRow) getKey() []byte { return r.data[:r.keyLength] }
+// isNew means that no older layer has the key, so its deletion need not be written.
+func (r dirtyRow) isNew() bool { return r[16] != 0 }
 
-// getValue returns nil for a deletion.
-func (r *dirtyRow) getValue() []byte {
-	if len(r.data) == int(r.keyLength) {
-		return nil
-	}
-	return r.data[r.keyLength:]
-}
-
+// tableSlot is free if its tag is 0.
 type tableSlot struct {
-	hash uint32
-	// rowNumber is one more than an index of rows; 0 marks a free slot.
-	rowNumber uint32
+	tag     uint32
+	address arenaAddress
 }
+
+func getTableTag(hash uint64) uint32 { return uint32(hash) | 1<<31 }
 
 type keyRange struct{ start, end []byte }
 
-// writeBuffer holds writes that the engine does not have yet. Its rows take
-// precedence over its ranges. Once frozen, only its scan order changes.
-type writeBuffer struct {
-	// table is a hash table with linear probing, at most half full. Unlike a
-	// Go map, it costs one cache miss for a lookup and the insertion that follows.
-	table []tableSlot
-	rows  []dirtyRow
-	// chunk receives the data of rows. It is never reused, because readers keep values.
-	chunk  []byte
-	ranges []keyRange
-	size   int
+func (r keyRange) containsKey(key []byte) bool {
+	return bytes.Compare(key, r.end) < 0 && bytes.Compare(r.start, key) <= 0
+}
 
-	// order is built on demand, and only for the key classes that are scanned.
-	// It covers the first orderedCounts[class] rows.
-	order         *btree.BTreeG[orderedKey]
-	orderedCounts [256]uint32
+// rowClass holds the rows of one key class. Their keys are adjacent in memory and
+// apart from the values, so a pass over a class reads few cache lines, in sequence.
+type rowClass struct {
+	region arenaRegion
+	// addresses is in the order of insertion.
+	addresses []arenaAddress
+	// order is built on demand, and holds the first order.Len() addresses.
+	order *btree.BTreeG[arenaAddress]
 	// selectionCount counts the scans that did without order.
 	selectionCount int
+}
+
+// writeBuffer holds writes that the engine does not have yet. Its rows take
+// precedence over its ranges. Once frozen, only its scan order changes.
+// The keys and values that it returns are valid until its next write or reset.
+type writeBuffer struct {
+	// table is a hash table with linear probing, at most half full.
+	table       []tableSlot
+	arena       arena
+	valueRegion arenaRegion
+	ranges      []keyRange
+	rowCount    int
+	size        int
+	classes     [256]*rowClass
+	// pivotKey is the key of pivotAddress in the order of a class.
+	pivotKey []byte
 
 	// marker is set when the buffer is frozen.
 	marker      stateMarker
@@ -70,18 +86,44 @@ type writeBuffer struct {
 
 func newWriteBuffer() *writeBuffer { return &writeBuffer{table: make([]tableSlot, minTableSlots)} }
 
-// reset empties the buffer and keeps its memory.
+// reset empties the buffer. It keeps its indexes unless they were mostly unused.
 func (b *writeBuffer) reset() {
+	const maxSlotsPerRow = 16
+	b.arena.freeChunks()
+	if len(b.table) > maxSlotsPerRow*b.rowCount {
+		*b = writeBuffer{table: make([]tableSlot, minTableSlots)}
+		return
+	}
 	clear(b.table)
-	clear(b.rows)
-	*b = writeBuffer{table: b.table, rows: b.rows[:0]}
+	for _, class := range b.classes {
+		if class != nil {
+			*class = rowClass{addresses: class.addresses[:0]}
+		}
+	}
+	*b = writeBuffer{table: b.table, arena: b.arena, classes: b.classes}
 }
 
-func (b *writeBuffer) findRow(key []byte, hash uint64) *dirtyRow {
-	mask := uint32(len(b.table) - 1)
-	for index := uint32(hash) & mask; b.table[index].rowNumber != 0; index = (index + 1) & mask {
-		if slot := b.table[index]; slot.hash == uint32(hash) && bytes.Equal(b.rows[slot.rowNumber-1].getKey(), key) {
-			return &b.rows[slot.rowNumber-1]
+func (b *writeBuffer) getRow(address arenaAddress) dirtyRow { return b.arena.getBytes(address) }
+
+// getRowValue returns nil for a deletion.
+func (b *writeBuffer) getRowValue(row dirtyRow) []byte {
+	if row.getValueLength() == 0 {
+		return nil
+	}
+	return b.arena.getBytes(row.getValueAddress())[:row.getValueLength()]
+}
+
+func (b *writeBuffer) getFirstSlot(hash uint64) *tableSlot {
+	return &b.table[hash&uint64(len(b.table)-1)]
+}
+
+func (b *writeBuffer) findRow(key []byte, hash uint64) dirtyRow {
+	tag, mask := getTableTag(hash), uint32(len(b.table)-1)
+	for index := tag & mask; b.table[index].tag != 0; index = (index + 1) & mask {
+		if slot := b.table[index]; slot.tag == tag {
+			if row := b.getRow(slot.address); bytes.Equal(row.getKey(), key) {
+				return row
+			}
 		}
 	}
 	return nil
@@ -89,8 +131,8 @@ func (b *writeBuffer) findRow(key []byte, hash uint64) *dirtyRow {
 
 func (b *writeBuffer) insertSlot(slot tableSlot) {
 	mask := uint32(len(b.table) - 1)
-	index := slot.hash & mask
-	for b.table[index].rowNumber != 0 {
+	index := slot.tag & mask
+	for b.table[index].tag != 0 {
 		index = (index + 1) & mask
 	}
 	b.table[index] = slot
@@ -100,7 +142,7 @@ func (b *writeBuffer) growTable() {
 	oldTable := b.table
 	b.table = make([]tableSlot, 2*len(oldTable))
 	for _, slot := range oldTable {
-		if slot.rowNumber != 0 {
+		if slot.tag != 0 {
 			b.insertSlot(slot)
 		}
 	}
@@ -109,58 +151,76 @@ func (b *writeBuffer) growTable() {
 // getValue reports whether the buffer decides the value of key.
 func (b *writeBuffer) getValue(key []byte, hash uint64) (value []byte, isDecided bool) {
 	if row := b.findRow(key, hash); row != nil {
-		return row.getValue(), true
+		return b.getRowValue(row), true
 	}
 	return nil, b.isInDeletedRange(key)
 }
 
 func (b *writeBuffer) isInDeletedRange(key []byte) bool {
 	for _, r := range b.ranges {
-		if bytes.Compare(r.start, key) <= 0 && bytes.Compare(key, r.end) < 0 {
+		if r.containsKey(key) {
 			return true
 		}
 	}
 	return false
 }
 
-// addRow adds a key that findRow does not find.
-func (b *writeBuffer) addRow(key []byte, hash uint64, value []byte, isNew bool) {
-	b.rows = append(b.rows, dirtyRow{data: b.copyRow(key, value), keyLength: uint32(len(key)), isNew: isNew})
-	if 2*len(b.rows) > len(b.table) {
+// writeRow sets key, or deletes it if value is empty. isAbsent means
+// that key has no value in an older layer, unless the buffer has a row for it.
+func (b *writeBuffer) writeRow(key []byte, hash uint64, value []byte, isAbsent bool) {
+	row := b.findRow(key, hash)
+	if row == nil {
+		row = b.addRow(key, hash, isAbsent)
+	}
+	b.setRowValue(row, value)
+}
+
+func (b *writeBuffer) addRow(key []byte, hash uint64, isNew bool) dirtyRow {
+	class := b.classes[getKeyClass(key)]
+	if class == nil {
+		class = &rowClass{}
+		b.classes[getKeyClass(key)] = class
+	}
+	address := b.arena.allocateBytes(&class.region, dirtyRowHeaderBytes+len(key))
+	class.addresses = append(class.addresses, address)
+	row := b.getRow(address)
+	clear(row[:dirtyRowHeaderBytes])
+	binary.LittleEndian.PutUint32(row, uint32(len(key)))
+	if isNew {
+		row[16] = 1
+	}
+	copy(row[dirtyRowHeaderBytes:], key)
+	if b.rowCount++; 2*b.rowCount > len(b.table) {
 		b.growTable()
 	}
-	b.insertSlot(tableSlot{hash: uint32(hash), rowNumber: uint32(len(b.rows))})
-	b.size += dirtyRowOverheadBytes
+	b.insertSlot(tableSlot{getTableTag(hash), address})
+	b.size += len(key) + dirtyRowOverheadBytes
+	return row
 }
 
-func (b *writeBuffer) updateRow(row *dirtyRow, value []byte) {
-	if value == nil {
-		row.data = row.getKey()
-	} else {
-		row.data = b.copyRow(row.getKey(), value)
+func (b *writeBuffer) setRowValue(row dirtyRow, value []byte) {
+	if len(value) > row.getValueCapacity() {
+		capacity := roundUp(len(value), dirtyValueAlignment)
+		binary.LittleEndian.PutUint32(row[8:], uint32(capacity))
+		binary.LittleEndian.PutUint32(row[12:], uint32(b.arena.allocateBytes(&b.valueRegion, capacity)))
+		b.size += capacity
 	}
-}
-
-func (b *writeBuffer) copyRow(key, value []byte) []byte {
-	length := len(key) + len(value)
-	b.size += length
-	if length > maxChunkBytes/8 {
-		return bytes.Join([][]byte{key, value}, nil)
-	}
-	if length > cap(b.chunk)-len(b.chunk) {
-		b.chunk = make([]byte, 0, min(b.size, maxChunkBytes))
-	}
-	start := len(b.chunk)
-	b.chunk = append(append(b.chunk, key...), value...)
-	return b.chunk[start:len(b.chunk):len(b.chunk)]
+	binary.LittleEndian.PutUint32(row[4:], uint32(len(value)))
+	copy(b.getRowValue(row), value)
 }
 
 func (b *writeBuffer) deleteRange(start, end []byte) {
-	b.orderRange(start, end)
-	b.order.AscendRange(orderedKey{key: start}, orderedKey{key: end}, func(item orderedKey) bool {
-		b.updateRow(&b.rows[item.rowIndex], nil)
-		return true
-	})
+	firstClass, lastClass := getClassRange(start, end)
+	for _, class := range b.classes[firstClass : lastClass+1] {
+		if class == nil {
+			continue
+		}
+		for _, address := range class.addresses {
+			if row := b.getRow(address); (keyRange{start, end}).containsKey(row.getKey()) {
+				b.setRowValue(row, nil)
+			}
+		}
+	}
 	// A garbage collector extends the same range again and again.
 	for index, r := range b.ranges {
 		if bytes.Compare(r.start, start) <= 0 && bytes.Compare(start, r.end) <= 0 {

@@ -7,7 +7,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 
+	"github.com/nivara-health/quorate/internal/prefetch"
 	"github.com/nivara-health/quorate/internal/storage/disk"
 )
 
@@ -25,52 +27,124 @@ func (b *writeBuffer) addRangesToBatch(batch disk.Batch, prefix statePrefix) {
 	}
 }
 
+// prefetchDistance is how many rows ahead a loop starts to load memory.
+const prefetchDistance = 8
+
 // addRowsToBatch adds the rows in ascending order.
 func (b *writeBuffer) addRowsToBatch(batch disk.Batch, prefix statePrefix) {
-	items := make([]sortItem, 0, len(b.rows))
-	for index := range b.rows {
-		if row := &b.rows[index]; row.getValue() != nil || !row.isNew && !b.isInDeletedRange(row.getKey()) {
-			items = append(items, sortItem{rowIndex: uint32(index)})
-		}
-	}
-	b.sortItems(items, 0)
+	sorter := rowSorterPool.Get().(*rowSorter)
+	defer rowSorterPool.Put(sorter)
 	var engineKey []byte
-	for _, item := range items {
-		row := &b.rows[item.rowIndex]
-		if engineKey = prefix.encodeKey(engineKey, row.getKey()); row.getValue() != nil {
-			batch.Set(engineKey, row.getValue())
-		} else {
-			batch.Delete(engineKey)
+	for _, class := range b.classes {
+		if class == nil {
+			continue
+		}
+		items := sorter.sortClass(b, class)
+		for index, item := range items {
+			if index+2*prefetchDistance < len(items) {
+				prefetchBytes(b.getRow(items[index+2*prefetchDistance].address))
+				prefetchBytes(b.getRowValue(b.getRow(items[index+prefetchDistance].address)))
+			}
+			row := b.getRow(item.address)
+			if engineKey = prefix.encodeKey(engineKey, row.getKey()); row.getValueLength() > 0 {
+				batch.Set(engineKey, b.getRowValue(row))
+			} else {
+				batch.Delete(engineKey)
+			}
 		}
 	}
 }
 
-// digitBytes is the number of key bytes in a sortItem's digit.
-const digitBytes = 7
+const (
+	// digitBytes is the number of key bytes in a sortItem's digit.
+	digitBytes = 7
+	// minRadixSortItems is the count from which a radix sort is faster than comparisons.
+	minRadixSortItems = 128
+)
 
 type sortItem struct {
 	// digit holds digitBytes of the key, padded with zeros, and then how many of them exist.
-	digit    uint64
-	rowIndex uint32
+	digit   uint64
+	address arenaAddress
+}
+
+type rowSorter struct{ items, scratch []sortItem }
+
+var rowSorterPool = sync.Pool{New: func() any { return new(rowSorter) }}
+
+// sortClass returns the rows of class that the engine needs, in ascending order.
+func (s *rowSorter) sortClass(b *writeBuffer, class *rowClass) []sortItem {
+	s.items = slices.Grow(s.items[:0], len(class.addresses))
+	for _, address := range class.addresses {
+		if row := b.getRow(address); row.getValueLength() > 0 || !row.isNew() && !b.isInDeletedRange(row.getKey()) {
+			s.items = append(s.items, sortItem{address: address})
+		}
+	}
+	s.sortItems(b, s.items, 0)
+	return s.items
 }
 
 // sortItems orders items, whose keys are distinct and equal before depth. It
 // sorts by one digit at a time, so that comparisons touch no key.
-func (b *writeBuffer) sortItems(items []sortItem, depth int) {
+func (s *rowSorter) sortItems(b *writeBuffer, items []sortItem, depth int) {
 	for index := range items {
-		var digit [8]byte
-		digit[digitBytes] = byte(copy(digit[:digitBytes], b.rows[items[index].rowIndex].getKey()[depth:]))
-		items[index].digit = binary.BigEndian.Uint64(digit[:])
+		if index+2*prefetchDistance < len(items) {
+			prefetch.LoadLine(&b.getRow(items[index+2*prefetchDistance].address)[0])
+		}
+		items[index].digit = getDigit(b.getRow(items[index].address).getKey()[depth:])
 	}
-	slices.SortFunc(items, func(x, y sortItem) int { return cmp.Compare(x.digit, y.digit) })
+	s.sortByDigit(items)
 	for len(items) > 0 {
 		count := 1
 		for count < len(items) && items[count].digit == items[0].digit {
 			count++
 		}
 		if count > 1 {
-			b.sortItems(items[:count], depth+digitBytes)
+			s.sortItems(b, items[:count], depth+digitBytes)
 		}
 		items = items[count:]
 	}
+}
+
+func getDigit(suffix []byte) uint64 {
+	if len(suffix) > digitBytes {
+		return binary.BigEndian.Uint64(suffix)&^0xFF | digitBytes
+	}
+	var digit [8]byte
+	digit[digitBytes] = byte(copy(digit[:], suffix))
+	return binary.BigEndian.Uint64(digit[:])
+}
+
+// sortByDigit is a radix sort, from the lowest byte, that skips the bytes in which no digits differ.
+func (s *rowSorter) sortByDigit(items []sortItem) {
+	if len(items) < minRadixSortItems {
+		slices.SortFunc(items, func(x, y sortItem) int { return cmp.Compare(x.digit, y.digit) })
+		return
+	}
+	var differingBits uint64
+	for _, item := range items {
+		differingBits |= item.digit ^ items[0].digit
+	}
+	s.scratch = slices.Grow(s.scratch[:0], len(items))
+	source, target := items, s.scratch[:len(items)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differingBits>>shift) == 0 {
+			continue
+		}
+		var offsets [256]uint32
+		for _, item := range source {
+			offsets[byte(item.digit>>shift)]++
+		}
+		var total uint32
+		for index, count := range offsets {
+			offsets[index], total = total, total+count
+		}
+		for _, item := range source {
+			offset := &offsets[byte(item.digit>>shift)]
+			target[*offset] = item
+			*offset++
+		}
+		source, target = target, source
+	}
+	copy(items, source)
 }

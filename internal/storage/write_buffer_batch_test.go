@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,11 +42,7 @@ func TestBuffersReachPebbleAsTablesOrBatches(t *testing.T) {
 				value = nil
 				delete(model, string(key))
 			}
-			if row := buffer.findRow(key, hashKey(key)); row != nil {
-				buffer.updateRow(row, value)
-			} else {
-				buffer.addRow(key, hashKey(key), value, false)
-			}
+			buffer.writeRow(key, hashKey(key), value, false)
 		}
 		batch := engine.NewSortedBatch(map[bool]int{true: tableSizeHint}[isTable])
 		buffer.addRangesToBatch(batch, prefix)
@@ -58,5 +56,26 @@ func TestBuffersReachPebbleAsTablesOrBatches(t *testing.T) {
 			return true
 		}))
 		require.Equal(t, expected, stored)
+	})
+}
+
+func TestLargeClassIsSorted(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		sharedLength, byteCount := rapid.IntRange(1, 3*digitBytes).Draw(t, "sharedLength"), rapid.IntRange(1, 256).Draw(t, "byteCount")
+		buffer, expected := newWriteBuffer(), map[string]bool{}
+		for range 8 * minRadixSortItems {
+			key := make([]byte, sharedLength)
+			for range random.IntN(2 * digitBytes) {
+				key = append(key, byte(random.IntN(byteCount)))
+			}
+			buffer.writeRow(key, hashKey(key), key, true)
+			expected[string(key)] = true
+		}
+		var sorted []string
+		for _, item := range new(rowSorter).sortClass(buffer, buffer.classes[0]) {
+			sorted = append(sorted, string(buffer.getRow(item.address).getKey()))
+		}
+		require.Equal(t, slices.Sorted(maps.Keys(expected)), sorted)
 	})
 }

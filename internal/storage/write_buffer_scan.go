@@ -4,6 +4,7 @@ package storage
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/google/btree"
@@ -11,97 +12,104 @@ import (
 
 const (
 	scanTreeDegree = 16
-	// A buffer's first maxSelectionCount scans select at least minSelectedRows rows.
+	// The first maxSelectionCount scans of a class select at least minSelectedRows rows.
 	maxSelectionCount = 32
 	minSelectedRows   = 288
+	// pivotAddress is too close to the end of a chunk to be that of a row.
+	pivotAddress arenaAddress = math.MaxUint32
 )
 
-type orderedKey struct {
-	key      []byte
-	rowIndex int
-}
-
-// orderRange makes order hold at least the rows in [start, end).
-func (b *writeBuffer) orderRange(start, end []byte) {
-	if b.order == nil {
-		b.order = btree.NewG(scanTreeDegree, func(x, y orderedKey) bool { return bytes.Compare(x.key, y.key) < 0 })
+func (b *writeBuffer) getOrderKey(address arenaAddress) []byte {
+	if address == pivotAddress {
+		return b.pivotKey
 	}
-	for class, lastClass := getClassRange(start, end); class <= lastClass; class++ {
-		for index := int(b.orderedCounts[class]); index < len(b.rows); index++ {
-			if key := b.rows[index].getKey(); getKeyClass(key) == class {
-				b.order.ReplaceOrInsert(orderedKey{key, index})
-			}
-		}
-		b.orderedCounts[class] = uint32(len(b.rows))
-	}
+	return b.getRow(address).getKey()
 }
 
-// seekRow returns the first row in [start, end) other than excluded, or nil.
-func (b *writeBuffer) seekRow(start, end []byte, excluded *dirtyRow) (row *dirtyRow) {
-	b.order.AscendRange(orderedKey{key: start}, orderedKey{key: end}, func(item orderedKey) bool {
-		if candidate := &b.rows[item.rowIndex]; candidate != excluded {
-			row = candidate
-		}
-		return row == nil
-	})
-	return row
+func (b *writeBuffer) compareRows(x, y arenaAddress) int {
+	return bytes.Compare(b.getOrderKey(x), b.getOrderKey(y))
 }
 
-// rowCursor returns the rows of a range in order: first the selected ones, and then from order.
+// rowCursor returns the rows of a range in order, one class after another.
 type rowCursor struct {
-	buffer     *writeBuffer
-	start, end []byte
-	selected   []orderedKey
-	// isComplete means that selected held the whole range.
-	isComplete, isOrdered bool
-	last                  *dirtyRow
+	buffer *writeBuffer
+	keyRange
+	classIndex, lastClassIndex int
+	// selected holds the next rows.
+	selected []arenaAddress
+	// lastKey is the last selected key if its class may have more rows, and otherwise nil.
+	lastKey []byte
 }
 
-// openCursor selects the first rows in one pass, which costs far less than ordering
-// them all. So a buffer that is rarely scanned is never ordered, and a busy one soon is.
 func (b *writeBuffer) openCursor(start, end []byte) rowCursor {
-	cursor := rowCursor{buffer: b, start: start, end: end}
-	firstClass, _ := getClassRange(start, end)
-	if b.orderedCounts[firstClass] > 0 || b.selectionCount == maxSelectionCount {
-		return cursor
-	}
-	b.selectionCount++
-	cursor.isComplete = true
-	sortSelected := func() {
-		slices.SortFunc(cursor.selected, func(x, y orderedKey) int { return bytes.Compare(x.key, y.key) })
-	}
-	for index := range b.rows {
-		key := b.rows[index].getKey()
-		if bytes.Compare(key, end) >= 0 || bytes.Compare(key, start) < 0 {
-			continue
-		}
-		if cursor.selected = append(cursor.selected, orderedKey{key, index}); len(cursor.selected) == 2*minSelectedRows {
-			sortSelected()
-			end, cursor.selected, cursor.isComplete = cursor.selected[minSelectedRows].key, cursor.selected[:minSelectedRows], false
-		}
-	}
-	sortSelected()
-	return cursor
+	firstClass, lastClass := getClassRange(start, end)
+	return rowCursor{buffer: b, keyRange: keyRange{start, end}, classIndex: firstClass, lastClassIndex: lastClass}
 }
 
 // readRow returns nil after the last row.
-func (c *rowCursor) readRow() *dirtyRow {
-	switch {
-	case len(c.selected) > 0:
-		c.last, c.selected = &c.buffer.rows[c.selected[0].rowIndex], c.selected[1:]
-	case c.isComplete:
-		return nil
-	default:
-		if !c.isOrdered {
-			c.isOrdered = true
-			c.buffer.orderRange(c.start, c.end)
+func (c *rowCursor) readRow() dirtyRow {
+	for len(c.selected) == 0 {
+		if c.classIndex > c.lastClassIndex {
+			return nil
 		}
-		if c.last != nil {
-			c.start = c.last.getKey()
+		isComplete := true
+		switch class := c.buffer.classes[c.classIndex]; {
+		case class == nil:
+		case c.lastKey == nil && class.order == nil && class.selectionCount < maxSelectionCount:
+			isComplete = c.selectInOnePass(class)
+		default:
+			isComplete = c.selectFromOrder(class)
 		}
-		c.last = c.buffer.seekRow(c.start, c.end, c.last)
+		if isComplete {
+			c.classIndex, c.lastKey = c.classIndex+1, nil
+		} else {
+			c.lastKey = c.buffer.getOrderKey(c.selected[len(c.selected)-1])
+		}
 	}
-	return c.last
+	row := c.buffer.getRow(c.selected[0])
+	c.selected = c.selected[1:]
+	return row
+}
+
+// selectInOnePass costs far less than ordering all rows. So a class that
+// is rarely scanned is never ordered, and a busy one soon is.
+func (c *rowCursor) selectInOnePass(class *rowClass) (isComplete bool) {
+	class.selectionCount++
+	b, bounds := c.buffer, c.keyRange
+	isComplete = true
+	for _, address := range class.addresses {
+		if !bounds.containsKey(b.getRow(address).getKey()) {
+			continue
+		}
+		if c.selected = append(c.selected, address); len(c.selected) == 2*minSelectedRows {
+			slices.SortFunc(c.selected, b.compareRows)
+			bounds.end, c.selected, isComplete = b.getOrderKey(c.selected[minSelectedRows]), c.selected[:minSelectedRows], false
+		}
+	}
+	slices.SortFunc(c.selected, b.compareRows)
+	return isComplete
+}
+
+func (c *rowCursor) selectFromOrder(class *rowClass) (isComplete bool) {
+	const batchRows = 64
+	b := c.buffer
+	if class.order == nil {
+		class.order = btree.NewG(scanTreeDegree, func(x, y arenaAddress) bool { return b.compareRows(x, y) < 0 })
+	}
+	for _, address := range class.addresses[class.order.Len():] {
+		class.order.ReplaceOrInsert(address)
+	}
+	if b.pivotKey = c.start; c.lastKey != nil {
+		b.pivotKey = slices.Concat(c.lastKey, []byte{0})
+	}
+	class.order.AscendGreaterOrEqual(pivotAddress, func(address arenaAddress) bool {
+		if bytes.Compare(b.getOrderKey(address), c.end) >= 0 {
+			return false
+		}
+		c.selected = append(c.selected, address)
+		return len(c.selected) < batchRows
+	})
+	return len(c.selected) < batchRows
 }
 
 type visitFunc = func(key, value []byte) bool
@@ -111,9 +119,10 @@ func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder fun
 	cursor := b.openCursor(start, end)
 	next, shouldContinue := cursor.readRow(), true
 	visitNext := func() {
-		key, value := next.getKey(), next.getValue()
-		next = cursor.readRow()
-		shouldContinue = value == nil || visit(key, value)
+		value := b.getRowValue(next)
+		if shouldContinue = value == nil || visit(slices.Clip(next.getKey()), slices.Clip(value)); shouldContinue {
+			next = cursor.readRow()
+		}
 	}
 	err := scanOlder(func(key, value []byte) bool {
 		for shouldContinue && next != nil {

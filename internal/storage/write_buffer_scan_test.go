@@ -14,7 +14,7 @@ func TestScanContinuesPastSelectedRows(t *testing.T) {
 	for _, rangeLength := range []int{0, 1, minSelectedRows, 2 * minSelectedRows, 2*minSelectedRows + 1, rowCount - 7} {
 		buffer := newWriteBuffer()
 		for _, index := range rand.Perm(rowCount) {
-			buffer.addRow(formatKey(index), hashKey(formatKey(index)), []byte("value"), true)
+			buffer.writeRow(formatKey(index), hashKey(formatKey(index)), []byte("value"), true)
 		}
 		nextIndex := 7
 		require.NoError(t, buffer.scanOver(formatKey(7), formatKey(7+rangeLength), func(key, _ []byte) bool {
@@ -23,6 +23,6 @@ func TestScanContinuesPastSelectedRows(t *testing.T) {
 			return true
 		}, func(visitFunc) error { return nil }))
 		require.Equal(t, 7+rangeLength, nextIndex)
-		require.Equal(t, rangeLength >= 2*minSelectedRows, buffer.order != nil, "only a long range needs the order")
+		require.Equal(t, rangeLength >= 2*minSelectedRows, buffer.classes['r'].order != nil, "only a long range needs the order")
 	}
 }

@@ -48,6 +48,9 @@ func (s *Store) Set(key, value []byte) {
 // Delete implements kv.Store.
 func (s *Store) Delete(key []byte) { s.pairs.Delete(pair{key: string(key)}) }
 
+// PrefetchKeys implements kv.Store.
+func (*Store) PrefetchKeys([][]byte) {}
+
 // DeleteRange implements kv.Store.
 func (s *Store) DeleteRange(start, end []byte) {
 	s.Clone().Scan(start, end, func(key, _ []byte) bool {

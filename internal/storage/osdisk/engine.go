@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -55,6 +56,15 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 		return nil, classifyError(err)
 	}
 	return bytes.Clone(value), classifyError(closer.Close())
+}
+
+func (e *engine) EstimateKeyCount(start, end []byte) (int, error) {
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(start, end), pebble.WithProperties(), pebble.WithApproximateSpanBytes())
+	var keyCount float64
+	for _, table := range slices.Concat(levels...) {
+		keyCount += float64(table.Properties.NumEntries) * float64(table.ApproximateSpanBytes) / float64(table.Size)
+	}
+	return int(keyCount), classifyError(err)
 }
 
 func (e *engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {

@@ -51,6 +51,14 @@ func (snapshot) Close() {}
 
 type engine struct{ view }
 
+func (e *engine) EstimateKeyCount(start, end []byte) (keyCount int, err error) {
+	err = e.Scan(start, end, func(_, _ []byte) bool {
+		keyCount++
+		return true
+	})
+	return keyCount, err
+}
+
 func (e *engine) Get(key []byte) ([]byte, error) {
 	if e.disk.isEngineDamaged {
 		return nil, errEngineDamaged
