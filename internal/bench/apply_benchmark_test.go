@@ -129,6 +129,7 @@ func (f *applyFixture) applyEntry(replica *applyReplica) error {
 	start := time.Now()
 	applied, err := replica.Apply(group.Entry{Index: f.logIndex, Term: 1, Data: data})
 	replica.state.FinishEntry(storage.Position{Index: f.logIndex, Term: 1})
+	replica.ReleaseRecords()
 	f.applyTime += time.Since(start)
 	for _, result := range applied.Results {
 		if result.Code != wire.Code_CODE_OK {

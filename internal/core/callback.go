@@ -109,7 +109,7 @@ func (m *Machine) resolveCallback(intent *wire.Intent) *call {
 		EntityId: entityID,
 	}
 	command := &wire.Command{Payload: wire.Marshal(request), Home: intent.Entity}
-	return &call{command, version, handler, []schema.Access{{Entity: intent.Entity}}}
+	return &call{command: command, version: version, handler: handler, declared: []schema.Access{{Entity: intent.Entity}}, isAllLocal: true}
 }
 
 func makeCallbackPrefix(entity string) []byte {

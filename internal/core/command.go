@@ -16,6 +16,10 @@ type call struct {
 	handler *schema.Handler
 	// declared are the declared entities; the first is the home.
 	declared []schema.Access
+	// isAllLocal is true if this is the home, and it has every declared entity.
+	isAllLocal bool
+	// speculation is nil unless a worker was given the call.
+	speculation *speculation
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -24,7 +28,7 @@ func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLE
 func (c *call) getLastEntity() string { return c.declared[len(c.declared)-1].Entity }
 
 // resolveCall validates command against version. If it fails, the Result is the refusal.
-func resolveCall(command *wire.Command, version *moduleVersion) (call, Result) {
+func resolveCall(resolver *schema.Resolver, command *wire.Command, version *moduleVersion) (call, Result) {
 	if version == nil {
 		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "module is not deployed")
 	}
@@ -36,18 +40,18 @@ func resolveCall(command *wire.Command, version *moduleVersion) (call, Result) {
 	if handler == nil || handler.Kind != expectedKind {
 		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "the active version of module %s has no such %s", version.Manifest.Module, kindName)
 	}
-	declared, err := handler.Resolve(command.Payload)
+	declared, err := resolver.Resolve(handler, command.Payload)
 	if err != nil {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if declared[0].Entity != command.Home {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
 	}
-	return call{command, version, handler, declared}, Result{}
+	return call{command: command, version: version, handler: handler, declared: declared}, Result{}
 }
 
 // resolveActiveCall is resolveCall on the home partition, with the active version.
-func (m *Machine) resolveActiveCall(command *wire.Command) (call, Result) {
+func (m *Machine) resolveActiveCall(resolver *schema.Resolver, command *wire.Command) (call, Result) {
 	if !m.isLocal(command.Home) {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", m.config.Partition)
 	}
@@ -59,7 +63,9 @@ func (m *Machine) resolveActiveCall(command *wire.Command) (call, Result) {
 			}
 		}
 	}
-	return resolveCall(command, version)
+	resolved, refusal := resolveCall(resolver, command, version)
+	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && m.areAllLocal(resolved.declared[1:])
+	return resolved, refusal
 }
 
 func (m *Machine) getPartition(entity string) group.ID {
@@ -77,37 +83,33 @@ func (m *Machine) areAllLocal(accesses []schema.Access) bool {
 	return true
 }
 
-func (m *Machine) applyCommand(command *wire.Command) Result {
+func (m *Machine) applyCommand(planned *plannedCommand) Result {
 	// Dedup precedes validation, so that a retry works across a deployment.
-	identity := m.identifyCommand(command)
-	if result, found := m.findEarlierResult(identity); found {
+	if result, found := m.findEarlierResult(planned.identity); found {
 		return result
 	}
-	return m.beginCall(command, identity)
+	if planned.refusal.Code != wire.Code_CODE_OK {
+		return planned.refusal
+	}
+	return m.runCall(&planned.call, planned.identity)
 }
 
-func convertQuery(query *wire.Query) *wire.Command {
-	return &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home, FieldPresence: query.FieldPresence}
+func (m *Machine) resolveQuery(query *wire.Query) (call, Result) {
+	command := &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home, FieldPresence: query.FieldPresence}
+	return m.resolveActiveCall(&schema.Resolver{}, command)
 }
 
 func (m *Machine) applyQuery(query *wire.Query) Result {
-	return m.beginCall(convertQuery(query), requestIdentity{})
-}
-
-// beginCall runs command here if it needs no other partition, and otherwise begins an attempt.
-func (m *Machine) beginCall(command *wire.Command, identity requestIdentity) Result {
-	if planned := m.speculator.pending[command]; planned != nil {
-		return m.runCall(&planned.call, identity)
-	}
-	resolved, refusal := m.resolveActiveCall(command)
+	resolved, refusal := m.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	return m.runCall(&resolved, identity)
+	return m.runCall(&resolved, requestIdentity{})
 }
 
+// runCall runs resolved here if it needs no other partition, and otherwise begins an attempt.
 func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
-	if !m.areAllLocal(resolved.declared[1:]) {
+	if !resolved.isAllLocal {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
 	seed := m.deriveSeed()
@@ -126,7 +128,7 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 	switch {
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD:
 		// Without a record, a retry could run after a deployment had changed its decider.
-		m.addDedupRecord(identity, &corepb.DedupRecord{})
+		m.addDedupRecord(identity)
 		return refuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
 		return refuse(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
@@ -145,11 +147,11 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 // Result's receipt, only the code hash is set. It returns false if the query
 // needs another partition, and so must be proposed. Check Err afterwards.
 func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (Result, bool) {
-	resolved, refusal := m.resolveActiveCall(convertQuery(query))
+	resolved, refusal := m.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal, true
 	}
-	if !m.areAllLocal(resolved.declared[1:]) {
+	if !resolved.isAllLocal {
 		return Result{}, false
 	}
 	outcome := m.execute(&resolved, nil, max(unixNanos, m.metadata.LogUnixNanos), seed)

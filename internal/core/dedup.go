@@ -3,6 +3,8 @@ package core
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"sync"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -106,7 +108,7 @@ func refuseBeforeFence() Result {
 }
 
 func (m *Machine) readDedupRecord(dedupKey string) *corepb.DedupRecord {
-	if record := m.entry.records[dedupKey]; record != nil {
+	if record := m.entry.recordsByKey[dedupKey]; record != nil {
 		return record
 	}
 	m.keyBuffer = append(m.keyBuffer[:0], dedupKey...)
@@ -119,29 +121,47 @@ func (m *Machine) readDedupRecord(dedupKey string) *corepb.DedupRecord {
 	return record
 }
 
-// addDedupRecord makes record the answer to identity from now on.
-func (m *Machine) addDedupRecord(identity requestIdentity, record *corepb.DedupRecord) {
-	record.RequestHash = bytes.Clone(identity.requestHash[:])
-	m.entry.records[identity.dedupKey] = record
-	m.entry.recordKeys = append(m.entry.recordKeys, identity.dedupKey)
+// newRecord is a dedup record of the current entry, with the memory of its parts.
+type newRecord struct {
+	corepb.DedupRecord
+	receipt  wire.Receipt
+	identity requestIdentity
+}
+
+var recordPool = sync.Pool{New: func() any { return &newRecord{} }}
+
+// addDedupRecord returns the record, still without a receipt, that answers identity from now on.
+func (m *Machine) addDedupRecord(identity requestIdentity) *newRecord {
+	record := recordPool.Get().(*newRecord)
+	*record = newRecord{identity: identity}
+	record.RequestHash = record.identity.requestHash[:]
+	m.entry.recordsByKey[identity.dedupKey] = &record.DedupRecord
+	m.entry.records = append(m.entry.records, record)
+	return record
+}
+
+// ReleaseRecords lets later entries reuse the records in the last Applied. It is optional.
+func (m *Machine) ReleaseRecords() {
+	for _, record := range m.entry.records {
+		recordPool.Put(record)
+	}
+	m.entry.records = slices.Delete(m.entry.records, 0, len(m.entry.records))
 }
 
 // storeDedupRecords completes the entry's receipts with its root, and stores them.
 func (m *Machine) storeDedupRecords() {
-	for _, dedupKey := range m.entry.recordKeys {
-		record := m.entry.records[dedupKey]
-		delete(m.entry.records, dedupKey)
+	clear(m.entry.recordsByKey)
+	for _, record := range m.entry.records {
 		if record.Receipt != nil {
 			record.Receipt.TreeSize, record.Receipt.AuditRoot = m.tree.GetSize(), m.tree.GetRoot()
 		}
-		m.keyBuffer = append(m.keyBuffer[:0], dedupKey...)
+		m.keyBuffer = append(m.keyBuffer[:0], record.identity.dedupKey...)
 		// A record below the floor would never be read or collected.
 		if !isStampedBefore(m.keyBuffer[1:], m.metadata.FloorUnixNanos) {
-			m.writeRecord(m.keyBuffer, record)
+			m.writeRecord(m.keyBuffer, &record.DedupRecord)
 			m.metadata.DedupRecordCount++
 		}
 	}
-	m.entry.recordKeys = m.entry.recordKeys[:0]
 }
 
 // advanceFloor lets the floor follow log time, but by no more than

@@ -88,7 +88,11 @@ type decodable interface {
 }
 
 func (m *Machine) decodeRecord(key, value []byte, record decodable) {
-	if err := record.UnmarshalVT(value); err != nil {
+	m.checkDecoded(key, record, record.UnmarshalVT(value))
+}
+
+func (m *Machine) checkDecoded(key []byte, record any, err error) {
+	if err != nil {
 		m.recordFault(fmt.Errorf("decode %T under key prefix %q: %w", record, key[0], err))
 	}
 }
@@ -99,6 +103,13 @@ func (m *Machine) readRecord(key []byte, record decodable) bool {
 	if value != nil {
 		m.decodeRecord(key, value, record)
 	}
+	return value != nil
+}
+
+// readAliasedRecord is readRecord for a short-lived record, whose fields may alias the stored value.
+func (m *Machine) readAliasedRecord(key []byte, record interface{ UnmarshalVTUnsafe(encoded []byte) error }) bool {
+	value := m.store.Get(key)
+	m.checkDecoded(key, record, record.UnmarshalVTUnsafe(value))
 	return value != nil
 }
 

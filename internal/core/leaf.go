@@ -94,17 +94,9 @@ func (m *Machine) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafInd
 // commitRequest commits a deduplicated request and returns its answer.
 func (m *Machine) commitRequest(identity requestIdentity, input *leafInput) Result {
 	input.commandID, input.requestHash = identity.id, identity.requestHash
-	record := &corepb.DedupRecord{
-		Result:    input.outcome.GetResult(),
-		Rejection: input.outcome.GetRejection(),
-		Receipt: &wire.Receipt{
-			Partition: uint32(m.config.Partition),
-			Epoch:     m.GetEpoch(),
-			LogIndex:  m.appliedIndex,
-			LeafIndex: m.commitOutcome(input),
-			CodeHash:  input.codeHash,
-		},
-	}
-	m.addDedupRecord(identity, record)
-	return Result{Record: record}
+	leafIndex := m.commitOutcome(input)
+	added := m.addDedupRecord(identity)
+	added.receipt = wire.Receipt{Partition: uint32(m.config.Partition), Epoch: m.GetEpoch(), LogIndex: m.appliedIndex, LeafIndex: leafIndex, CodeHash: input.codeHash}
+	added.Result, added.Rejection, added.Receipt = input.outcome.GetResult(), input.outcome.GetRejection(), &added.receipt
+	return Result{Record: &added.DedupRecord}
 }

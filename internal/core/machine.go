@@ -9,6 +9,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -103,8 +104,8 @@ type entryState struct {
 	// seedNumber is the number of the next seed.
 	seedNumber uint64
 	// records await the entry's root before they are stored.
-	records          map[string]*corepb.DedupRecord
-	recordKeys       []string
+	records          []*newRecord
+	recordsByKey     map[string]*corepb.DedupRecord
 	outboxesChanged  bool
 	positionsChanged bool
 }
@@ -117,7 +118,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 		appliedIndex: appliedIndex,
 		metadata:     &corepb.Metadata{Archive: &wire.ArchiveState{}},
 		channels:     map[group.ID]*corepb.Channel{},
-		entry:        entryState{records: map[string]*corepb.DedupRecord{}},
+		entry:        entryState{recordsByKey: map[string]*corepb.DedupRecord{}},
 	}
 	m.readRecord([]byte{metadataKey}, m.metadata)
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
@@ -152,6 +153,7 @@ func (m *Machine) recordFault(err error) {
 func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 	m.appliedIndex = entry.Index
 	applied := &m.entry.applied
+	m.entry.records = slices.Delete(m.entry.records, 0, len(m.entry.records))
 	clear(applied.Results)
 	clear(applied.Completions)
 	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0]}
@@ -169,8 +171,10 @@ func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 }
 
 func (m *Machine) applyItems(data []byte) {
-	entry := &corepb.Entry{}
-	if err := entry.UnmarshalVTUnsafe(data); err != nil {
+	p := planners.Get().(*planner)
+	defer planners.Put(p)
+	entry, err := p.decodeEntry(data)
+	if err != nil {
 		m.recordFault(fmt.Errorf("decode entry %d: %w", m.appliedIndex, err))
 		return
 	}
@@ -184,18 +188,24 @@ func (m *Machine) applyItems(data []byte) {
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
 	m.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	var remaining []plannedCommand
 	for index, item := range entry.Items {
-		if m.config.Workers != nil && item.GetCommand() != nil && (index == 0 || entry.Items[index-1].GetCommand() == nil) {
-			m.speculateCommands(entry.Items[index:], index)
+		var planned *plannedCommand
+		if item.GetCommand() != nil {
+			if len(remaining) == 0 {
+				remaining = m.planCommands(p, entry.Items[index:])
+				m.speculateCommands(remaining, index)
+			}
+			planned, remaining = &remaining[0], remaining[1:]
 		}
 		m.entry.seedNumber = getFirstSeedNumber(index)
-		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item))
+		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item, planned))
 	}
-	m.speculator.pending = nil
 	m.deliverDueSends()
 }
 
-func (m *Machine) applyItem(item *corepb.Item) Result {
+// applyItem requires planned if item is a command.
+func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) Result {
 	if mark := item.GetArchiveMark(); mark != nil {
 		m.applyArchiveMark(mark)
 		return Result{}
@@ -210,7 +220,7 @@ func (m *Machine) applyItem(item *corepb.Item) Result {
 	}
 	switch operation := item.Operation.(type) {
 	case *corepb.Item_Command:
-		return m.applyCommand(operation.Command)
+		return m.applyCommand(planned)
 	case *corepb.Item_Query:
 		return m.applyQuery(operation.Query)
 	case *corepb.Item_ChannelBatch:

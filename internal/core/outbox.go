@@ -79,7 +79,7 @@ func (m *Machine) removeIntent(intent *wire.Intent) {
 // readIntent returns nil unless the intent under storeKey has the idempotency key effectKey.
 func (m *Machine) readIntent(storeKey []byte, effectKey string) *wire.Intent {
 	intent := &wire.Intent{}
-	if !m.readRecord(storeKey, intent) || intent.Key != effectKey {
+	if !m.readAliasedRecord(storeKey, intent) || intent.Key != effectKey {
 		return nil
 	}
 	return intent

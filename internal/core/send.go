@@ -167,7 +167,7 @@ func (m *Machine) resolveSend(send *corepb.Send) (call, error) {
 		return call{}, err
 	}
 	command.Home, send.AcceptingCodeHash = declared[0].Entity, version.codeHash[:]
-	return call{command: command, version: version, handler: handler, declared: declared}, nil
+	return call{command: command, version: version, handler: handler, declared: declared, isAllLocal: m.areAllLocal(declared)}, nil
 }
 
 func (m *Machine) deliverSend(send *corepb.Send) {

@@ -17,7 +17,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 var (
@@ -35,7 +34,7 @@ type Workers interface {
 
 // speculation is one early run of a handler.
 type speculation struct {
-	call call
+	call *call
 	seed audit.Hash
 	// outcome is nil unless the run ended with a result.
 	outcome *corepb.Outcome
@@ -52,25 +51,21 @@ type observedRow struct {
 
 // speculator holds a Machine's memory for speculation.
 type speculator struct {
-	// pending holds the speculations of the current run, during which no module version changes.
-	pending map[*wire.Command]*speculation
 	// shadows are the workers' Machines. They only execute handlers, over an overlayStore.
 	shadows    []*Machine
 	storeMutex sync.Mutex
 }
 
-// speculateCommands executes the commands at the start of items, the first of which has firstIndex in the entry.
-func (m *Machine) speculateCommands(items []*corepb.Item, firstIndex int) {
-	m.speculator.pending = nil
-	commandCount := 0
-	for commandCount < len(items) && items[commandCount].GetCommand() != nil {
-		commandCount++
+// speculateCommands executes commands, the first of which has firstIndex in the entry.
+func (m *Machine) speculateCommands(commands []plannedCommand, firstIndex int) {
+	if m.config.Workers == nil {
+		return
 	}
-	workerCount := m.config.Workers.GetWorkerCount(commandCount)
+	workerCount := m.config.Workers.GetWorkerCount(len(commands))
 	if workerCount < 2 {
 		return
 	}
-	chains := m.planChains(items[:commandCount], firstIndex)
+	chains := m.planChains(commands, firstIndex)
 	if workerCount = min(workerCount, len(chains)); workerCount < 2 {
 		return
 	}
@@ -85,17 +80,14 @@ func (m *Machine) speculateCommands(items []*corepb.Item, firstIndex int) {
 
 // planChains returns the first command of each chain. A command joins the chain of the last declared
 // entity that has one; if it also shares an entity with another chain, validation may discard it.
-func (m *Machine) planChains(items []*corepb.Item, firstIndex int) (chains []*speculation) {
-	m.speculator.pending = make(map[*wire.Command]*speculation, len(items))
-	speculations, tailsByEntity := make([]speculation, len(items)), make(map[string]**speculation, 2*len(items))
-	for index, item := range items {
-		resolved, refusal := m.resolveActiveCall(item.GetCommand())
-		if refusal.Code != wire.Code_CODE_OK || !m.areAllLocal(resolved.declared[1:]) {
+func (m *Machine) planChains(commands []plannedCommand, firstIndex int) (chains []*speculation) {
+	speculations, tailsByEntity := make([]speculation, len(commands)), make(map[string]**speculation, 2*len(commands))
+	for index := range commands {
+		resolved, planned := &commands[index].call, &speculations[index]
+		if !resolved.isAllLocal {
 			continue
 		}
-		planned := &speculations[index]
-		planned.call, planned.seed = resolved, m.computeSeed(getFirstSeedNumber(firstIndex+index))
-		m.speculator.pending[resolved.command] = planned
+		resolved.speculation, planned.call, planned.seed = planned, resolved, m.computeSeed(getFirstSeedNumber(firstIndex+index))
 		var tail **speculation
 		for _, access := range resolved.declared {
 			if found := tailsByEntity[access.Entity]; found != nil {
@@ -133,7 +125,7 @@ func (m *Machine) executeChain(first *speculation, unixNanos int64) {
 	clear(overlay.written)
 	for current := first; current != nil; current = current.next {
 		overlay.reads, overlay.hasScanned, m.fault = make([]observedRow, 0, 4), false, nil
-		outcome := m.execute(&current.call, nil, unixNanos, current.seed)
+		outcome := m.execute(current.call, nil, unixNanos, current.seed)
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || m.fault != nil {
 			continue
 		}
@@ -152,7 +144,7 @@ func (m *Machine) executeChain(first *speculation, unixNanos int64) {
 
 // takeSpeculation returns what executing c with seed would return now, or nil if that is not known.
 func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
-	speculated := m.speculator.pending[c.command]
+	speculated := c.speculation
 	if speculated == nil || speculated.outcome == nil {
 		return nil
 	}

@@ -82,7 +82,8 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	if refusal := m.admitAttempt(attempt.Route); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	attempt.Number, attempt.Command, attempt.CodeHash = m.metadata.LastAttemptNumber+1, c.command, c.version.codeHash[:]
+	// The hold outlives the entry, whose commands are reused.
+	attempt.Number, attempt.Command, attempt.CodeHash = m.metadata.LastAttemptNumber+1, c.command.CloneVT(), c.version.codeHash[:]
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -149,7 +150,7 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.config.Partition))
 	identity := m.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	resolved, refusal := resolveCall(attempt.Command, m.getVersion(attempt.CodeHash))
+	resolved, refusal := resolveCall(&schema.Resolver{}, attempt.Command, m.getVersion(attempt.CodeHash))
 	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	switch {
 	case len(attempt.Command.Id) > 0 && m.isBeforeFence(attempt.Command.Id):
@@ -270,7 +271,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 // finishAttempt runs on the home. It answers the command, or restarts it with one more read.
 func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	attempt := held.Attempt
-	resolved, refusal := resolveCall(attempt.Command, m.getVersion(attempt.CodeHash))
+	resolved, refusal := resolveCall(&schema.Resolver{}, attempt.Command, m.getVersion(attempt.CodeHash))
 	if refusal.Code != wire.Code_CODE_OK {
 		m.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal

@@ -28,9 +28,9 @@ const (
 
 // touchedEntity is an entity that the handler has accessed.
 type touchedEntity struct {
-	name       string
-	entityType string
-	local      bool
+	name   string
+	tables map[string]*wire.Table
+	local  bool
 }
 
 // workspace is the execution.Host of one handler run. It buffers writes and intents.
@@ -103,18 +103,17 @@ func extendList[T any](list *[]*T) *T {
 func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error) {
 	for _, access := range w.call.declared {
 		if access.Entity == string(name) {
-			entity.name = access.Entity
-			entity.entityType, _ = placement.ParseEntity(entity.name)
-			return entity, nil
+			entityType, _ := placement.ParseEntity(access.Entity)
+			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), w.call.isAllLocal || w.machine.isLocal(access.Entity)}, nil
 		}
 	}
 	entity.name = string(name)
 	entityType, id := placement.ParseEntity(entity.name)
-	entity.entityType = entityType
+	entity.tables, entity.local = w.call.version.GetTables(entityType), w.machine.isLocal(entity.name)
 	if err := placement.ValidateEntityID(id); err != nil {
 		return entity, ruleError(err.Error())
 	}
-	if !w.call.version.HasEntityType(entityType) {
+	if entity.tables == nil {
 		return entity, newRuleError("entity type is not in the module's manifest")
 	}
 	return entity, nil
@@ -136,7 +135,6 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 	case w.call.handler.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.command.Home:
 		return entity, newRuleError("a callback may access only the entity of its intent")
 	}
-	entity.local = w.machine.isLocal(entity.name)
 	if entity.local && w.machine.IsLocked(entity.name) {
 		w.lockedEntity = entity.name
 		return entity, errLocked
@@ -151,8 +149,9 @@ func (w *workspace) openRow(entityName, table, key []byte) (touchedEntity, error
 	switch {
 	case err != nil:
 		return entity, err
-	case !w.call.version.HasTable(entity.entityType, string(table)):
-		return entity, newRuleError("table is not in the manifest of entity type %s", entity.entityType)
+	case entity.tables[string(table)] == nil:
+		entityType, _ := placement.ParseEntity(entity.name)
+		return entity, newRuleError("table is not in the manifest of entity type %s", entityType)
 	case len(key) > maxRowKeyBytes:
 		return entity, newRuleError("row key has %d bytes, limit is %d", len(key), maxRowKeyBytes)
 	}

@@ -29,10 +29,19 @@ func ValidateEntityID(id string) error {
 	if id == "" || len(id) > MaxEntityIDBytes {
 		return fmt.Errorf("entity ID has %d bytes, expected 1 to %d", len(id), MaxEntityIDBytes)
 	}
-	if !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+	if !isPrintableASCII(id) && (!utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl)) {
 		return fmt.Errorf("entity ID of %d bytes contains a control character or invalid UTF-8", len(id))
 	}
 	return nil
+}
+
+func isPrintableASCII(text string) bool {
+	for index := range len(text) {
+		if text[index] < ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return true
 }
 
 // Table maps entities to partitions. It is fixed when the cluster is created.

@@ -3,6 +3,7 @@ package schema
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/placement"
@@ -14,7 +15,8 @@ const (
 	MaxPayloadBytes = 1 << 20
 	// maxHintKeyBytes bounds the row keys that Resolve returns. Declared rows
 	// are hints, so leaving one out changes no result.
-	maxHintKeyBytes = 1024
+	maxHintKeyBytes   = 1024
+	maxTextChunkBytes = 4096
 )
 
 // Handler is a validated handler.
@@ -48,6 +50,22 @@ type RowKey struct{ Table, Key string }
 // for each entity declaration, in order; two of them may name the same entity.
 // The result does not alias payload.
 func (h *Handler) Resolve(payload []byte) ([]Access, error) {
+	return new(Resolver).Resolve(h, payload)
+}
+
+// Resolver resolves many requests with few allocations.
+type Resolver struct {
+	// text is never overwritten, so the strings of an Access stay valid.
+	text     strings.Builder
+	accesses []Access
+	rows     []RowKey
+}
+
+// Reset invalidates the slices that Resolve has returned.
+func (r *Resolver) Reset() { r.accesses, r.rows = r.accesses[:0], r.rows[:0] }
+
+// Resolve is Handler.Resolve in the Resolver's memory.
+func (r *Resolver) Resolve(h *Handler, payload []byte) ([]Access, error) {
 	if len(payload) > MaxPayloadBytes {
 		return nil, fmt.Errorf("request has %d bytes, expected at most %d", len(payload), MaxPayloadBytes)
 	}
@@ -55,24 +73,28 @@ func (h *Handler) Resolve(payload []byte) ([]Access, error) {
 	if err := validateStruct(h.request, payload, &captured); err != nil {
 		return nil, err
 	}
-	var builder strings.Builder
-	builder.Grow(h.getExpandedLength(&captured))
-	accesses, rows := make([]Access, len(h.entities)), make([]RowKey, 0, h.rowCount)
+	if length := h.getExpandedLength(&captured); r.text.Cap()-r.text.Len() < length {
+		length = max(length, min(2*r.text.Cap(), maxTextChunkBytes))
+		r.text.Reset()
+		r.text.Grow(length)
+	}
+	firstAccess := len(r.accesses)
+	r.accesses, r.rows = slices.Grow(r.accesses, len(h.entities)), slices.Grow(r.rows, h.rowCount)
 	for entityIndex, entity := range h.entities {
 		declaration := h.Entities[entityIndex]
-		name := entity.name.expand(&builder, &captured)
+		name := entity.name.expand(&r.text, &captured)
 		if err := placement.ValidateEntityID(name[len(declaration.EntityType)+1:]); err != nil {
 			return nil, fmt.Errorf("%s entity %s: %w", declaration.EntityType, declaration.IdTemplate, err)
 		}
-		firstRow := len(rows)
+		firstRow := len(r.rows)
 		for rowIndex, key := range entity.rowKeys {
 			if key.getLength(&captured) <= maxHintKeyBytes {
-				rows = append(rows, RowKey{declaration.Rows[rowIndex].Table, key.expand(&builder, &captured)})
+				r.rows = append(r.rows, RowKey{declaration.Rows[rowIndex].Table, key.expand(&r.text, &captured)})
 			}
 		}
-		accesses[entityIndex] = Access{Entity: name, Rows: rows[firstRow:len(rows):len(rows)]}
+		r.accesses = append(r.accesses, Access{Entity: name, Rows: slices.Clip(r.rows[firstRow:])})
 	}
-	return accesses, nil
+	return slices.Clip(r.accesses[firstAccess:]), nil
 }
 
 // getExpandedLength bounds the text that a valid request expands to.
@@ -116,7 +138,7 @@ func (h *Handler) compileEntity(module *Module, declaration *wire.EntityDeclarat
 	}
 	entity.name[0].literal = placement.FormatEntity(declaration.EntityType, entity.name[0].literal)
 	for _, row := range declaration.Rows {
-		if !module.HasTable(declaration.EntityType, row.GetTable()) {
+		if module.GetTables(declaration.EntityType)[row.GetTable()] == nil {
 			return entity, fmt.Errorf("table %.64q is not declared", row.GetTable())
 		}
 		key, err := h.compileTemplate(row.KeyTemplate)

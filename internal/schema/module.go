@@ -83,8 +83,8 @@ func (m *Module) GetHandler(name string) *Handler { return m.handlers[name] }
 // GetEffect returns the named effect, or nil.
 func (m *Module) GetEffect(name string) *wire.Effect { return m.effects[name] }
 
-// HasTable reports whether the module declares table on entityType.
-func (m *Module) HasTable(entityType, table string) bool { return m.tables[entityType][table] != nil }
+// GetTables returns the tables of entityType by name, for reading.
+func (m *Module) GetTables(entityType string) map[string]*wire.Table { return m.tables[entityType] }
 
 // HasEntityType reports whether the module declares entityType.
 func (m *Module) HasEntityType(entityType string) bool { return m.tables[entityType] != nil }

@@ -16,8 +16,8 @@ func TestCompileIndexesDeclarations(t *testing.T) {
 	require.Equal(t, 1, module.GetHandler("get").Index)
 	require.Nil(t, module.GetHandler("absent"))
 	require.Equal(t, "bank", module.GetEffect("payout").Gateway)
-	require.True(t, module.HasTable("member", "totals"))
-	require.False(t, module.HasTable("provider", "totals"))
+	require.Contains(t, module.GetTables("member"), "totals")
+	require.NotContains(t, module.GetTables("provider"), "totals")
 }
 
 func TestCompileRefusesInvalidManifests(t *testing.T) {

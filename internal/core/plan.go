@@ -1,0 +1,41 @@
+package core
+
+import (
+	"sync"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/schema"
+)
+
+// plannedCommand is what follows from a command and the active module versions alone.
+type plannedCommand struct {
+	identity requestIdentity
+	// call is set unless refusal is.
+	call    call
+	refusal Result
+}
+
+// planner is the memory of one Apply. Nothing in it may be kept beyond that.
+type planner struct {
+	entryDecoder
+	resolver schema.Resolver
+	commands []plannedCommand
+}
+
+// planners is shared by all Machines, since a processor's last planner is likely to be in its cache.
+var planners = sync.Pool{New: func() any { return &planner{} }}
+
+// planCommands prepares the consecutive commands at the start of items, between which no module version changes.
+func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedCommand {
+	p.resolver.Reset()
+	p.commands = p.commands[:0]
+	for _, item := range items {
+		command := item.GetCommand()
+		if command == nil {
+			break
+		}
+		resolved, refusal := m.resolveActiveCall(&p.resolver, command)
+		p.commands = append(p.commands, plannedCommand{m.identifyCommand(command), resolved, refusal})
+	}
+	return p.commands
+}
