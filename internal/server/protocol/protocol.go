@@ -95,6 +95,10 @@ func (Codec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 
 // Unmarshal implements connect.Codec. It copies what it keeps, since Connect reuses encoded.
 func (Codec) Unmarshal(encoded []byte, message any) error {
+	// Requests are short-lived, so those of one batch can share one copy.
+	if batch, isRequestBatch := message.(*wire.RequestBatch); isRequestBatch {
+		return batch.UnmarshalVTUnsafe(slices.Clone(encoded))
+	}
 	generated, ok := message.(interface{ UnmarshalVT([]byte) error })
 	if !ok {
 		return fmt.Errorf("%T has no generated unmarshalling", message)
