@@ -46,6 +46,8 @@ type peerDigests struct {
 	agreedIndex uint64
 	// differingIndex is the first entry at which the peer was seen to differ, or 0.
 	differingIndex uint64
+	// confirmedShare is the moving average of whether the peer was in the confirming majority of a sampled entry.
+	confirmedShare float64
 }
 
 // heldOutput waits until the entry at index is confirmed.
@@ -142,6 +144,9 @@ func (p *Partition) receiveDigests(from group.NodeID, report *corepb.DigestRepor
 	}
 	if replyRequested {
 		p.sendDigests(from, 0, false)
+		if p.leader != nil {
+			p.leader.selectAllFollowers()
+		}
 	}
 	a := &p.agreement
 	index := slices.IndexFunc(a.peers, func(peer *peerDigests) bool { return peer.node == from })
@@ -292,7 +297,11 @@ func (l *leader) holdOutputs(peers []group.ID, isProposal bool) {
 		positions[index] = sentPosition{peer, l.machine.GetChannel(peer).GetSent().GetSequence()}
 	}
 	tree := confirmedTree{l.machine.GetTree().GetSize(), l.machine.GetTree().GetRoot()}
+	entryIndex, proposeTime := l.agreement.own.getEndIndex()-1, l.loop.GetElapsed()
 	if isProposal {
+		if l.unconfirmedCount < len(l.proposals) {
+			proposeTime = l.proposals[l.unconfirmedCount].proposeTime
+		}
 		l.unconfirmedCount++
 	}
 	l.holdUntilConfirmed(func() {
@@ -301,6 +310,7 @@ func (l *leader) holdOutputs(peers []group.ID, isProposal bool) {
 		}
 		if isProposal {
 			l.unconfirmedCount--
+			l.recordConfirmation(entryIndex, l.loop.GetElapsed()-proposeTime)
 		}
 		l.confirmedTree = tree
 		for _, position := range positions {

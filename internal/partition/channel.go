@@ -69,8 +69,10 @@ func (c *peerChannel) getAcknowledgedSequence() uint64 {
 
 type channelTable struct {
 	// peers is indexed by partition; this partition's own element is nil.
-	peers       []*peerChannel
-	changed     []group.ID
+	peers   []*peerChannel
+	changed []group.ID
+	// isIdle is indexed like peers. A tick skips an idle channel until it changes.
+	isIdle      []bool
 	triggerSend func()
 }
 
@@ -79,6 +81,7 @@ type channelTable struct {
 func (l *leader) openChannels() {
 	l.channels.triggerSend = loop.NewTrigger(l.loop, l.sendChangedChannels)
 	l.channels.peers = make([]*peerChannel, l.config.Cluster.Placement.PartitionCount)
+	l.channels.isIdle = make([]bool, len(l.channels.peers))
 	for index := range l.channels.peers {
 		if peer := group.ID(index); peer != l.config.ID {
 			l.channels.peers[peer] = &peerChannel{peer: peer, epoch: l.machine.GetChannel(peer).GetPeerEpoch()}
@@ -88,6 +91,7 @@ func (l *leader) openChannels() {
 }
 
 func (l *leader) markChannelChanged(peer group.ID) {
+	l.channels.isIdle[peer] = false
 	if !slices.Contains(l.channels.changed, peer) {
 		l.channels.changed = append(l.channels.changed, peer)
 	}
@@ -149,8 +153,8 @@ func (l *leader) sendBatch(channel *peerChannel, node group.NodeID, replyRequest
 // tickChannels acknowledges and resends. It reports whether any channel waits for its peer.
 func (l *leader) tickChannels() bool {
 	waiting := false
-	for _, channel := range l.channels.peers {
-		if channel == nil || l.isStopped() {
+	for index, channel := range l.channels.peers {
+		if channel == nil || l.channels.isIdle[index] || l.isStopped() {
 			continue
 		}
 		state := l.machine.GetChannel(channel.peer)
@@ -169,6 +173,8 @@ func (l *leader) tickChannels() bool {
 			l.sendBatch(channel, node, true)
 		case state.GetReceived().GetSequence() > channel.reportedSequence && channel.verified:
 			l.sendBatch(channel, node, false)
+		case !unsettled:
+			l.channels.isIdle[index] = channel.path.relayNode == 0 && channel.path.returnNode == 0
 		}
 		if !l.isStopped() {
 			l.sendNewMessages(channel)
@@ -183,6 +189,7 @@ func (l *leader) receiveChannelBatch(from group.NodeID, message *corepb.PeerMess
 		return
 	}
 	channel := l.channels.peers[batch.Sender]
+	l.channels.isIdle[channel.peer] = false
 	if batch.SenderEpoch < channel.epoch {
 		if batch.ComparisonRequested && message.ReplyRequested {
 			// The sender's epoch has ended, or the reply tells it of a lost one. The reply requests none.

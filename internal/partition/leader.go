@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -45,6 +46,9 @@ type leader struct {
 	lastStampUnixNanos int64
 	isWaitingForSlot   bool
 	triggerPropose     func()
+	// holdsCommitNotices is true while the next entry waits only for a commit.
+	holdsCommitNotices bool
+	selection          followerSelection
 
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
@@ -77,6 +81,7 @@ func newLeader(p *Partition) *leader {
 func (l *leader) isStopped() bool { return l.leader != l }
 
 func (l *leader) stop() {
+	l.releaseCommitNotices()
 	l.stopExecutor()
 	l.redirectQueued()
 	l.serveWaitingProofs()
@@ -125,19 +130,41 @@ func (l *leader) proposeEntries() {
 	defer l.proposeDueSends()
 	for !l.isStopped() && l.hasProposalSlot() && !l.status.HandingOver {
 		l.shedQueuedRequests()
-		if !l.isEntryDue() || l.waitForSlot() || !l.proposeEntry() {
+		hasItems := len(l.internalItems) > l.deferredCount || !l.admission.isEmpty()
+		if !hasItems || l.waitForSlot() || l.waitForCommit() || !l.proposeEntry() {
 			return
 		}
 	}
 }
 
-func (l *leader) isEntryDue() bool {
-	if len(l.internalItems) == l.deferredCount && l.admission.isEmpty() {
-		return false
-	}
+// waitForCommit reports whether the next entry must wait for the commit of one in flight.
+func (l *leader) waitForCommit() bool {
 	waitingCount := len(l.internalItems) + len(l.admission.normal.requests) + len(l.admission.batch.requests)
 	isBusy := l.loop.GetElapsed()-l.lastEntryTime < busyTickInterval
-	return len(l.proposals) == l.unconfirmedCount || waitingCount >= minPipelinedItems || !isBusy
+	if len(l.proposals) <= l.unconfirmedCount || waitingCount >= minPipelinedItems || !isBusy {
+		return false
+	}
+	l.holdsCommitNotices = true
+	l.config.Replica.HoldCommitNotices(l.agreement.own.getEndIndex() - 1)
+	return true
+}
+
+// notifyCommitted precedes the application of entry, so that the next entry's replication overlaps it.
+func (l *leader) notifyCommitted(entry group.Entry) {
+	if !l.holdsCommitNotices {
+		return
+	}
+	if entry.Term == l.term && len(entry.Data) > 0 {
+		l.unconfirmedCount++
+		l.proposeEntries()
+		l.unconfirmedCount--
+	}
+	l.releaseCommitNotices()
+}
+
+func (l *leader) releaseCommitNotices() {
+	l.holdsCommitNotices = false
+	l.config.Replica.HoldCommitNotices(0)
 }
 
 // proposeEntry proposes whatever waits, if the clock permits it.
@@ -183,6 +210,7 @@ func (l *leader) proposeEntry() bool {
 	}
 	l.proposals = append(l.proposals, proposed)
 	l.config.Replica.Propose(l.term, wire.Marshal(entry))
+	l.detectLateEntry()
 	return true
 }
 

@@ -182,6 +182,9 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.machine == nil {
 		return errStopped
 	}
+	if p.leader != nil {
+		p.leader.notifyCommitted(entry)
+	}
 	wasHalted := p.machine.IsHalted()
 	applied, err := p.machine.Apply(entry)
 	if err != nil {
@@ -212,7 +215,9 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.machine != nil {
 		p.recordEntry(entry, applied)
 	}
-	p.armBusyTick()
+	if p.leader != nil || !p.IsReady() || len(p.heldOutputs) > 0 {
+		p.armBusyTick()
+	}
 	return nil
 }
 
@@ -286,7 +291,7 @@ func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, messa
 	return p.config.Network.Send(node, network.LaneNormal, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
 }
 
-// sendReplicaMessage sends to another replica of this partition, on the lane of Raft's acknowledgements.
+// sendReplicaMessage sends to another replica of this partition, on the lane of Raft's heartbeats.
 func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
 	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
 }
@@ -325,6 +330,7 @@ func (p *Partition) runIdleTick() {
 	}
 	p.notifyDifferingPeers()
 	if p.leader != nil {
+		p.leader.selectAllFollowers()
 		p.leader.scheduleSigning()
 		p.leader.proposeHousekeeping()
 	}

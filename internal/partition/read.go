@@ -44,6 +44,10 @@ func (p *Partition) beginQuery(r *request) {
 		stepSessionRead.Record()
 		p.runQuery(r)
 	case r.GetQuery().SessionConsistency && p.leader == nil:
+		if len(p.sessionWaiters) == 0 && p.status.Leader != 0 && p.status.Leader != p.config.NodeID {
+			// A poll makes the leader send the entries that it has delayed.
+			p.sendDigests(p.status.Leader, p.agreement.own.getEndIndex()-1, true)
+		}
 		p.sessionWaiters = append(p.sessionWaiters, r)
 	default:
 		p.runWhenCurrent(r, func() {

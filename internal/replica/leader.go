@@ -32,6 +32,9 @@ type leadership struct {
 	configurationChangeIndex uint64
 	lastTransferID           uint64
 	handover                 *handover
+	// selectedNodes is the last argument of SelectFollowers.
+	selectedNodes      []group.NodeID
+	isAppendTimerArmed bool
 }
 
 // peer is what a leader knows about another machine.
@@ -50,6 +53,7 @@ type peer struct {
 	upload    *upload
 	// retainedIndex is the position of a snapshot after which the peer still needs the log, or 0.
 	retainedIndex uint64
+	appends       appendQueue
 }
 
 func (r *Replica) beginLeadership(m *member) {
@@ -116,6 +120,9 @@ func (r *Replica) tickLeader(m *member) {
 	var buffer [8]group.NodeID
 	currentNodes := append(buffer[:0], r.config.NodeID)
 	for _, peer := range l.peers {
+		if peer.appends.pending == nil {
+			peer.appends.last = appendEnd{} // The next empty append repairs a loss.
+		}
 		peer.silentTicks++
 		peer.laggingTicks++
 		peer.readyTicks++

@@ -134,6 +134,9 @@ func (r *Replica) processReady() {
 		r.advanceHandover(m)
 		r.drainReady(m)
 	}
+	if m.leadership != nil {
+		r.sendDueAppends(m)
+	}
 	r.publishStatus()
 }
 

@@ -85,18 +85,28 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 		if !isForPeer || message.GetTo() == r.raftID || isSuperseded(message, messages[index+1:]) || m.isRepeatedAck(message) {
 			continue
 		}
-		encoded := encodeRaftMessage(message)
-		encoded.AcceptsLeadership = r.acceptsLeadership(m)
-		if !r.send(message.GetTo(), lane, &replicapb.Envelope{Raft: encoded}) && message.GetType() == raftpb.MsgApp {
-			m.node.ReportUnreachable(message.GetTo())
+		if l := m.leadership; l != nil && message.GetType() == raftpb.MsgApp && message.GetTerm() == m.term {
+			if peer := l.getPeer(getNodeID(message.GetTo())); peer != nil {
+				r.queueAppend(m, &peer.appends, message)
+				continue
+			}
 		}
+		r.sendRaftMessage(m, lane, message)
 	}
 }
 
-// isSuperseded reports whether one of later makes message, an empty append or an acknowledgement, redundant.
+func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.Message) {
+	encoded := encodeRaftMessage(message)
+	encoded.AcceptsLeadership = r.acceptsLeadership(m)
+	if !r.send(message.GetTo(), lane, &replicapb.Envelope{Raft: encoded}) && message.GetType() == raftpb.MsgApp {
+		m.node.ReportUnreachable(message.GetTo())
+	}
+}
+
+// isSuperseded reports whether one of later makes message, an acknowledgement, redundant.
 func isSuperseded(message *raftpb.Message, later []*raftpb.Message) bool {
 	messageType := message.GetType()
-	if messageType != raftpb.MsgApp && messageType != raftpb.MsgAppResp || len(message.Entries) > 0 || message.GetReject() {
+	if messageType != raftpb.MsgAppResp || message.GetReject() {
 		return false
 	}
 	return slices.ContainsFunc(later, func(other *raftpb.Message) bool {

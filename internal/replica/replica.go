@@ -106,6 +106,8 @@ type Replica struct {
 	logger  *slog.Logger
 	applier applier
 	details atomic.Pointer[Details]
+	// heldCommitIndex is the last argument of HoldCommitNotices.
+	heldCommitIndex atomic.Uint64
 	// voterGate is nil unless the application is one.
 	voterGate group.VoterGate
 	// snapshotGate is nil unless the application is one.

@@ -1,0 +1,111 @@
+package replica
+
+// Raft emits an append for each entry, and an empty one for each commit and each
+// heartbeat response. A leader merges those to one peer, and delays the ones that
+// nobody waits for. To Raft, that is only a slow network.
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/probe"
+)
+
+const (
+	// maxAppendDelay, maxDelayedBytes and maxDelayedEntries bound how far a follower
+	// that is not selected trails, and so the time that it needs to replace one that is.
+	maxAppendDelay    = 25 * time.Millisecond
+	maxDelayedBytes   = 32 << 10
+	maxDelayedEntries = maxInflightAppends / 4
+)
+
+var stepDelayAppend = probe.NewStep("replica.delay_append")
+
+// appendQueue holds the unsent appends to one peer, merged into one message.
+type appendQueue struct {
+	pending      *raftpb.Message
+	pendingBytes int
+	// last describes the newest append of this tick, whether it is pending or sent.
+	last appendEnd
+}
+
+type appendEnd struct{ to, lastIndex, commitIndex uint64 }
+
+// SelectFollowers implements group.Replica.
+func (r *Replica) SelectFollowers(term uint64, nodes []group.NodeID) {
+	r.config.RaftLoop.Post(func() {
+		if m := r.member; m != nil && m.leadership != nil && m.term == term {
+			m.leadership.selectedNodes = nodes
+			r.queueReady()
+		}
+	})
+}
+
+// HoldCommitNotices implements group.Replica.
+func (r *Replica) HoldCommitNotices(afterIndex uint64) {
+	if r.heldCommitIndex.Store(afterIndex); afterIndex == 0 {
+		r.config.RaftLoop.Post(r.queueReady)
+	}
+}
+
+// queueAppend takes a MsgApp, which sendDueAppends or the delay timer sends.
+func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message) {
+	end := appendEnd{message.GetTo(), message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
+	switch {
+	case len(message.Entries) == 0 && end == q.last:
+		return
+	case q.pending != nil && q.last.to == end.to && q.last.lastIndex == message.GetIndex():
+		// Entries may share its array with Raft's log.
+		q.pending.Entries, q.pending.Commit = append(slices.Clip(q.pending.Entries), message.Entries...), message.Commit
+	default:
+		r.sendPendingAppend(m, q)
+		q.pending = message
+	}
+	q.last = end
+	for _, entry := range message.Entries {
+		q.pendingBytes += len(entry.Data)
+	}
+	if q.pendingBytes >= maxDelayedBytes || len(q.pending.Entries) >= maxDelayedEntries {
+		r.sendPendingAppend(m, q)
+	}
+}
+
+func (r *Replica) sendPendingAppend(m *member, q *appendQueue) {
+	if message := q.pending; message != nil {
+		q.pending, q.pendingBytes = nil, 0
+		r.sendRaftMessage(m, network.LaneNormal, message)
+	}
+}
+
+func (r *Replica) sendDueAppends(m *member) {
+	l, heldIndex := m.leadership, r.heldCommitIndex.Load()
+	for _, peer := range l.peers {
+		message := peer.appends.pending
+		if message == nil {
+			continue
+		}
+		isSelected := l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node)
+		isHeld := len(message.Entries) == 0 && heldIndex != 0 && message.GetCommit() > heldIndex
+		if isSelected && !isHeld || l.handover != nil {
+			r.sendPendingAppend(m, &peer.appends)
+		} else if !l.isAppendTimerArmed {
+			r.armAppendTimer(m, l)
+		}
+	}
+}
+
+func (r *Replica) armAppendTimer(m *member, l *leadership) {
+	stepDelayAppend.Record()
+	l.isAppendTimerArmed = true
+	r.postAfter(maxAppendDelay, func() {
+		if l.isAppendTimerArmed = false; m.leadership == l {
+			for _, peer := range l.peers {
+				r.sendPendingAppend(m, &peer.appends)
+			}
+		}
+	})
+}
