@@ -156,6 +156,7 @@ func (w *window) resolveDelivery(d *delivery, outcome wire.EffectOutcome, detail
 		w.limiter.logger.Warn("intent needs review", "key", d.key, "reason", detail)
 	}
 	w.byteCount -= len(d.body)
+	w.resultCount++
 	w.executor.addResult(&wire.EffectResult{
 		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: outcome, Detail: detail,
 	})

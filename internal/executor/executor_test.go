@@ -284,6 +284,21 @@ func TestNewLeaderLooksUpOnlyWhatItsPredecessorReserved(t *testing.T) {
 	require.Less(t, c.countCalls(gatewaystub.OutcomeNotFound), 100)
 }
 
+func TestDeliveryKeepsUpWhateverTheCommitTime(t *testing.T) {
+	for _, commitDelay := range []time.Duration{20 * time.Millisecond, 60 * time.Millisecond, 120 * time.Millisecond} {
+		t.Run(commitDelay.String(), func(t *testing.T) {
+			c, p := newLedPartition(t, func(gateway *config.Gateway) { gateway.RequestsPerSecond = 100_000 })
+			c.commitDelay = commitDelay
+			for range 1000 {
+				p.addIntents(25)
+				c.RunFor(10 * time.Millisecond)
+			}
+			require.Less(t, int(c.countPending()), 1000)
+			c.drainAndVerify(time.Second)
+		})
+	}
+}
+
 func TestUncommittedResultsBoundTheWindow(t *testing.T) {
 	c, p := newLedPartition(t, nil)
 	p.reservedSequence = 100_000

@@ -22,7 +22,6 @@ import (
 
 const (
 	gatewayName = "bank"
-	commitDelay = 5 * time.Millisecond
 
 	applied     = wire.EffectOutcome_EFFECT_OUTCOME_APPLIED
 	declined    = wire.EffectOutcome_EFFECT_OUTCOME_DECLINED
@@ -33,12 +32,13 @@ const (
 // testCluster runs real dispatchers and executors against the stub's bank, over modelled partitions.
 type testCluster struct {
 	*simloop.Scheduler
-	t          testing.TB
-	config     *config.Cluster
-	gateway    *simgateway.Gateway
-	settings   *gatewaystub.Settings
-	nodes      []*testNode
-	partitions []*testPartition
+	t           testing.TB
+	config      *config.Cluster
+	gateway     *simgateway.Gateway
+	settings    *gatewaystub.Settings
+	nodes       []*testNode
+	partitions  []*testPartition
+	commitDelay time.Duration
 
 	// interceptCall, if set, may answer a call in place of the bank.
 	interceptCall func(executor.Call) *executor.Reply
@@ -57,6 +57,7 @@ func newTestCluster(t testing.TB, seed uint64, nodeCount int, configure func(*co
 		configure(&gateway)
 	}
 	c := &testCluster{Scheduler: simloop.NewScheduler(seed), t: t, config: &config.Cluster{Gateways: []config.Gateway{gateway}}}
+	c.commitDelay = 5 * time.Millisecond
 	c.gateway = simgateway.New(c.Scheduler)
 	c.settings = &c.gateway.Bank.Settings
 	for index := range nodeCount {
@@ -298,7 +299,7 @@ func (l *testLeader) ProposeReservation(_ string, sequence uint64) {
 }
 
 func (l *testLeader) proposeChange(apply func(*testPartition)) {
-	l.partition.cluster.Schedule(commitDelay, func() {
+	l.partition.cluster.Schedule(l.partition.cluster.commitDelay, func() {
 		if l.partition.leader == l {
 			apply(l.partition)
 			l.partition.notifyLeader()

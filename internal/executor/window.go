@@ -22,8 +22,13 @@ const (
 	// implicitReservation is how far sends may run ahead of the count of resolved
 	// intents without a reservation. It keeps light load free of reservations.
 	implicitReservation = 16
-	// reservationPeriod is how long a reservation should last at the current rate.
-	reservationPeriod = 50 * time.Millisecond
+	// At the current rate, a reservation should last reservationCommitCount commit times, and at least
+	// minReservationPeriod. If it lasted only one, the rate could never grow (journal/effect-delivery.md).
+	reservationCommitCount = 3
+	minReservationPeriod   = 50 * time.Millisecond
+	// No reservation is proposed while more than maxUncommittedResults wait for the log. They precede
+	// commands and transaction messages there, so a backlog must not drain faster than they commit.
+	maxUncommittedResults = 384
 )
 
 // window holds the intents of one outbox that are in memory. Each delivery is in
@@ -46,16 +51,21 @@ type window struct {
 	preferDue bool
 
 	// inheritedSequence is the last intent that an earlier leader may have sent.
-	inheritedSequence    uint64
-	nextSequence         uint64
-	loadedCount          uint64
+	inheritedSequence uint64
+	nextSequence      uint64
+	loadedCount       uint64
+	// resultCount counts this window's results, committed or not.
+	resultCount          uint64
 	initialResolvedCount uint64
 	byteCount            int
 
 	proposedReservation uint64
-	// These count first calls in the current and the previous reservationPeriod.
+	// timedReservation was proposed at proposeTime and is not committed yet, or is 0. The previous one took commitTime.
+	timedReservation        uint64
+	proposeTime, commitTime time.Duration
+	// These count first calls in the current and the previous reservation period.
 	currentStartCount, previousStartCount uint64
-	periodIndex                           time.Duration
+	periodStart                           time.Duration
 }
 
 func newWindow(e *Executor, target *limiter) *window {
@@ -89,6 +99,7 @@ func (w *window) startCalls(state *wire.OutboxState) {
 		w.due = append(w.due, next)
 	}
 	sendLimit := w.getSendLimit(state)
+	w.advancePeriod(sendLimit)
 	unsentCount := w.countSendable(sendLimit)
 	requestedCount := len(w.authorized) + len(w.due) + unsentCount
 	permitCount := w.limiter.acquirePermits(&w.consumer, requestedCount, len(w.authorized), state.PendingCount)
@@ -103,7 +114,7 @@ func (w *window) startCalls(state *wire.OutboxState) {
 
 func (w *window) loadIntents(state *wire.OutboxState) {
 	size := uint64(min(max(2*w.limiter.gateway.MaxConcurrency, minWindowSize), maxWindowSize))
-	committedCount := getResolvedCount(state) - w.initialResolvedCount
+	committedCount := w.countCommitted(state)
 	hasCapacity := func() bool {
 		return len(w.unsent) < readAheadCount && w.loadedCount < committedCount+size && w.byteCount < maxWindowBytes
 	}
@@ -162,25 +173,42 @@ func (w *window) popDelivery(unsentCount *int) *delivery {
 	return next
 }
 
-// extendReservation keeps the send limit about one reservationPeriod ahead of the
+// extendReservation keeps the send limit about one reservation period ahead of the
 // sends. A longer lead would cost the next leader as many useless look-ups.
 func (w *window) extendReservation(state *wire.OutboxState, sendLimit uint64) {
-	if periodIndex := w.executor.now.elapsed / reservationPeriod; periodIndex != w.periodIndex {
-		w.previousStartCount = 0
-		if periodIndex == w.periodIndex+1 {
-			w.previousStartCount = w.currentStartCount
-		}
-		w.periodIndex, w.currentStartCount = periodIndex, 0
-	}
 	nextUnsent := w.nextSequence
 	if len(w.unsent) > 0 {
 		nextUnsent = w.unsent[0].sequence
 	}
 	lead := max(w.currentStartCount, w.previousStartCount, implicitReservation/2)
-	if nextUnsent+lead/2 > max(sendLimit, w.proposedReservation) {
-		w.proposedReservation = nextUnsent + lead
-		w.executor.outbox.ProposeReservation(state.Gateway, w.proposedReservation)
+	if nextUnsent+lead/2 <= max(sendLimit, w.proposedReservation) || w.resultCount > w.countCommitted(state)+maxUncommittedResults {
+		return
 	}
+	w.proposedReservation = nextUnsent + lead
+	if w.timedReservation == 0 {
+		w.timedReservation, w.proposeTime = w.proposedReservation, w.executor.now.elapsed
+	}
+	w.executor.outbox.ProposeReservation(state.Gateway, w.proposedReservation)
+}
+
+// advancePeriod ends no period while a reservation is awaited, since that wait says nothing about demand.
+func (w *window) advancePeriod(sendLimit uint64) {
+	now := w.executor.now.elapsed
+	if w.timedReservation > sendLimit {
+		return
+	} else if w.timedReservation != 0 {
+		w.timedReservation, w.commitTime = 0, now-w.proposeTime
+	}
+	period := max(minReservationPeriod, reservationCommitCount*w.commitTime)
+	if elapsed := now - w.periodStart; elapsed >= period {
+		w.previousStartCount = uint64(float64(w.currentStartCount) * float64(period) / float64(elapsed))
+		w.periodStart, w.currentStartCount = now, 0
+	}
+}
+
+// countCommitted counts the committed results of this window.
+func (w *window) countCommitted(state *wire.OutboxState) uint64 {
+	return getResolvedCount(state) - w.initialResolvedCount
 }
 
 // deliveryHeap orders deliveries by retryTime.
