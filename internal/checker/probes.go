@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	rootSampleInterval = 50 * time.Millisecond
+	rootSampleInterval     = 50 * time.Millisecond
+	maxConcurrentRootReads = 16
 	// maxClockLead bounds how far a trusted clock is ahead of the true time.
 	maxClockLead = 500 * time.Millisecond
 )
@@ -58,21 +59,27 @@ func (r *runner) sampleRoots(ctx context.Context) {
 
 // confirmSampledRoots reads each root of sampleRoots again by its tree size, from the idle cluster.
 func (r *runner) confirmSampledRoots(ctx context.Context) error {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(maxConcurrentRootReads)
 	for _, sampled := range r.recorder.copyHistory().Roots {
-		if !sampled.IsUnderLoad {
-			continue
+		if sampled.IsUnderLoad {
+			requests.Go(func() error { return r.confirmSampledRoot(ctx, sampled) })
 		}
-		var root client.Root
-		node := r.backend.drawReplica(sampled.Partition)
-		if err := retryUntilRecovered(ctx, func() (err error) {
-			root, err = r.cluster.Client.GetRoot(ctx, node.URL, sampled.Partition, sampled.TreeSize)
-			return err
-		}); err != nil {
-			return fmt.Errorf("%s reported tree size %d for partition %d: %w", sampled.Node, sampled.TreeSize, sampled.Partition, err)
-		}
-		if root != sampled.Root {
-			r.addFinding(CheckRoots, fmt.Sprintf("%s reported %+v for partition %d under load, and %s later %+v", sampled.Node, sampled.Root, sampled.Partition, node.Name, root))
-		}
+	}
+	return requests.Wait()
+}
+
+func (r *runner) confirmSampledRoot(ctx context.Context, sampled *RootRecord) error {
+	var root client.Root
+	node := r.backend.drawReplica(sampled.Partition)
+	if err := retryUntilRecovered(ctx, func() (err error) {
+		root, err = r.cluster.Client.GetRoot(ctx, node.URL, sampled.Partition, sampled.TreeSize)
+		return err
+	}); err != nil {
+		return fmt.Errorf("%s reported tree size %d for partition %d: %w", sampled.Node, sampled.TreeSize, sampled.Partition, err)
+	}
+	if root != sampled.Root {
+		r.addFinding(CheckRoots, fmt.Sprintf("%s reported %+v for partition %d under load, and %s later %+v", sampled.Node, sampled.Root, sampled.Partition, node.Name, root))
 	}
 	return nil
 }
