@@ -28,6 +28,7 @@ type clusterRestartCommand struct {
 	Node        []string      `placeholder:"NAME" help:"Nodes to restart, such as n1; by default all."`
 	Skip        []string      `placeholder:"NAME" help:"Nodes to leave out, such as one that is down."`
 	NodeTimeout time.Duration `default:"15m" help:"Time limit of the wait for a spare voter, and for a restarted node to be ready."`
+	Concurrency uint16        `placeholder:"N" help:"Most nodes that restart at once; by default an eighth of the cluster. They never share a group."`
 	clientFlags
 }
 
@@ -42,16 +43,12 @@ func (c *clusterRestartCommand) Run(ctx context.Context) error {
 				return newUsageError("node is %q, expected a node of the cluster, such as n1", name)
 			}
 		}
-		restarter := rolling.Restarter{Client: clusterClient, NodeTimeout: c.NodeTimeout, ReportProgress: func(message string) { fmt.Println(message) }}
-		for _, node := range status.Nodes {
-			if slices.Contains(c.Skip, node.ID) || len(c.Node) > 0 && !slices.Contains(c.Node, node.ID) {
-				continue
-			}
-			if err := restarter.RestartNode(ctx, node); err != nil {
-				return fmt.Errorf("restart %s (the later nodes are untouched): %w", node.ID, err)
-			}
+		restarter := rolling.Restarter{
+			Client: clusterClient, NodeTimeout: c.NodeTimeout, Concurrency: int(c.Concurrency), ReportProgress: func(message string) { fmt.Println(message) },
 		}
-		return nil
+		return restarter.RestartNodes(ctx, slices.DeleteFunc(status.Nodes, func(node client.NodeStatus) bool {
+			return slices.Contains(c.Skip, node.ID) || len(c.Node) > 0 && !slices.Contains(c.Node, node.ID)
+		}))
 	})
 }
 

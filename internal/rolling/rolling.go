@@ -1,4 +1,4 @@
-// Package rolling restarts a cluster's nodes one at a time, and completes upgrades.
+// Package rolling restarts a cluster's nodes while it serves, and completes upgrades.
 package rolling
 
 import (
@@ -18,39 +18,62 @@ const (
 	probeTimeout = 2 * time.Second
 )
 
+// Client is the part of client.Client that a restart uses.
+type Client interface {
+	GetStatus(ctx context.Context) (*client.Status, error)
+	GetProcess(ctx context.Context, nodeURL string) (*client.Process, error)
+	CheckRestart(ctx context.Context, nodeURL string) error
+	RestartProcess(ctx context.Context, nodeURL, processID string) error
+}
+
 // Restarter restarts nodes.
 type Restarter struct {
-	Client *client.Client
+	Client Client
 	// NodeTimeout bounds each wait: for a spare voter, and for a restarted node to be ready.
-	NodeTimeout    time.Duration
+	NodeTimeout time.Duration
+	// Concurrency bounds the nodes that restart at once. 0 selects an eighth of the cluster, and at least 1.
+	Concurrency int
+	// ReportProgress is called concurrently.
 	ReportProgress func(message string)
 }
 
-// RestartNode waits until every group of node has a spare voter, restarts it, and waits until it is ready.
-func (r *Restarter) RestartNode(ctx context.Context, node client.NodeStatus) error {
-	var previous *client.Process
-	err := r.waitUntil(ctx, node.ID+" may restart", func(ctx context.Context) (err error) {
-		if previous == nil {
-			if previous, err = getProcess(ctx, r.Client, node); err != nil {
-				return err
-			}
-		}
-		// The node repeats this check. Asking first keeps refused attempts out of the audit trail.
-		if err := r.Client.CheckRestart(ctx, node.URL); err != nil {
+// attemptRestart restarts a node if each of its groups has a spare voter, and waits until it is ready.
+func (r *Restarter) attemptRestart(ctx context.Context, attempt *restart) {
+	if attempt.refusal = r.checkRestart(ctx, attempt); attempt.refusal == nil {
+		attempt.err = r.restartProcess(ctx, attempt.node, attempt.processID)
+		return
+	}
+	if attempt.firstRefusalTime.IsZero() && isRetryable(attempt.refusal) {
+		attempt.firstRefusalTime = time.Now()
+		r.ReportProgress(fmt.Sprintf("Waiting until %s may restart: %v", attempt.node.ID, attempt.refusal))
+	}
+	attempt.err = r.waitForRetry(ctx, attempt.firstRefusalTime, attempt.refusal)
+}
+
+// checkRestart precedes the node's own check, to keep refused attempts out of the audit trail.
+func (r *Restarter) checkRestart(ctx context.Context, attempt *restart) error {
+	if attempt.processID == "" {
+		process, err := getProcess(ctx, r.Client, attempt.node)
+		if err != nil {
 			return err
 		}
-		return r.Client.RestartProcess(ctx, node.URL, previous.ProcessID)
-	})
-	if err != nil {
+		attempt.processID = process.ProcessID
+	}
+	return r.Client.CheckRestart(ctx, attempt.node.URL)
+}
+
+func (r *Restarter) restartProcess(ctx context.Context, node client.NodeStatus, processID string) error {
+	// A request without an answer may have stopped the node, so its groups stay reserved while it is repeated.
+	if err := r.waitUntil(ctx, func() error { return r.Client.RestartProcess(ctx, node.URL, processID) }); err != nil {
 		return err
 	}
 	start := time.Now()
-	return r.waitUntil(ctx, "", func(ctx context.Context) error {
+	return r.waitUntil(ctx, func() error {
 		current, err := getProcess(ctx, r.Client, node)
 		if err != nil {
 			return err
 		}
-		if current.ProcessID == previous.ProcessID || !current.Ready {
+		if current.ProcessID == processID || !current.Ready {
 			return fmt.Errorf("%s is not ready after its restart", node.ID)
 		}
 		r.ReportProgress(fmt.Sprintf("Restarted %s in %s: build %s.", node.ID, time.Since(start).Round(pollInterval), current.Build))
@@ -58,7 +81,7 @@ func (r *Restarter) RestartNode(ctx context.Context, node client.NodeStatus) err
 	})
 }
 
-func getProcess(ctx context.Context, clusterClient *client.Client, node client.NodeStatus) (*client.Process, error) {
+func getProcess(ctx context.Context, clusterClient Client, node client.NodeStatus) (*client.Process, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	process, err := clusterClient.GetProcess(ctx, node.URL)
@@ -68,23 +91,34 @@ func getProcess(ctx context.Context, clusterClient *client.Client, node client.N
 	return process, nil
 }
 
-// waitUntil repeats attempt while its failure can pass. It reports the first failure unless condition is empty.
-func (r *Restarter) waitUntil(ctx context.Context, condition string, attempt func(context.Context) error) error {
-	for deadline := time.Now().Add(r.NodeTimeout); ; condition = "" {
-		err := attempt(ctx)
-		if failure, isAnswer := errors.AsType[*client.Error](err); err == nil || isAnswer && !failure.Code.IsRetryable() {
+func isRetryable(err error) bool {
+	failure, isAnswer := errors.AsType[*client.Error](err)
+	return !isAnswer || failure.Code.IsRetryable()
+}
+
+// waitUntil repeats attempt while its failure can pass.
+func (r *Restarter) waitUntil(ctx context.Context, attempt func() error) error {
+	for start := time.Now(); ; {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if err := r.waitForRetry(ctx, start, err); err != nil {
 			return err
 		}
-		if time.Now().After(deadline) {
-			return fmt.Errorf("timeout after %s: %w", r.NodeTimeout, err)
-		}
-		if condition != "" {
-			r.ReportProgress(fmt.Sprintf("Waiting until %s: %v", condition, err))
-		}
-		if !delay.SleepFor(ctx, pollInterval) {
-			return context.Cause(ctx)
-		}
 	}
+}
+
+// waitForRetry returns nil once an attempt that has failed since start, last with cause, should be repeated.
+func (r *Restarter) waitForRetry(ctx context.Context, start time.Time, cause error) error {
+	switch {
+	case !isRetryable(cause):
+		return cause
+	case time.Since(start) > r.NodeTimeout:
+		return fmt.Errorf("timeout after %s: %w", r.NodeTimeout, cause)
+	}
+	delay.SleepFor(ctx, pollInterval)
+	return context.Cause(ctx)
 }
 
 // FinalizeUpgrade moves the cluster to the newest protocol version that every node implements. All must answer.
