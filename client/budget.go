@@ -13,7 +13,7 @@ const (
 	retryRefillInterval = 10 * time.Millisecond
 )
 
-// retryBudget paces one partition's retries after CodeOverloaded by its successes.
+// retryBudget paces, by a partition's successes, its retries after a CodeOverloaded that a lock or a route has caused.
 // With backoff alone they grow with the backlog, until refusing them takes the node's CPU.
 type retryBudget struct {
 	// spentCount counts the retries that have not been earned back. It is written under mutex.

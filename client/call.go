@@ -14,7 +14,7 @@ const (
 	initialBackoff = 10 * time.Millisecond
 	// maxBackoff is short because it adds to the gap after a failover.
 	maxBackoff = 160 * time.Millisecond
-	// maxOverloadBackoff lets retries shed load from an overloaded partition.
+	// maxOverloadBackoff lets retries shed load from a locked entity or a stalled route.
 	maxOverloadBackoff = time.Second
 )
 
@@ -28,6 +28,8 @@ type call struct {
 	done      func(*Result, error)
 	// request is copied for each attempt, since a stream may still be encoding an earlier one.
 	request *wire.Request
+	// halfTime is halfway from the start to the timeout.
+	halfTime time.Time
 
 	// These two belong to the owner of the current attempt.
 	target       *node
@@ -50,12 +52,18 @@ func (c *call) start(ctx context.Context, timeout time.Duration) {
 		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })
 	}
 	c.mutex.Unlock()
-	c.startAttempt(nil)
+	if deadline, found := ctx.Deadline(); found {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	c.halfTime = time.Now().Add(timeout / 2)
+	if !c.getBacklog().holdNewCall(c) {
+		c.startAttempt(nil)
+	}
 }
 
 func (c *call) startAttempt(avoided *node) {
 	c.attemptStart = time.Now()
-	if c.target = c.client.route(c.partition, avoided); c.target != nil {
+	if c.target = c.client.route(c.partition, c.history.attemptCount, avoided); c.target != nil {
 		c.target.enqueue(c)
 		return
 	}
@@ -82,8 +90,11 @@ func (c *call) markSent() *wire.Request {
 
 func (c *call) handleResponse(response *wire.Response) {
 	c.client.topology.Load().learnLeader(c.partition, c.target, response)
+	if !response.AtCapacity {
+		c.getBacklog().recordAnswer()
+	}
 	if response.Code != wire.Code_CODE_OK {
-		c.failAttempt(&Error{Code: Code(protocol.FormatCode(response.Code)), Message: response.Message})
+		c.failAttempt(&Error{Code: Code(protocol.FormatCode(response.Code)), Message: response.Message, isAtCapacity: response.AtCapacity})
 		return
 	}
 	if c.session != nil {
@@ -114,9 +125,12 @@ func (c *call) failAttempt(failure *Error) {
 	shouldRetry := !c.isFinished
 	c.mutex.Unlock()
 	c.observeAttempt(history.attemptCount, failure.Code)
-	if isLast {
+	switch {
+	case isLast:
 		c.done(nil, history.getFinalError(cause))
-	} else if shouldRetry {
+	case shouldRetry && failure.isAtCapacity:
+		c.getBacklog().holdRefusedCall(c)
+	case shouldRetry:
 		time.AfterFunc(getBackoff(history.attemptCount, failure.Code), func() { c.startRetry(failure.Code) })
 	}
 }
@@ -132,7 +146,15 @@ func (c *call) startRetry(previousCode Code) {
 	}
 }
 
-func (c *call) getBudget() *retryBudget { return &c.client.topology.Load().budgets[c.partition] }
+func (c *call) getBudget() *retryBudget { return &c.client.topology.Load().pacers[c.partition].budget }
+
+func (c *call) getBacklog() *backlog {
+	pacer := &c.client.topology.Load().pacers[c.partition]
+	if c.request.BatchPriority {
+		return &pacer.batchBacklog
+	}
+	return &pacer.backlog
+}
 
 func (c *call) cancel(cause error) {
 	c.mutex.Lock()

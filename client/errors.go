@@ -41,6 +41,8 @@ type Error struct {
 	CommandID CommandID
 
 	cause error
+	// isAtCapacity is wire.Response.AtCapacity.
+	isAtCapacity bool
 }
 
 // Error implements error.

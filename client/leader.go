@@ -17,6 +17,7 @@ func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
 	}
 	current := c.topology.Load()
 	deposedPartitions := map[*node]map[int]bool{}
+	var elected []*wire.LeaderNotice
 	c.mutex.Lock()
 	for _, notice := range notices {
 		partition := int(notice.Partition)
@@ -32,13 +33,16 @@ func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
 				deposedPartitions[former][partition] = true
 			}
 		}
-		c.notices[partition] = notice
+		c.notices[partition], elected = notice, append(elected, notice)
 		current.setLeader(partition, notice.LeaderNode)
 	}
 	c.mutex.Unlock()
 	// Without retries, a late answer is better than an unknown outcome. Without direct routing, the node forwards.
 	if c.config.DisableRetries || c.config.DisableDirectRouting {
 		return
+	}
+	for _, notice := range elected {
+		current.rerouteUnsentAttempts(notice)
 	}
 	noticeTime := time.Now()
 	for former, partitions := range deposedPartitions {
@@ -49,6 +53,18 @@ func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
 		}
 		abandonAttempts(noticeTime.Add(-deposedAttemptTimeout))
 		time.AfterFunc(deposedAttemptTimeout, func() { abandonAttempts(noticeTime) })
+	}
+}
+
+// rerouteUnsentAttempts frees the attempts that wait for a connection to another replica, which may be cut off too.
+func (t *topology) rerouteUnsentAttempts(notice *wire.LeaderNotice) {
+	for _, replica := range t.replicas[int(notice.Partition)] {
+		if replica == t.nodesByID[notice.LeaderNode] {
+			continue
+		}
+		for _, pending := range replica.takeUnsentCalls(int(notice.Partition)) {
+			pending.startAttempt(replica)
+		}
 	}
 }
 

@@ -268,3 +268,15 @@ func (n *node) abandonAttempts(reason string, shouldAbandon func(*call) bool) {
 		pending.failAttempt(newError(CodeOutcomeUnknown, "node %s %s", n.url, reason))
 	}
 }
+
+func (n *node) takeUnsentCalls(partition int) (taken []*call) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.queue = slices.DeleteFunc(n.queue, func(pending *call) bool {
+		if pending.partition == partition {
+			taken = append(taken, pending)
+		}
+		return pending.partition == partition
+	})
+	return taken
+}

@@ -26,9 +26,12 @@ const (
 	// A node's clock that is this close to the local one needs no second opinion.
 	clockAgreement   = 500 * time.Millisecond
 	maxResponseBytes = 128 << 20
+	// Without a leader, a call's first maxReplicaAttempts go to its partition's replicas. Each
+	// other node would need a new connection from the client, and one to the next leader.
+	maxReplicaAttempts = 4
 )
 
-// topology is the cluster's description. Only leaders and budgets change after it is published.
+// topology is the cluster's description. Only leaders and pacers change after it is published.
 type topology struct {
 	clusterID string
 	catalog   *catalog.Catalog
@@ -38,8 +41,15 @@ type topology struct {
 	nodesByID map[uint32]*node
 	// leaders holds each partition's leader; 0 if unknown.
 	leaders []atomic.Uint32
-	// budgets is indexed by partition, and shared with earlier topologies.
-	budgets []retryBudget
+	// replicas holds each partition's routable nodes.
+	replicas map[int][]*node
+	// pacers is indexed by partition, and shared with earlier topologies.
+	pacers []partitionPacer
+}
+
+type partitionPacer struct {
+	budget                retryBudget
+	backlog, batchBacklog backlog
 }
 
 // refresh is one reload of the topology, shared by the callers that asked before it began.
@@ -188,13 +198,14 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 		placement: placement.Table{PartitionCount: int(description.PartitionCount), NamedGroups: map[string]group.ID{}},
 		routable:  slices.Clone(c.seeds),
 		nodesByID: map[uint32]*node{},
+		replicas:  map[int][]*node{},
 		leaders:   make([]atomic.Uint32, description.PartitionCount),
 	}
 	if previous := c.topology.Load(); previous != nil {
-		next.catalog, next.budgets = previous.catalog, previous.budgets
+		next.catalog, next.pacers = previous.catalog, previous.pacers
 	}
-	if len(next.budgets) < len(next.leaders) {
-		next.budgets = make([]retryBudget, len(next.leaders))
+	if len(next.pacers) < len(next.leaders) {
+		next.pacers = make([]partitionPacer, len(next.leaders))
 	}
 	if next.catalog.IsNewer(description.Catalog) {
 		var err error
@@ -217,6 +228,11 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	}
 	for _, partition := range description.Partitions {
 		next.setLeader(int(partition.Id), partition.LeaderNode)
+		for _, id := range partition.ReplicaNodes {
+			if replica := next.nodesByID[id]; replica != nil {
+				next.replicas[int(partition.Id)] = append(next.replicas[int(partition.Id)], replica)
+			}
+		}
 	}
 	c.topology.Store(next)
 	return nil
@@ -237,18 +253,27 @@ func (c *Client) getRoutableNodes() []*node {
 
 // route returns the partition's leader or, failing that, another node, which
 // forwards. It returns avoided only as a last resort, and nil if every node is down.
-func (c *Client) route(partition int, avoided *node) *node {
+func (c *Client) route(partition, attemptCount int, avoided *node) *node {
 	current := c.topology.Load()
 	if partition < len(current.leaders) {
 		if leader := current.nodesByID[current.leaders[partition].Load()]; leader != nil && leader != avoided && !leader.isDown() {
 			return leader
 		}
 	}
+	if attemptCount < maxReplicaAttempts && !c.config.DisableDirectRouting {
+		if replica := c.selectCandidate(current.replicas[partition], avoided); replica != nil && replica != avoided {
+			return replica
+		}
+	}
 	return c.selectNode(avoided)
 }
 
 func (c *Client) selectNode(avoided *node) *node {
-	candidates, first := c.getRoutableNodes(), int(c.rotation.Add(1)%math.MaxInt16)
+	return c.selectCandidate(c.getRoutableNodes(), avoided)
+}
+
+func (c *Client) selectCandidate(candidates []*node, avoided *node) *node {
+	first := int(c.rotation.Add(1) % math.MaxInt16)
 	var fallback *node
 	for index := range candidates {
 		candidate := candidates[(first+index)%len(candidates)]

@@ -26,3 +26,21 @@ func TestRequestsReachALeaderThatWasAddedLater(t *testing.T) {
 		mustSubmit(t, connection, sampleCommand)
 	}
 }
+
+func TestRequestsWithoutALeaderGoToItsReplicas(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.StartCluster(t, 8)
+	cluster.NonReplicaCount.Store(5)
+	for partition := range cluster.Leaders {
+		cluster.Leaders[partition].Store(1)
+	}
+	connection := newClient(t, cluster, client.Config{})
+	cluster.Nodes[0].Kill()
+	for range 20 {
+		_, err := connection.Submit(t.Context(), sampleCommand)
+		require.NoError(t, err)
+	}
+	for _, node := range cluster.Nodes[3:] {
+		require.Zero(t, node.RequestCount.Load())
+	}
+}

@@ -79,6 +79,10 @@ func (l *leader) admit(r *request) {
 		l.refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
 		return
 	}
+	if stage := r.GetStageModule(); stage != nil && len(stage.CompressedArtifact) == 0 {
+		l.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
+		return
+	}
 	r.queueTime = l.loop.GetElapsed()
 	if r.BatchPriority {
 		l.admission.batch.push(r)
@@ -107,7 +111,7 @@ func (l *leader) shedQueuedRequests() {
 		for r := queue.peek(); r != nil && now-r.queueTime > overloadedQueueTimeout; r = queue.peek() {
 			stepShedRequest.Record()
 			queue.shedding = true
-			l.refuse(r, wire.Code_CODE_OVERLOADED, "the admission queue of partition %d is overloaded", l.config.ID)
+			l.answer(r, newCapacityRefusal("the admission queue of the partition is overloaded"))
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	limit := p.limits.selectLimit(message)
 	if limit != nil && !limit.acquireSlot() {
 		p.countError(message)
-		respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the partition is at its concurrency limit"})
+		respond(newCapacityRefusal("the partition is at its concurrency limit"))
 		return
 	}
 	accepted := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT(), limit: limit}
@@ -75,10 +75,14 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 	if full {
 		accepted.releaseSlot()
 		p.countError(message)
-		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "partition %d has too many unanswered requests", p.config.ID))
+		respond(newCapacityRefusal("the partition has too many unanswered requests"))
 	} else if first {
 		p.loop.Post(p.drainInbox)
 	}
+}
+
+func newCapacityRefusal(message string) *wire.Response {
+	return &wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, Message: message}
 }
 
 func (p *Partition) drainInbox() {

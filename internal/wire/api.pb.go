@@ -800,7 +800,8 @@ func (x *PartitionStatusRequest) GetIncludeActivity() bool {
 // StageModule stores a version on a partition. Repeats change nothing.
 type StageModule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A zstd-compressed Artifact.
+	// A zstd-compressed Artifact. A request without one waits until a majority has
+	// compiled the version, or is refused with CODE_NOT_FOUND if it is not stored.
 	CompressedArtifact []byte `protobuf:"bytes,1,opt,name=compressed_artifact,json=compressedArtifact,proto3" json:"compressed_artifact,omitempty"`
 	CodeHash           []byte `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -991,6 +992,8 @@ type Response struct {
 	SessionToken []byte     `protobuf:"bytes,9,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// The group's leader as the responder knows it; 0 if unknown.
 	LeaderNode uint32 `protobuf:"varint,10,opt,name=leader_node,json=leaderNode,proto3" json:"leader_node,omitempty"`
+	// With CODE_OVERLOADED: any request of this priority would have been refused, whatever its entities.
+	AtCapacity bool `protobuf:"varint,11,opt,name=at_capacity,json=atCapacity,proto3" json:"at_capacity,omitempty"`
 	// Types that are valid to be assigned to Detail:
 	//
 	//	*Response_Proof
@@ -1102,6 +1105,13 @@ func (x *Response) GetLeaderNode() uint32 {
 		return x.LeaderNode
 	}
 	return 0
+}
+
+func (x *Response) GetAtCapacity() bool {
+	if x != nil {
+		return x.AtCapacity
+	}
+	return false
 }
 
 func (x *Response) GetDetail() isResponse_Detail {
@@ -2378,7 +2388,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xbd\x05\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xde\x05\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2391,7 +2401,9 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rsession_token\x18\t \x01(\fR\fsessionToken\x12\x1f\n" +
 	"\vleader_node\x18\n" +
 	" \x01(\rR\n" +
-	"leaderNode\x12)\n" +
+	"leaderNode\x12\x1f\n" +
+	"\vat_capacity\x18\v \x01(\bR\n" +
+	"atCapacity\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +

@@ -81,6 +81,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		replicas = append(replicas, uint32(index+1))
 		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: uint32(index + 1), Url: node.URL})
 	}
+	replicas = replicas[:len(replicas)-int(n.cluster.NonReplicaCount.Load())]
 	for partition := range uint32(PartitionCount) {
 		description.Partitions = append(description.Partitions,
 			&wire.GroupDescription{Id: partition, LeaderNode: n.cluster.Leaders[partition].Load(), ReplicaNodes: replicas})

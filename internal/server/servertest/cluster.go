@@ -38,6 +38,8 @@ type Cluster struct {
 	Leaders [PartitionCount]atomic.Uint32
 	// UnlistedCount is how many of the last Nodes are omitted from descriptions, as before they were added.
 	UnlistedCount atomic.Int32
+	// NonReplicaCount is how many of the last listed Nodes are described as holding no replica.
+	NonReplicaCount atomic.Int32
 	// Catalog is the control group's.
 	Catalog atomic.Pointer[catalog.Catalog]
 

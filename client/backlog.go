@@ -1,0 +1,125 @@
+package client
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// releasesPerAnswer is above 1, so that the attempts in flight grow until the
+// partition refuses one. It then refuses one attempt for every two that it answers.
+const releasesPerAnswer = 1.5
+
+var errBacklogged = newError(CodeOverloaded, "the partition is at capacity, and earlier requests wait for it")
+
+// backlog orders the calls of one partition and priority while the partition is at capacity.
+// Its answers release them, so a call waits about as long as the calls before it take. With a
+// backoff, new calls would overtake refused ones, and those would wait for seconds (journal/client-retries.md).
+type backlog struct {
+	// isActive is true while a call waits. It is written under mutex.
+	isActive atomic.Bool
+	// probeCount counts the probes that have been scheduled since the last answer.
+	probeCount atomic.Int32
+
+	mutex sync.Mutex
+	// refused precedes unsent. Each is in order of arrival.
+	refused, unsent []*call
+	// credit is the number of calls that may be released.
+	credit           float64
+	isProbeScheduled bool
+}
+
+// holdNewCall reports whether pending must wait for its first attempt.
+func (b *backlog) holdNewCall(pending *call) bool {
+	if !b.isActive.Load() {
+		return false
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isActive.Load() {
+		return false
+	}
+	pending.mutex.Lock()
+	pending.history.recordFailure(errBacklogged)
+	pending.mutex.Unlock()
+	b.unsent = append(b.unsent, pending)
+	return true
+}
+
+func (b *backlog) holdRefusedCall(pending *call) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.refused = append(b.refused, pending)
+	b.isActive.Store(true)
+	b.scheduleProbe()
+}
+
+// recordAnswer takes any response but a refusal for capacity.
+func (b *backlog) recordAnswer() {
+	if b.probeCount.Load() > 0 {
+		b.probeCount.Store(0)
+	}
+	if b.isActive.Load() {
+		b.releaseCalls(releasesPerAnswer)
+	}
+}
+
+// scheduleProbe releases one call after a backoff, since none may be in flight. It requires the mutex.
+func (b *backlog) scheduleProbe() {
+	if b.isProbeScheduled {
+		return
+	}
+	b.isProbeScheduled = true
+	time.AfterFunc(getBackoff(int(b.probeCount.Add(1)), CodeUnavailable), func() {
+		b.mutex.Lock()
+		b.isProbeScheduled = false
+		b.mutex.Unlock()
+		b.releaseCalls(1)
+	})
+}
+
+func (b *backlog) releaseCalls(count float64) {
+	var released []*call
+	b.mutex.Lock()
+	b.credit += count
+	queue := b.findFirstQueue()
+	// After Close, an attempt fails at once and ends its call.
+	for ; queue != nil && (b.credit >= 1 || (*queue)[0].client.getClosedError() != nil); queue = b.findFirstQueue() {
+		b.credit--
+		released = append(released, b.takeCall(queue))
+	}
+	if queue == nil {
+		b.credit = 0
+		b.isActive.Store(false)
+	} else {
+		b.scheduleProbe()
+	}
+	b.mutex.Unlock()
+	for _, next := range released {
+		next.startAttempt(nil)
+	}
+}
+
+// findFirstQueue returns the queue that begins with the first unfinished call, or nil.
+func (b *backlog) findFirstQueue() *[]*call {
+	for _, queue := range []*[]*call{&b.refused, &b.unsent} {
+		for len(*queue) > 0 {
+			if !(*queue)[0].hasFinished() {
+				return queue
+			}
+			(*queue)[0], *queue = nil, (*queue)[1:]
+		}
+	}
+	return nil
+}
+
+// takeCall removes the first call of queue or, once that has used half of its time, the newest call.
+// In order of arrival, a lasting overload would send every call just before its timeout.
+func (b *backlog) takeCall(queue *[]*call) (next *call) {
+	if last := len(b.unsent) - 1; last >= 0 && time.Now().After((*queue)[0].halfTime) {
+		next, b.unsent[last], b.unsent = b.unsent[last], nil, b.unsent[:last]
+	} else {
+		next, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	}
+	return next
+}
