@@ -7,7 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -55,14 +57,17 @@ type Harness struct {
 	LocalCluster *localcluster.Cluster
 
 	// peer, if set, is measured instead of a cluster.
-	peer    Peer
-	options Options
-	run     *workload.Run
-	trials  []*Trial
+	peer       Peer
+	options    Options
+	httpClient *http.Client
+	run        *workload.Run
+	trials     []*Trial
 	// summary is set by a scenario that measures more than its trials do.
 	summary Summary
 
-	attemptMutex sync.Mutex
+	// observeAttempt, if set, also receives each attempt of Client.
+	observeAttempt atomic.Pointer[func(client.Attempt)]
+	attemptMutex   sync.Mutex
 	// failedAttemptCounts counts the current trial's failed attempts by error code.
 	failedAttemptCounts map[client.Code]int
 }
@@ -97,6 +102,10 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 		return nil, err
 	}
 	defer h.Client.Close()
+	if h.httpClient, err = h.ClusterFile.NewHTTPClient(); err != nil {
+		return nil, err
+	}
+	defer h.httpClient.CloseIdleConnections()
 	return h.runScenario(ctx)
 }
 
@@ -191,6 +200,9 @@ func (h *Harness) operateEffects(ctx context.Context, action client.EffectAction
 }
 
 func (h *Harness) countAttempt(attempt client.Attempt) {
+	if observe := h.observeAttempt.Load(); observe != nil {
+		(*observe)(attempt)
+	}
 	if attempt.Code == "" {
 		return
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -65,14 +63,9 @@ func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
 	if environment.Fsync, err = measureFsync(filepath.Dir(h.ClusterFile.Nodes[0].DataDirectory)); err != nil {
 		h.options.ReportProgress("Cannot measure the fsync time: " + err.Error())
 	}
-	httpClient, err := h.ClusterFile.NewHTTPClient()
-	if err != nil {
-		return Environment{}, err
-	}
-	defer httpClient.CloseIdleConnections()
 	for _, node := range status.Nodes {
 		if node.ID == status.Node {
-			environment.RoundTrip, err = measureLatency(func() error { return sendHealthCheck(ctx, httpClient, node.URL) })
+			environment.RoundTrip, err = measureLatency(func() error { return h.fetchDocument(ctx, node.URL+"/healthz", nil) })
 			return environment, err
 		}
 	}
@@ -90,19 +83,6 @@ func measureFsync(directory string) (latency Latency, err error) {
 		_, err := file.WriteAt(block, 0)
 		return errors.Join(err, file.Sync())
 	})
-}
-
-func sendHealthCheck(ctx context.Context, httpClient *http.Client, nodeURL string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, nodeURL+"/healthz", nil)
-	if err != nil {
-		return err
-	}
-	response, err := httpClient.Do(request)
-	if err != nil {
-		return err
-	}
-	_, err = io.Copy(io.Discard, response.Body)
-	return errors.Join(err, response.Body.Close())
 }
 
 // measureLatency times action, apart from its first call.

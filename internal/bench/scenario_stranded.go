@@ -10,15 +10,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/workload"
 )
 
 const (
 	// busyHomePartition is the home of the most claims after hotPartition.
-	busyHomePartition  = 1
-	lockSampleInterval = 50 * time.Millisecond
+	busyHomePartition = 1
+	// recoveryPeriod is when the delayed commands arrive, after the partition has a leader again.
+	recoveryPeriod = 2 * time.Second
 	// minStrandedReplicaCount leaves each failed partition a running replica that reports its locks.
 	minStrandedReplicaCount = 3
 )
@@ -46,19 +49,20 @@ type strandedResult struct {
 	MaxLedgerLockCount int `json:"max_ledger_locks"`
 	// LeaderDelay runs from the end of the pause to the partition's next receipt.
 	LeaderDelay float64 `json:"leader_delay_ms"`
+	// ReleaseDelay runs from that receipt until no lock from before the end of the pause is held.
+	ReleaseDelay float64 `json:"release_delay_ms"`
 	// ClearDelay runs from that receipt until at most NormalLockCount locks are held; -1 if the trial ends first.
 	ClearDelay float64 `json:"clear_delay_ms"`
 	// AnswerDelay runs from that receipt to the last answer to a command that touches the partition and was intended before it.
 	AnswerDelay float64 `json:"answer_delay_ms"`
 	Normal      Latency `json:"unrelated_normal"`
 	Failed      Latency `json:"unrelated_failed"`
-}
-
-// lockSample counts the locks of the whole cluster.
-type lockSample struct {
-	time            time.Duration
-	lockCount       uint64
-	ledgerLockCount int
+	// Unlocked is the part of Failed whose member no stranded transaction had locked.
+	Unlocked Latency `json:"unrelated_failed_unlocked"`
+	// Recovering covers the unrelated commands of the recoveryPeriod after that receipt.
+	Recovering Latency `json:"unrelated_recovering"`
+	// FailedAttemptCounts counts the attempts that the client repeated, by code.
+	FailedAttemptCounts map[client.Code]int `json:"failed_attempts"`
 }
 
 // Configure selects the scenario in options, and sets the nodes and the placement of replicas.
@@ -125,6 +129,14 @@ func (s Stranded) runFault(ctx context.Context, h *Harness, result *strandedResu
 	events, trialDuration := newTimeline(h.LocalCluster.PartitionCount), 2*h.options.Duration+s.FaultDuration
 	var normal, failed interval
 	var samples []lockSample
+	var releaseTime time.Duration
+	members := newLockedMembers(result.Partition, events)
+	h.observeAttempt.Store(new(members.recordAttempt))
+	defer h.observeAttempt.Store(nil)
+	observe := func(completion workload.Completion) {
+		events.recordCompletion(completion)
+		members.recordCompletion(completion)
+	}
 	injectFault := func(ctx context.Context, windowStart time.Time) error {
 		tasks, ctx := errgroup.WithContext(ctx)
 		tasks.Go(func() (err error) {
@@ -139,16 +151,26 @@ func (s Stranded) runFault(ctx context.Context, h *Harness, result *strandedResu
 			failed.start = events.getOffset()
 			err = errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Pause), sleepFor(ctx, s.FaultDuration))
 			failed.end = events.getOffset()
-			return errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Resume))
+			err = errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Resume))
+			if err == nil {
+				err = h.waitUntilUnlocked(ctx, events.origin.Add(failed.end))
+			}
+			releaseTime = events.getOffset()
+			return err
 		})
 		return tasks.Wait()
 	}
-	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.Rate, Duration: trialDuration, Observe: events.recordCompletion, RunConcurrently: injectFault})
+	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.Rate, Duration: trialDuration, Observe: observe, RunConcurrently: injectFault})
 	if err != nil {
 		return nil, err
 	}
 	result.CrossPartitionRate = float64(trial.CrossPartition.Count) / trial.DurationSeconds
-	return trial, result.summarizeFault(events, samples, normal, failed)
+	result.FailedAttemptCounts = trial.FailedAttemptCounts
+	if err := result.summarizeFault(events, samples, normal, failed); err != nil {
+		return nil, err
+	}
+	result.summarizeRecovery(members, failed, releaseTime)
+	return trial, nil
 }
 
 func (h *Harness) signalDedicatedNodes(partition int, signal func(*localcluster.Node) error) (err error) {
@@ -158,40 +180,15 @@ func (h *Harness) signalDedicatedNodes(partition int, signal func(*localcluster.
 	return err
 }
 
-// sampleLocks reads the replicas on n1, because a partition without a leader has no other report.
-func (h *Harness) sampleLocks(ctx context.Context, events *timeline, end time.Time) (samples []lockSample, err error) {
-	for ; err == nil && time.Now().Before(end); err = sleepFor(ctx, lockSampleInterval) {
-		status, err := h.Client.GetLocalStatus(ctx, h.LocalCluster.Nodes[0].URL)
-		if err != nil {
-			return nil, fmt.Errorf("count the locks: %w", err)
-		}
-		if _, isComplete := countBacklog(status.Partitions); !isComplete {
-			continue // A partition without a report would count as having no locks.
-		}
-		sample := lockSample{time: events.getOffset()}
-		for _, partition := range status.Partitions {
-			sample.lockCount += partition.LockCount
-			for _, entityType := range partition.LockedEntityTypes {
-				if entityType == "provider" {
-					sample.ledgerLockCount++
-				}
-			}
-		}
-		samples = append(samples, sample)
-	}
-	return samples, err
-}
-
 func (r *strandedResult) summarizeFault(events *timeline, samples []lockSample, normal, failed interval) error {
-	partitions, receiptTimes := []int{r.Partition}, events.listReceiptTimes(r.Partition)
-	index, _ := slices.BinarySearch(receiptTimes, failed.end)
-	if index == len(receiptTimes) {
+	partitions := []int{r.Partition}
+	leaderTime, found := events.findNextReceiptTime(r.Partition, failed.end)
+	if !found {
 		return errors.New("the partition returned no receipt after the fault")
 	}
 	if !slices.ContainsFunc(samples, func(sample lockSample) bool { return failed.containsTime(sample.time) }) {
 		return errors.New("n1 reported no complete lock count during the fault")
 	}
-	leaderTime := receiptTimes[index]
 	r.LeaderDelay, r.ClearDelay = convertToMilliseconds(leaderTime-failed.end), -1
 	r.Normal, r.Failed = events.summarizeUnaffected(normal, partitions), events.summarizeUnaffected(interval{failed.start, leaderTime}, partitions)
 	for _, sample := range samples {
@@ -211,6 +208,17 @@ func (r *strandedResult) summarizeFault(events *timeline, samples []lockSample, 
 	return nil
 }
 
+// summarizeRecovery requires that summarizeFault has succeeded.
+func (r *strandedResult) summarizeRecovery(members *lockedMembers, failed interval, releaseTime time.Duration) {
+	events, partitions := members.events, []int{r.Partition}
+	leaderTime, _ := events.findNextReceiptTime(r.Partition, failed.end)
+	r.ReleaseDelay = convertToMilliseconds(max(releaseTime-leaderTime, 0))
+	r.Unlocked = events.summarizeCommands(interval{failed.start, leaderTime}, func(event commandEvent) bool {
+		return !event.touchesAny(partitions) && !members.hasLockedMember(event)
+	})
+	r.Recovering = events.summarizeUnaffected(interval{leaderTime, leaderTime + recoveryPeriod}, partitions)
+}
+
 func (s *strandedSummary) writeRows(writeRow rowWriter) {
 	writeRow("Stranded", "%d/s offered, %.0f/s of them cross-partition", s.OfferedRate, s.Faults[0].CrossPartitionRate)
 	for _, result := range s.Faults {
@@ -220,7 +228,12 @@ func (s *strandedSummary) writeRows(writeRow rowWriter) {
 		}
 		writeRow(result.Role, "partition %d: at most %d locks (normal %d), %d on ledgers; a leader %.0f ms after the pause",
 			result.Partition, result.MaxLockCount, result.NormalLockCount, result.MaxLedgerLockCount, result.LeaderDelay)
-		writeRow("", "from then: locks normal %s, delayed commands answered after %.0f ms", clearDelay, result.AnswerDelay)
-		writeRow("", "p99 of unrelated commands %.1f ms (normal %.1f ms, %.2fx)", result.Failed.P99, result.Normal.P99, computeRatio(result.Failed.P99, result.Normal.P99))
+		writeRow("", "from then: stranded locks released after %.0f ms, lock count normal %s, delayed commands answered after %.0f ms",
+			result.ReleaseDelay, clearDelay, result.AnswerDelay)
+		writeRow("", "p99 of unrelated commands %.1f ms (normal %.1f ms, %.2fx), and %.1f ms in the next %s",
+			result.Failed.P99, result.Normal.P99, computeRatio(result.Failed.P99, result.Normal.P99), result.Recovering.P99, recoveryPeriod)
+		writeRow("", "without the %.2f%% whose member a stranded transaction had locked: %.1f ms (%.2fx); failed attempts %s",
+			100*computeRatio(float64(result.Failed.Count-result.Unlocked.Count), float64(result.Failed.Count)),
+			result.Unlocked.P99, computeRatio(result.Unlocked.P99, result.Normal.P99), formatCodeCounts(result.FailedAttemptCounts))
 	}
 }

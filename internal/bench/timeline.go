@@ -17,6 +17,7 @@ func (i interval) containsTime(offset time.Duration) bool { return offset >= i.s
 type commandEvent struct {
 	intendedTime, answerTime         time.Duration
 	homePartition, providerPartition int32
+	memberIndex                      int32
 	hasReceipt                       bool
 }
 
@@ -57,7 +58,7 @@ func (t *timeline) recordCompletion(completion workload.Completion) {
 	*chunk = append(*chunk, commandEvent{
 		intendedTime: completion.IntendedTime.Sub(t.origin), answerTime: completion.AnswerTime.Sub(t.origin),
 		homePartition: int32(operation.HomePartition), providerPartition: int32(operation.ProviderIndex % t.partitionCount),
-		hasReceipt: completion.Err == nil,
+		memberIndex: int32(operation.MemberIndex), hasReceipt: completion.Err == nil,
 	})
 }
 
@@ -73,9 +74,14 @@ func (t *timeline) iterateEvents(yield func(commandEvent) bool) {
 
 // summarizeUnaffected returns the latency of the commands intended in period that touch none of partitions.
 func (t *timeline) summarizeUnaffected(period interval, partitions []int) Latency {
+	return t.summarizeCommands(period, func(event commandEvent) bool { return !event.touchesAny(partitions) })
+}
+
+// summarizeCommands returns the latency of the selected commands that were intended in period.
+func (t *timeline) summarizeCommands(period interval, isSelected func(commandEvent) bool) Latency {
 	histogram := newLatencyHistogram()
 	for event := range t.iterateEvents {
-		if period.containsTime(event.intendedTime) && !event.touchesAny(partitions) {
+		if period.containsTime(event.intendedTime) && isSelected(event) {
 			histogram.recordLatency(event.answerTime - event.intendedTime)
 		}
 	}
@@ -91,6 +97,15 @@ func (t *timeline) listReceiptTimes(partition int) (times []time.Duration) {
 	}
 	slices.Sort(times)
 	return times
+}
+
+// findNextReceiptTime returns when the first receipt of partition arrived, from start on.
+func (t *timeline) findNextReceiptTime(partition int, start time.Duration) (receiptTime time.Duration, found bool) {
+	times := t.listReceiptTimes(partition)
+	if index, _ := slices.BinarySearch(times, start); index < len(times) {
+		return times[index], true
+	}
+	return 0, false
 }
 
 // findLongestGap returns the whole length of the longest gap between receipts, on one of partitions, that overlaps period.

@@ -22,7 +22,9 @@ const (
 
 // Completion reports the final answer to one operation.
 type Completion struct {
-	Operation    Operation
+	Operation Operation
+	// CommandID is zero for a read.
+	CommandID    client.CommandID
 	IntendedTime time.Time
 	AnswerTime   time.Time
 	// Err is nil if the operation got a receipt or a query result.
@@ -107,10 +109,11 @@ func (r *Run) SendNext(ctx context.Context, intendedTime time.Time, observe func
 		index = operation.ClaimIndex
 	}
 	r.inFlight.Add(1)
-	r.sendUntilFinal(ctx, r.prepareRequest(index, operation), func(answer Answer, answerTime time.Time, err error) {
+	request := r.prepareRequest(index, operation)
+	r.sendUntilFinal(ctx, request, func(answer Answer, answerTime time.Time, err error) {
 		defer r.inFlight.Done()
 		r.recordAnswer(index, operation, answer, err)
-		observe(Completion{Operation: operation, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err})
+		observe(Completion{Operation: operation, CommandID: request.ID, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err})
 	})
 }
 
