@@ -126,8 +126,7 @@ func (m *Machine) removeHold(removed *hold) {
 // admitAttempt returns a refusal if route may not take another attempt now.
 func (m *Machine) admitAttempt(route []uint32) Result {
 	undecided := m.holds.byRoute[formatRoute(route)]
-	stalled := len(undecided) > 0 && m.metadata.LogUnixNanos-undecided[0].Attempt.UnixNanos > stalledRouteNanos
-	if !stalled && len(undecided) < maxAttemptsPerRoute && m.holds.homeCount < maxAttemptsPerHome {
+	if !m.isStalled(undecided) && len(undecided) < maxAttemptsPerRoute && m.holds.homeCount < maxAttemptsPerHome {
 		return Result{}
 	}
 	stepRouteRefused.Record()

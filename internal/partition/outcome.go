@@ -38,12 +38,24 @@ type proposal struct {
 
 // submit queues r for the log, behind the requests that wait for its home.
 func (p *Partition) submit(r *request) {
+	if p.refuseOnStalledRoute(r); r.isAnswered() {
+		return
+	}
 	if stage := r.GetStageModule(); stage != nil && p.machine.IsStaged(stage.CodeHash) {
 		p.answerWhenCompiled(r)
 	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
 		p.joinLockQueue(home, r)
 	} else {
 		p.enqueue(r)
+	}
+}
+
+// refuseOnStalledRoute keeps the retries of commands for a dead partition from each costing an entry on every replica.
+func (p *Partition) refuseOnStalledRoute(r *request) {
+	if command := r.GetCommand(); command != nil && p.leader != nil {
+		if refusal := p.machine.CheckRoute(command); refusal.Code != wire.Code_CODE_OK && p.checkMachine() && p.getUnavailableReason() == "" {
+			p.answerResult(r, refusal)
+		}
 	}
 }
 
