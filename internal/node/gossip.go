@@ -41,8 +41,9 @@ type gossiper struct {
 	guard     *clockguard.Guard
 	catalogs  *catalogKeeper
 	getUptime func() time.Duration
-	// onLeaderChange and onTick must not block.
+	// onLeaderChange, onStalling and onTick must not block.
 	onLeaderChange func()
+	onStalling     func()
 	onTick         func()
 	onReport       func(from group.NodeID, report *nodepb.NodeReport)
 	// Any goroutine may read leaderTable.
@@ -55,6 +56,7 @@ type gossiper struct {
 	beat          uint64
 	nextPeerIndex int
 	processID     uint64
+	stalls        stallMeter
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
 }
@@ -69,6 +71,7 @@ type peerState struct {
 func (g *gossiper) start() {
 	g.processID = g.loop.GetRandom().Uint64()
 	g.sendHeartbeats(len(g.peers))
+	g.stalls.startProbes(g.loop, g.onStalling)
 	loop.PostEvery(g.loop, gossipInterval, func() {
 		g.guard.Evaluate()
 		g.beat++
@@ -90,7 +93,7 @@ func (g *gossiper) start() {
 func (g *gossiper) sendHeartbeats(peerCount int) {
 	heartbeat := &nodepb.Heartbeat{
 		ProcessId: g.processID, UptimeNanos: int64(g.getUptime()), ClockTrusted: g.guard.IsTrusted(), Catalog: g.catalogs.getPosition(),
-		RelayedClaims: g.listRelayedClaims(),
+		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.isStallFree(g.loop.GetElapsed()),
 	}
 	for _, entry := range g.directory {
 		if status := entry.status.Load(); status.Leading {

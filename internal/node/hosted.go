@@ -97,12 +97,12 @@ func (n *Node) publishCatalog(encoded []byte) {
 	})
 }
 
-// updateLeaderEligibility moves leadership away from an untrusted clock. If no
-// replica's clock is trusted the leader stays, because it can still serve reads.
+// updateLeaderEligibility moves leadership away from an untrusted clock or a stalling process.
+// If no replica's clock is trusted the leader stays, because it can still serve reads.
 func (n *Node) updateLeaderEligibility() {
 	isTrusted := n.guard.IsTrusted()
 	for hosted := range n.listHosted {
-		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry)
+		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry) || n.gossiper.isStallingAlone(hosted.entry)
 		if isIneligible != hosted.isIneligible {
 			hosted.isIneligible = isIneligible
 			hosted.replica.SetLeaderEligible(!isIneligible)

@@ -130,6 +130,10 @@ func (n *Node) createGossiper() {
 		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
 		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
 	}
+	n.gossiper.onStalling = func() {
+		n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")
+		n.updateLeaderEligibility()
+	}
 	n.gossiper.onTick = func() {
 		n.updateLeaderEligibility()
 		n.reportPlacement()

@@ -264,6 +264,8 @@ type Heartbeat struct {
 	Claims []*LeaderClaim `protobuf:"bytes,5,rep,name=claims,proto3" json:"claims,omitempty"`
 	// The best claim of another node that the sender knows for each group.
 	RelayedClaims []*LeaderClaim `protobuf:"bytes,10,rep,name=relayed_claims,json=relayedClaims,proto3" json:"relayed_claims,omitempty"`
+	// The sender's timers have recently been punctual.
+	StallFree     bool `protobuf:"varint,11,opt,name=stall_free,json=stallFree,proto3" json:"stall_free,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,6 +340,13 @@ func (x *Heartbeat) GetRelayedClaims() []*LeaderClaim {
 		return x.RelayedClaims
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetStallFree() bool {
+	if x != nil {
+		return x.StallFree
+	}
+	return false
 }
 
 type LeaderClaim struct {
@@ -786,7 +795,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\vnode_report\x18\n" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
 	"nodeReportB\t\n" +
-	"\acontent\"\xa9\x02\n" +
+	"\acontent\"\xc8\x02\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
@@ -795,7 +804,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\acatalog\x18\x04 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\x124\n" +
 	"\x06claims\x18\x05 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\x12C\n" +
 	"\x0erelayed_claims\x18\n" +
-	" \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\rrelayedClaims\"_\n" +
+	" \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\rrelayedClaims\x12\x1d\n" +
+	"\n" +
+	"stall_free\x18\v \x01(\bR\tstallFree\"_\n" +
 	"\vLeaderClaim\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
