@@ -46,7 +46,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",backup,deployment,failover,overload,interference,outage,stranded,state,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, outage, stranded, state, timeline or dedup. --rate then defaults to 25000."`
+	Scenario       string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,stranded,state,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, stranded, state, timeline or dedup. --rate then defaults to 25000."`
 	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
@@ -76,6 +76,8 @@ func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) erro
 		return bench.Overload{Capacity: rate, Factor: f.OverloadFactor}.Configure(options)
 	case "interference":
 		return bench.Interference{Rate: rate, LargeClaimRate: f.LargeClaims}.Configure(options)
+	case "interfaces":
+		return bench.Interfaces{Rate: rate}.Configure(options)
 	case "outage":
 		return bench.Outage{
 			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency, KillInterval: f.KillInterval,

@@ -125,3 +125,21 @@ func TestRefusedRequestsGetOneFinalAnswerAfterTheOverload(t *testing.T) {
 	require.Equal(t, map[client.Code]int{client.CodeOverloaded: requestCount - 1}, backend.failureCounts)
 	require.EqualValues(t, requestCount-1, backend.refused.TotalCount())
 }
+
+func TestOnlyAnAttemptThatWasNotRefusedLocksItsMember(t *testing.T) {
+	events := newTimeline(4)
+	events.origin = events.origin.Add(-2 * time.Hour)
+	members := newLockedMembers(1, events)
+	// Each member has a transaction with a provider of partition 1, whose attempt began at one hour.
+	for member, code := range []client.Code{client.CodeOutcomeUnknown, client.CodeOverloaded} {
+		id := client.CommandID{byte(member + 1)}
+		members.recordAttempt(client.Attempt{CommandID: id, Code: code, Latency: time.Hour})
+		members.recordCompletion(workload.Completion{
+			Operation: workload.Operation{MemberIndex: member, ProviderIndex: 5, CrossPartition: true}, CommandID: id, AnswerTime: events.origin.Add(3 * time.Hour),
+		})
+	}
+	require.True(t, members.hasLockedMember(commandEvent{memberIndex: 0, intendedTime: 2 * time.Hour}))
+	require.False(t, members.hasLockedMember(commandEvent{memberIndex: 1, intendedTime: 2 * time.Hour}))
+	require.False(t, members.hasLockedMember(commandEvent{memberIndex: 0, intendedTime: time.Minute}))
+	require.False(t, members.hasLockedMember(commandEvent{memberIndex: 0, intendedTime: 4 * time.Hour}))
+}

@@ -75,9 +75,11 @@ async function submitClaim(): Promise<Receipt> {
   return (await client.submit("claims", "submit_claim", createClaim(1))).receipt;
 }
 
+for (let count = 0; count < 1000; count++) await submitClaim();
+
 for (; round < warmUpCount + roundCount; round++) {
-  for (const lineCount of [3, 999]) {
-    const operation = `Claim of ${lineCount} lines`;
+  for (const lineCount of [1, 999]) {
+    const operation = `${lineCount}-line claim`;
     await timeHTTP(operation, async () => ({
       path: "/v1/commands/claims/submit_claim", headers: { "idempotency-key": await client.createCommandId() }, body: createClaim(lineCount),
     }));
@@ -88,9 +90,9 @@ for (; round < warmUpCount + roundCount; round++) {
 
     const proof = await client.getProof(response.receipt);
     for (const [name, document] of Object.entries({ proof, response, request })) await writeFile(join(cluster.directory, name), JSON.stringify(document));
-    await timeCall(`Offline verification, ${lineCount} lines`, "TypeScript", () => trustRoot.verifyProof(proof, { ...response, request }));
+    await timeCall(`Verification, ${operation}`, "TypeScript", () => trustRoot.verifyProof(proof, { ...response, request }));
     const commandArguments = "audit verify --trust-root D/trust-root --request request --result response proof".split(" ");
-    await timeCall(`Offline verification, ${lineCount} lines`, "CLI", () => runProgram(quorateBinary, commandArguments, { cwd: cluster.directory }));
+    await timeCall(`Verification, ${operation}`, "CLI", () => runProgram(quorateBinary, commandArguments, { cwd: cluster.directory }));
   }
   for (const consistency of ["strong", "session"] as const) {
     const operation = `Read, ${consistency}`;
@@ -98,6 +100,13 @@ for (; round < warmUpCount + roundCount; round++) {
     assert.ok((await timeCall(operation, "TypeScript", () => client.query("claims", "get_ledger", provider, { consistency, session }))).result);
     const flags = ["--consistency", consistency, "--session-token", session.getToken()];
     await timeCall(operation, "CLI", () => cluster.runCLI("query", "claims", "get_ledger", JSON.stringify(provider), ...flags));
+  }
+  for (const limit of [10, 1000]) {
+    const operation = `Page of ${limit} claims`;
+    const request = { ...provider, limit };
+    await timeHTTP(operation, () => ({ path: "/v1/queries/claims/list_claims", body: request }));
+    assert.ok((await timeCall(operation, "TypeScript", () => client.query("claims", "list_claims", request))).result);
+    await timeCall(operation, "CLI", () => cluster.runCLI("query", "claims", "list_claims", JSON.stringify(request)));
   }
   const operation = "Proof of a new receipt";
   await timeHTTP(operation, async () => {
