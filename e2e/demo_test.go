@@ -61,3 +61,10 @@ func TestBenchChecksItsAnswers(t *testing.T) {
 	require.Positive(t, result.Environment.Fsync.Count)
 	require.Zero(t, checks.AppliedPayoutCount)
 }
+
+func TestBenchTimesEachRequestOfTheGoClient(t *testing.T) {
+	t.Parallel()
+	output := runCommand(t, 0, "bench", "--scenario", "interfaces", "--nodes", "3", "--partitions", "2", "--rate", "100",
+		"--duration", "1s", "--warmup", "0s", "--providers", "50", "--members", "200")
+	require.Contains(t, output.stdout, "Page of 1000")
+}

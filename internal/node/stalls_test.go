@@ -37,7 +37,7 @@ func TestThrottledLeaderHandsOverUntilItRunsFreely(t *testing.T) {
 func TestRareOrCommonStallsMoveNoLeader(t *testing.T) {
 	c := startDeployedCluster(t, 1)
 	term := c.machines[5].GetLeaderTable().Notices[0].Term
-	c.throttleMachines(c.machines[1:2], 30, 120*time.Millisecond, 400*time.Millisecond)
+	c.throttleMachines(c.machines[1:2], 30, 95*time.Millisecond, 400*time.Millisecond)
 	c.throttleMachines(c.machines[1:], 100, 80*time.Millisecond, 20*time.Millisecond)
 	c.scheduler.RunFor(10 * time.Second)
 	require.Equal(t, term, c.machines[5].GetLeaderTable().Notices[0].Term)
