@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/backup/export"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -69,6 +70,8 @@ type groupExport struct {
 	candidates []uint32
 	// node holds the export.
 	node uint32
+	// digest covers the state chunks that were stored.
+	digest storage.StateDigest
 }
 
 // Create makes one attempt at a backup. After an error it deletes what it has stored, if it can.
@@ -155,7 +158,7 @@ func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Man
 	for _, phase := range []struct {
 		groups []*groupExport
 		run    func(context.Context, *groupExport) error
-	}{{control, c.openExport}, {control, c.sealExport}, {partitions, c.openExport}, {partitions, c.sealExport}, {groups, c.storeExport}} {
+	}{{control, c.openExport}, {control, c.sealExport}, {partitions, c.openExport}, {partitions, c.sealExport}, {groups, c.storeExport}, {groups, c.confirmExport}} {
 		err := runForEach(ctx, c.Concurrency, phase.groups, func(ctx context.Context, g *groupExport) error {
 			if err := phase.run(ctx, g); err != nil {
 				return fmt.Errorf("back up the %s: %w", formatGroup(group.ID(g.Group)), err)
@@ -197,7 +200,7 @@ func (c *creation) beginLease(ctx context.Context, node uint32) error {
 	return begin()
 }
 
-// openExport prefers a follower, since a snapshot delays its replica's apply loop.
+// openExport prefers a follower, so that the seal compares two replicas.
 func (c *creation) openExport(ctx context.Context, g *groupExport) error {
 	failures := []error{errors.New("no replica can take a snapshot")}
 	for _, node := range g.candidates {
@@ -257,6 +260,9 @@ func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
 		if err != nil {
 			return err
 		}
+		if len(block.StateChunk) > 0 {
+			g.digest.AddChunk(block.StateChunk)
+		}
 		if part.Blocks = append(part.Blocks, block); block.IsLast || part.SizeVT() >= c.PartBytes {
 			encoded := wire.Marshal(part)
 			if err := c.Store.Write(ctx, makePartName(c.manifest.Name, g.Group, len(g.PartHashes)), encoded); err != nil {
@@ -269,6 +275,29 @@ func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
 			return nil
 		}
 	}
+}
+
+// confirmExport waits for the digest that a majority of the replicas has computed, and requires that the stored rows have it.
+func (c *creation) confirmExport(ctx context.Context, g *groupExport) error {
+	for ctx.Err() == nil {
+		var response *backuppb.ExportResponse
+		err := c.retryStep(ctx, func() (err error) {
+			response, err = c.sendStep(ctx, g.node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_GET_STATE_DIGEST, Group: g.Group})
+			return err
+		})
+		switch {
+		case err != nil:
+			return err
+		case response.StateDigest == nil:
+			c.finishRead(ctx, 0)
+			c.Source.Sleep(ctx, stepRetryDelay)
+		case *response.StateDigest != g.digest.GetDigest():
+			return fmt.Errorf("the exported rows have digest %016x, expected the majority's %016x", g.digest.GetDigest(), *response.StateDigest)
+		default:
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // finishRead waits for the rate limit, and renews the leases of the nodes whose groups are still queued.

@@ -15,8 +15,10 @@ const (
 
 // advanceFullScrub mixes the next keys of a pass over the whole state, except
 // the ledger, into the output digest. It begins a pass if none is in progress.
+// No leader proposes its item any more, but stored logs and archives contain it.
 func (m *Machine) advanceFullScrub() {
-	pass := m.ReadFullScrub()
+	key, pass := []byte{signedNotePrefix, fullScrubSuffix}, &corepb.FullScrub{}
+	m.readRecord(key, pass)
 	if pass.FirstIndex == 0 || pass.LastIndex != 0 {
 		pass = &corepb.FullScrub{FirstIndex: m.appliedIndex, Cursor: []byte{kv.LedgerPrefix + 1}}
 	}
@@ -25,12 +27,5 @@ func (m *Machine) advanceFullScrub() {
 		pass.LastIndex = m.appliedIndex
 	}
 	m.metadata.OutputDigest = digest.Sum64()
-	m.writeRecord([]byte{signedNotePrefix, fullScrubSuffix}, pass)
-}
-
-// ReadFullScrub returns the newest pass, or the zero value. Check Err afterwards.
-func (m *Machine) ReadFullScrub() *corepb.FullScrub {
-	pass := &corepb.FullScrub{}
-	m.readRecord([]byte{signedNotePrefix, fullScrubSuffix}, pass)
-	return pass
+	m.writeRecord(key, pass)
 }

@@ -83,11 +83,11 @@ type VoterGate interface {
 	MayChangeVoters(nextVoters []NodeID) bool
 }
 
-// SnapshotGate is an Application that checks its state before another replica installs a copy.
-type SnapshotGate interface {
-	// VerifySnapshot calls release once receiver may install the state at index, the
-	// applied one. It runs on the apply loop, and replaces an earlier call for receiver.
-	VerifySnapshot(receiver NodeID, index uint64, release func())
+// DivergenceHandler is an Application that takes over the response to a failed comparison of its state.
+type DivergenceHandler interface {
+	// HandleDivergence must call Replica.Rebuild: agreeingNodes, a majority, had
+	// another state at index than this replica. It runs on the apply loop.
+	HandleDivergence(index uint64, agreeingNodes []NodeID)
 }
 
 // Replica is what an Application may ask of its replica, from the apply loop.

@@ -85,6 +85,7 @@ type Node struct {
 	guard      *clockguard.Guard
 	dispatcher *executor.Dispatcher
 	exports    *export.Service
+	digestLoop loop.Loop
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 
@@ -104,7 +105,7 @@ func New(configuration Config) (*Node, error) {
 	}
 	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster.Placement.PartitionCount)}
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
-	n.exports = n.createExportService()
+	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
 	n.catalogs.adopt(cachedCatalog)

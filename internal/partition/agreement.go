@@ -221,15 +221,21 @@ func (p *Partition) rebuildIfOutvoted() {
 			}
 		}
 		if len(agreeingNodes) > len(p.status.Voters)/2 {
-			p.rebuildAfterDivergence(agreeingNodes)
+			p.HandleDivergence(p.agreement.getDisputedIndex(), agreeingNodes)
 			return
 		}
 	}
 }
 
-func (p *Partition) rebuildAfterDivergence(agreeingNodes []group.NodeID) {
+var _ group.DivergenceHandler = (*Partition)(nil)
+
+// HandleDivergence implements group.DivergenceHandler.
+func (p *Partition) HandleDivergence(index uint64, agreeingNodes []group.NodeID) {
+	if p.machine == nil {
+		return
+	}
 	stepFindDivergence.Record()
-	divergence := &Divergence{Epoch: p.machine.GetEpoch(), LogIndex: p.agreement.getDisputedIndex(), Count: p.GetDivergence().Count + 1}
+	divergence := &Divergence{Epoch: p.machine.GetEpoch(), LogIndex: index, Count: p.GetDivergence().Count + 1}
 	p.divergence.Store(divergence)
 	p.dropMachine()
 	slices.Sort(agreeingNodes)

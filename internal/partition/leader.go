@@ -57,10 +57,8 @@ type leader struct {
 	archiver      archiver
 	confirmedTree confirmedTree
 	// unconfirmedCount counts the proposals that have been applied and not yet confirmed.
-	unconfirmedCount int
-	signing          signingState
-	// scrubStepBasis is the full scrub as it was when this leader last proposed a step.
-	scrubStepBasis         *corepb.FullScrub
+	unconfirmedCount       int
+	signing                signingState
 	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
 	executor *executor.Executor

@@ -102,12 +102,10 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
-	agreement         agreement
-	heldOutputs       []heldOutput
-	heldSnapshots     []*heldSnapshot
-	isScrubTimerArmed bool
-	triggerReport     func()
-	notary            notary
+	agreement     agreement
+	heldOutputs   []heldOutput
+	triggerReport func()
+	notary        notary
 
 	archiveReadCount int
 	busyTickArmed    bool
@@ -151,7 +149,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 func (p *Partition) dropMachine() {
 	p.stopLeading()
 	p.machine, p.sessionToken = nil, nil
-	p.agreement, p.heldOutputs, p.heldSnapshots, p.notary = agreement{}, nil, nil, notary{}
+	p.agreement, p.heldOutputs, p.notary = agreement{}, nil, notary{}
 	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
 	for _, pending := range p.unanswered {
@@ -314,11 +312,11 @@ func (p *Partition) runBusyTick() {
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
-	awaitsAgreement, holdsSnapshots := p.tickAgreement(), p.tickHeldSnapshots()
+	awaitsAgreement := p.tickAgreement()
 	if !p.checkMachine() {
 		return
 	}
-	if leaderIsBusy || awaitsAgreement || holdsSnapshots || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
+	if leaderIsBusy || awaitsAgreement || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
 		p.armBusyTick()
 	}
 }

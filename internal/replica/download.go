@@ -5,6 +5,8 @@ package replica
 // starts at the snapshot, which also works when the snapshot predates this Raft ID.
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/network"
@@ -23,10 +25,13 @@ var (
 type download struct {
 	term, transferID uint64
 	configuration    *replicapb.Configuration
-	// install is nil once the apply loop has taken it over.
-	install       *storage.Install
-	receivedCount uint64
-	silentTicks   int
+	// install belongs to the snapshot loop. It is nil once the apply loop has taken it over.
+	install *storage.Install
+	// acceptedCount chunks were posted to the snapshot loop, which has written receivedCount of them.
+	acceptedCount, receivedCount uint64
+	// isWritten is true once the last chunk is among those.
+	isWritten   bool
+	silentTicks int
 }
 
 func (d *download) matchesChunk(chunk *replicapb.SnapshotChunk) bool {
@@ -36,7 +41,7 @@ func (d *download) matchesChunk(chunk *replicapb.SnapshotChunk) bool {
 func (r *Replica) abortDownload(m *member) {
 	if m.download != nil && m.download.install != nil {
 		stepAbortDownload.Record()
-		m.download.install.Abort()
+		r.config.SnapshotLoop.Post(m.download.install.Abort)
 	}
 	m.download = nil
 }
@@ -74,8 +79,11 @@ func (r *Replica) handleSnapshotChunk(m *member, from uint64, chunk *replicapb.S
 		ack.Finished = true
 	default:
 		ack.Failed = !r.storeChunk(m, from, chunk)
-		if !ack.Failed {
-			ack.ReceivedCount = m.download.receivedCount
+		if d := m.download; !ack.Failed {
+			// A probe that overtakes the writes must not make the sender repeat their chunks.
+			if ack.ReceivedCount = d.receivedCount; d.acceptedCount > d.receivedCount {
+				ack.ProbeId = 0
+			}
 		}
 	}
 	r.send(from, network.LaneUrgent, &replicapb.Envelope{SnapshotAck: ack})
@@ -94,19 +102,37 @@ func (r *Replica) storeChunk(m *member, from uint64, chunk *replicapb.SnapshotCh
 	}
 	d := m.download
 	d.silentTicks = 0
-	if chunk.Sequence != d.receivedCount+1 {
-		return true
-	}
-	if err := d.install.WriteChunk(chunk.Data); err != nil {
-		r.logger.Warn("snapshot transfer failed", "index", chunk.SnapshotIndex, "error", err)
-		r.abortDownload(m)
-		return false
-	}
-	d.receivedCount++
-	if chunk.IsLast {
+	switch {
+	case d.isWritten:
 		r.installSnapshot(m, from, storage.Position{Index: chunk.SnapshotIndex, Term: chunk.SnapshotTerm})
+	case chunk.Sequence == d.acceptedCount+1:
+		d.acceptedCount++
+		install := d.install
+		r.config.SnapshotLoop.Post(func() {
+			err := install.WriteChunk(chunk.Data)
+			if err == nil && chunk.IsLast && install.GetDigest() != chunk.StateDigest {
+				err = fmt.Errorf("the rows have digest %016x, expected %016x", install.GetDigest(), chunk.StateDigest)
+			}
+			r.post(func() {
+				if r.member == m && m.download == d {
+					r.finishChunk(m, from, chunk, err)
+				}
+			})
+		})
 	}
 	return true
+}
+
+// finishChunk follows the write of chunk. The log may have changed meanwhile, so it repeats the checks of chunk's arrival.
+func (r *Replica) finishChunk(m *member, from uint64, chunk *replicapb.SnapshotChunk, writeErr error) {
+	if writeErr != nil {
+		r.logger.Warn("snapshot transfer failed", "index", chunk.SnapshotIndex, "error", writeErr)
+		r.abortDownload(m)
+		r.send(from, network.LaneUrgent, &replicapb.Envelope{SnapshotAck: &replicapb.SnapshotAck{Term: chunk.Term, TransferId: chunk.TransferId, Failed: true}})
+		return
+	}
+	m.download.receivedCount, m.download.isWritten = chunk.Sequence, chunk.IsLast
+	r.handleSnapshotChunk(m, from, chunk)
 }
 
 func (r *Replica) installSnapshot(m *member, from uint64, position storage.Position) {

@@ -95,6 +95,8 @@ func (r *Replica) requestRejoin() {
 
 func (r *Replica) handleRecoveryMessage(envelope *replicapb.Envelope) {
 	switch {
+	case envelope.DigestReport != nil:
+		r.handleDigestReport(envelope.From, envelope.DigestReport)
 	case envelope.JoinRequest != nil:
 		r.handleJoinRequest(envelope.From)
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:

@@ -46,12 +46,14 @@ type Config struct {
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
 	ApplyLoop loop.Loop
-	// SnapshotLoop reads the snapshots that the replica sends, which would delay commits on RaftLoop.
+	// SnapshotLoop reads and writes the replica's snapshots, which would delay commits on RaftLoop.
 	SnapshotLoop loop.Loop
-	Network      network.Network
-	Log          *storage.Log
-	State        *storage.State
-	Logger       *slog.Logger
+	// DigestLoop hashes states. The replicas of a node share it, so that hashing takes at most one core.
+	DigestLoop loop.Loop
+	Network    network.Network
+	Log        *storage.Log
+	State      *storage.State
+	Logger     *slog.Logger
 	// SnapshotChunkBytes is the size of a snapshot message; 0 selects the default.
 	SnapshotChunkBytes int
 
@@ -109,9 +111,8 @@ type Replica struct {
 	// heldCommitIndex is the last argument of HoldCommitNotices.
 	heldCommitIndex atomic.Uint64
 	// voterGate is nil unless the application is one.
-	voterGate group.VoterGate
-	// snapshotGate is nil unless the application is one.
-	snapshotGate group.SnapshotGate
+	voterGate       group.VoterGate
+	positionWatcher positionWatcher
 
 	// The remaining fields belong to the raft loop.
 	phase    Phase
@@ -135,15 +136,17 @@ type Replica struct {
 	wasTickLate     bool
 	leaderlessTicks int
 
-	member     *member  // Set in PhaseMember.
-	promise    *promise // Set in PhaseFrozen.
-	poll       poll
-	proposal   *proposal
-	writes     []*pendingWrite
-	fitness    fitness
-	detector   detector
-	applyProbe applyProbe
-	queueReady func()
+	member      *member  // Set in PhaseMember.
+	promise     *promise // Set in PhaseFrozen.
+	poll        poll
+	proposal    *proposal
+	writes      []*pendingWrite
+	fitness     fitness
+	detector    detector
+	applyProbe  applyProbe
+	comparisons []*comparison
+	commitStall commitStall
+	queueReady  func()
 }
 
 // New returns a replica that does nothing until Start.
@@ -156,6 +159,7 @@ func New(config Config) *Replica {
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group), metadata: &replicapb.Metadata{}}
 	r.applier.initialize(r)
+	r.positionWatcher.replica, r.applier.observer = r, &r.positionWatcher
 	if r.target = config.Target; r.target == nil {
 		r.target = config.Nodes
 	}
@@ -168,7 +172,6 @@ func New(config Config) *Replica {
 func (r *Replica) Start(application group.Application) {
 	position := r.config.State.GetApplied()
 	r.voterGate, _ = application.(group.VoterGate)
-	r.snapshotGate, _ = application.(group.SnapshotGate)
 	r.config.ApplyLoop.Post(func() { r.applier.application = application })
 	r.post(func() { r.open(position) })
 }
@@ -212,7 +215,7 @@ func (r *Replica) SetLeaderEligible(eligible bool) {
 
 // ForceRecovery lets this replica begin a cold start with a bare majority during
 // the next 30 seconds. It can lose acknowledged entries if one of those disks is
-// old. It has no effect on a group that has a leader.
+// old. A leader instead sends its snapshots without a comparison for that time.
 func (r *Replica) ForceRecovery() {
 	r.post(func() {
 		r.logger.Warn("operator permits a cold start with a bare majority")
@@ -278,6 +281,8 @@ func (r *Replica) handleTick() {
 		r.tickMember()
 		r.processReady()
 	}
+	r.tickComparisons()
+	r.resolveComparisonDeadlock()
 	r.tickRecovery()
 	r.finishShutdown()
 	r.publishDetails()

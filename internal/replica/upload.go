@@ -3,12 +3,16 @@ package replica
 // This file sends snapshots. Chunks travel on the bulk lane within a window.
 // When acknowledgements stop, the sender probes, and resends only once the reply
 // shows that the earlier chunks were lost rather than queued.
+//
+// A replica that installs a snapshot inherits the sender's faults, and would then
+// confirm them. So the last chunk waits until a comparison has confirmed the rows.
 
 import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
@@ -22,11 +26,16 @@ const (
 	snapshotWindowChunks = 8
 	// transferTimeoutTicks is the silence after which either side abandons a transfer.
 	transferTimeoutTicks = 100
+	// comparisonWarningTicks is the period of the warning that a snapshot lacks its confirmation.
+	comparisonWarningTicks = 100
 	// maxRetainedEntries bounds the log that is kept from compaction for a snapshot's receiver.
 	maxRetainedEntries = 1 << 20
 )
 
-var stepSendSnapshot = probe.NewStep("replica.send_snapshot")
+var (
+	stepSendSnapshot    = probe.NewStep("replica.send_snapshot")
+	stepConfirmSnapshot = probe.NewStep("replica.confirm_snapshot")
+)
 
 // upload is the transfer of one snapshot to one peer.
 type upload struct {
@@ -46,8 +55,8 @@ type upload struct {
 	window     []*replicapb.SnapshotChunk
 	ackedCount uint64
 	hasReadAll bool
-	// isVerified is true once the application lets the peer install the snapshot. Until then heldChunk, the last one, is not sent.
-	isVerified bool
+	// comparison takes this replica's digest from the chunks. heldChunk, the last one, waits for its outcome.
+	comparison *comparison
 	heldChunk  *replicapb.SnapshotChunk
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
 	probeID     uint64
@@ -67,42 +76,33 @@ func (r *Replica) startUpload(m *member, to uint64) {
 	r.finishUpload(m, peer, raft.SnapshotFailure)
 	stepSendSnapshot.Record()
 	l.lastTransferID++
-	u := &upload{id: l.lastTransferID, raftID: to, readLoop: r.config.SnapshotLoop, probeID: 1, isVerified: r.snapshotGate == nil}
+	u := &upload{id: l.lastTransferID, raftID: to, readLoop: r.config.SnapshotLoop, probeID: 1, comparison: r.addOwnComparison()}
 	peer.upload, peer.retainedIndex = u, r.applied.Index
-	r.config.ApplyLoop.Post(func() {
-		if !r.applier.isUsable() {
-			return
-		}
-		snapshot, err := r.config.State.NewSnapshot()
-		if err != nil {
-			r.applier.fail(fmt.Errorf("open snapshot: %w", err))
+	u.comparison.onChange = func() { r.sendHeldChunk(l, u) }
+	u.comparison.onPosition = func() {
+		snapshot := r.applier.openSnapshot()
+		if snapshot == nil {
 			return
 		}
 		r.config.RaftLoop.Post(func() {
 			if peer.upload != u {
-				snapshot.Close()
+				u.readLoop.Post(snapshot.Close)
 				return
 			}
 			u.snapshot, u.configuration = snapshot, m.configuration
 			r.sendProbe(m, u)
 		})
-		if r.snapshotGate != nil {
-			r.snapshotGate.VerifySnapshot(getNodeID(to), snapshot.Position.Index, func() {
-				r.post(func() {
-					if peer.upload == u {
-						u.isVerified = true
-						r.sendHeldChunk(u)
-					}
-				})
-			})
-		}
-	})
+	}
+	r.announcePosition(m, u.comparison)
 }
 
 func (p *peer) closeUpload() {
-	if u := p.upload; u != nil && u.snapshot != nil {
+	if u := p.upload; u != nil {
 		u.isClosed = true
-		u.readLoop.Post(u.snapshot.Close)
+		u.comparison.releaseOwnership()
+		if u.snapshot != nil {
+			u.readLoop.Post(u.snapshot.Close)
+		}
 	}
 	p.upload = nil
 }
@@ -137,14 +137,24 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 	if hasSettled || r.applied.Index-peer.retainedIndex > maxRetainedEntries {
 		peer.retainedIndex = 0
 	}
-	if u == nil || u.snapshot == nil {
+	if u == nil {
+		return
+	}
+	switch outcome := r.evaluateComparison(u.comparison, m.leadership.needsSnapshot); {
+	case !u.comparison.isOwned():
+	case outcome == outcomeMissed && !r.isRecoveryForced():
+		r.finishUpload(m, peer, raft.SnapshotFailure)
+		return
+	case outcome == outcomeBlocked && u.comparison.ageTicks%comparisonWarningTicks == 0:
+		r.logger.Warn("snapshot waits for replicas that are silent or differ", "receiver", peer.node.String(), "index", u.comparison.position.Index)
+	}
+	if u.snapshot == nil {
 		return
 	}
 	if u.silentTicks++; u.silentTicks > transferTimeoutTicks || !isInConfiguration(m.configuration, u.raftID) {
 		r.finishUpload(m, peer, raft.SnapshotFailure)
 		return
 	}
-	r.sendHeldChunk(u)
 	if !u.hasProgress {
 		r.sendProbe(m, u)
 	}
@@ -183,7 +193,6 @@ func (r *Replica) advanceUpload(m *member, u *upload, ack *replicapb.SnapshotAck
 		}
 	}
 	r.readChunks(m, u)
-	r.sendHeldChunk(u)
 }
 
 // readChunks has the snapshot loop read as many chunks as the window has room for.
@@ -212,17 +221,27 @@ func (r *Replica) addChunk(m *member, u *upload, data []byte, isLast bool) {
 	chunk := u.newChunk(m.term)
 	chunk.Sequence, chunk.Data, chunk.IsLast = u.ackedCount+uint64(len(u.window))+1, data, isLast
 	if isLast {
-		u.heldChunk, u.hasReadAll = chunk, true
-		r.sendHeldChunk(u)
+		chunk.StateDigest, u.heldChunk, u.hasReadAll = u.snapshot.GetDigest(), chunk, true
+		r.setOwnReport(u.comparison, statusHashed, chunk.StateDigest)
 		return
 	}
 	u.window = append(u.window, chunk)
 	r.sendChunk(u, chunk)
 }
 
-// sendHeldChunk sends the last chunk if the snapshot is verified, or if an operator has forced a recovery.
-func (r *Replica) sendHeldChunk(u *upload) {
-	if chunk := u.heldChunk; chunk != nil && (u.isVerified || r.tickCount < r.poll.forcedUntilTick) {
+// needsSnapshot reports whether node's log ends before this leader's begins, so that it can confirm no state.
+func (l *leadership) needsSnapshot(node group.NodeID) bool {
+	peer := l.getPeer(node)
+	return peer != nil && peer.upload != nil
+}
+
+func (r *Replica) isRecoveryForced() bool { return r.tickCount < r.poll.forcedUntilTick }
+
+// sendHeldChunk sends the last chunk if the snapshot is confirmed, or if an operator has forced a recovery.
+func (r *Replica) sendHeldChunk(l *leadership, u *upload) {
+	if chunk := u.heldChunk; chunk != nil && (r.isRecoveryForced() || r.evaluateComparison(u.comparison, l.needsSnapshot) == outcomeConfirmed) {
+		stepConfirmSnapshot.Record()
+		u.comparison.releaseOwnership()
 		u.window, u.heldChunk = append(u.window, chunk), nil
 		r.sendChunk(u, chunk)
 	}

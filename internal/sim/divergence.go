@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/kv/faultstore"
 	"github.com/nivara-health/quorate/internal/node"
+	"github.com/nivara-health/quorate/internal/storage"
 )
 
 const (
@@ -88,15 +90,46 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	if after, isHosted := m.findReplica(partition); isHosted && after.Divergence.Count == before.Divergence.Count &&
 		m.faultStores[partition].IsCorruptionDiscarded() {
 		m.hasDiverged = hadDiverged // The snapshot must have left nothing to detect.
+		s.verifyEqualRows(m)
 	}
 	s.waitUntil("the rebuild of a diverged replica", s.areAllReady)
 	s.runFor(clientTimeout)
+	s.verifyEqualRows(m)
 	s.verifyNoDivergence()
 	s.nemesis.divergedMachine = nil
 	return true
 }
 
-// waitForDetection waits until m has found its divergence lost its replica to a move, or
+// verifyEqualRows waits until m's replica is at the same position as another current one, and
+// requires that they have the same keys and values. It checks nothing if a move has taken the replica.
+func (s *simulation) verifyEqualRows(m *machine) {
+	partition := s.getDivergingPartition()
+	getState := func(m *machine) *storage.State { return m.faultStores[partition].Store.(*storage.State) }
+	s.waitUntil("two replicas at one position", func() bool {
+		if _, isHosted := m.findReplica(partition); !isHosted {
+			return true
+		}
+		return slices.ContainsFunc(s.machines, func(other *machine) bool {
+			if report, _ := other.findReplica(partition); other == m || !report.Status.CaughtUp || getState(other).GetApplied() != getState(m).GetApplied() {
+				return false
+			}
+			s.require(maps.Equal(readAllRows(getState(m)), readAllRows(getState(other))),
+				"P6: nodes %s and %s have different rows of partition %d at log index %d", m.id, other.id, partition, getState(m).GetApplied().Index)
+			return true
+		})
+	})
+}
+
+func readAllRows(store kv.Store) map[string]string {
+	rows := map[string]string{}
+	store.Scan([]byte{0}, []byte{0xFF}, func(key, value []byte) bool {
+		rows[string(key)] = string(value)
+		return true
+	})
+	return rows
+}
+
+// waitForDetection waits until m has found its divergence, lost its replica to a move, or
 // had its corrupt state replaced by a snapshot.
 // If the replicas that need no snapshot hold no agreeing majority, it acts as the operator of docs/divergence.md.
 func (s *simulation) waitForDetection(m *machine, previousCount uint64) {

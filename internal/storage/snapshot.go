@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/probe"
@@ -20,6 +22,9 @@ const (
 	chunkVersion     = 1
 )
 
+// installBatchBytes is the size of the batches that an Install commits, before compression.
+const installBatchBytes = 32 << 20
+
 var (
 	// ErrInvalidChunk means that a snapshot chunk is damaged or out of order. It is not a fault of the Store.
 	ErrInvalidChunk = errors.New("invalid snapshot chunk")
@@ -27,33 +32,89 @@ var (
 	stepInstallState = probe.NewStep("storage.install_state")
 )
 
+// StateDigest hashes the rows of consecutive chunks, independently of the chunk
+// boundaries. It detects faults, not attacks. The zero value has hashed no row.
+type StateDigest struct {
+	hash      xxhash.Digest
+	isStarted bool
+}
+
+// AddChunk hashes the next result of Snapshot.ReadChunk.
+func (d *StateDigest) AddChunk(chunk []byte) {
+	if !d.isStarted {
+		d.hash.Reset()
+		d.isStarted = true
+	}
+	_, _ = d.hash.Write(chunk[min(len(chunk), chunkHeaderBytes):]) // Never fails.
+}
+
+// GetDigest returns the hash of the rows so far.
+func (d *StateDigest) GetDigest() uint64 { return d.hash.Sum64() }
+
 // Snapshot reads a State as of Position, from any one loop.
 type Snapshot struct {
 	Position Position
 
-	store    *Store
+	state *State
+	// view is nil until the engine has the entries up to Position. State.commitMutex guards that change.
 	view     disk.Snapshot
 	prefix   statePrefix
 	nextKey  []byte
 	sequence uint64
+	digest   StateDigest
+	// skippedChunk is the buffer that SkipChunk reuses.
+	skippedChunk []byte
 }
 
-// NewSnapshot captures the state between two entries. The caller must close the Snapshot.
+// NewSnapshot captures the state between two entries, and writes its dirty rows
+// off the apply loop. The caller must close the Snapshot.
 func (s *State) NewSnapshot() (*Snapshot, error) {
 	if s.isInEntry {
 		return nil, fmt.Errorf("group %d: cannot take a snapshot before FinishEntry", s.id)
 	}
-	s.commitAll()
+	if s.hasUnfrozenEntries() {
+		s.commitInBackground()
+	}
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
-	view := s.store.engine.NewSnapshot()
-	return &Snapshot{Position: s.applied, store: s.store, view: view, prefix: s.prefix, nextKey: s.prefix.encodeKey(nil, nil)}, nil
+	snapshot := &Snapshot{Position: s.applied, state: s, prefix: s.prefix, nextKey: s.prefix.encodeKey(nil, nil)}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pendingSnapshots = append(s.pendingSnapshots, snapshot)
+	return snapshot, nil
+}
+
+// captureSnapshots ends each commitFrozen, which precedes every later change of the group's rows in the engine.
+func (s *State) captureSnapshots() {
+	s.mutex.Lock()
+	pending := s.pendingSnapshots
+	s.pendingSnapshots = nil
+	s.mutex.Unlock()
+	for _, snapshot := range pending {
+		snapshot.view = s.store.engine.NewSnapshot()
+	}
 }
 
 // ReadChunk returns the next rows: about maxBytes of them, but at least one.
 func (s *Snapshot) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error) {
-	chunk, isLast = make([]byte, chunkHeaderBytes), true
+	return s.readChunkInto(nil, maxBytes)
+}
+
+// SkipChunk is ReadChunk for a caller that needs only GetDigest.
+func (s *Snapshot) SkipChunk(maxBytes int) (isLast bool, err error) {
+	s.skippedChunk, isLast, err = s.readChunkInto(s.skippedChunk, maxBytes)
+	return isLast, err
+}
+
+func (s *Snapshot) readChunkInto(buffer []byte, maxBytes int) (chunk []byte, isLast bool, err error) {
+	if s.sequence == 0 {
+		// After a failed commit, the view lacks entries.
+		if s.state.commitFrozen(); s.state.Err() != nil {
+			return nil, false, s.state.Err()
+		}
+	}
+	chunk, isLast = slices.Grow(buffer[:0], chunkHeaderBytes+maxBytes)[:chunkHeaderBytes], true
 	err = s.view.Scan(s.nextKey, s.prefix.getEnd(), func(engineKey, value []byte) bool {
 		if len(chunk) > chunkHeaderBytes && len(chunk)+len(engineKey)+len(value) > maxBytes {
 			s.nextKey, isLast = bytes.Clone(engineKey), false
@@ -63,17 +124,32 @@ func (s *Snapshot) ReadChunk(maxBytes int) (chunk []byte, isLast bool, err error
 		return true
 	})
 	if err != nil {
-		return nil, false, s.store.recordFault(err)
+		return nil, false, s.state.store.recordFault(err)
 	}
 	chunk[4], chunk[5] = chunkVersion, byte(protowire.EncodeBool(isLast))
 	binary.LittleEndian.PutUint64(chunk[6:], s.sequence)
 	binary.LittleEndian.PutUint32(chunk, wal.ComputeChecksum(chunk[4:]))
 	s.sequence++
+	s.digest.AddChunk(chunk)
 	return chunk, isLast, nil
 }
 
-// Close releases the Snapshot. It is idempotent.
-func (s *Snapshot) Close() { s.view.Close() }
+// GetDigest returns the StateDigest of the chunks that were read or skipped.
+func (s *Snapshot) GetDigest() uint64 { return s.digest.GetDigest() }
+
+// Close releases the Snapshot. It is idempotent, and may wait for a write of the state.
+func (s *Snapshot) Close() {
+	state := s.state
+	state.commitMutex.Lock()
+	defer state.commitMutex.Unlock()
+	if s.view != nil {
+		s.view.Close()
+		return
+	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	state.pendingSnapshots = slices.DeleteFunc(state.pendingSnapshots, func(pending *Snapshot) bool { return pending == s })
+}
 
 // Install writes a snapshot into a new generation of a State, from any one
 // loop. The current generation is untouched until FinishInstall.
@@ -85,6 +161,12 @@ type Install struct {
 	isEnded    bool
 	sequence   uint64
 	isComplete bool
+	digest     StateDigest
+	// batch is nil, or holds batchBytes of rows that are not committed yet.
+	batch      disk.Batch
+	batchBytes int
+	// lastEngineKey is nil before the first row.
+	lastEngineKey []byte
 }
 
 // BeginInstall is safe for concurrent use. The caller must finish or abort the Install.
@@ -102,22 +184,43 @@ func (i *Install) WriteChunk(chunk []byte) error {
 	if err := i.checkChunk(chunk); err != nil {
 		return err
 	}
-	batch := i.store.engine.NewBatch(len(chunk))
-	var engineKey []byte
+	isLast := chunk[5] != 0
+	if i.batch == nil && isLast {
+		i.batch = i.store.engine.NewBatch(len(chunk))
+	} else if i.batch == nil {
+		i.batch = i.store.engine.NewBulkBatch()
+	}
 	for rows := chunk[chunkHeaderBytes:]; len(rows) > 0; {
 		key, keySize := protowire.ConsumeBytes(rows)
 		value, valueSize := protowire.ConsumeBytes(rows[max(keySize, 0):])
 		if keySize < 0 || valueSize < 0 {
 			return fmt.Errorf("%w: truncated row", ErrInvalidChunk)
 		}
-		engineKey = i.prefix.encodeKey(engineKey, key)
-		batch.Set(engineKey, value)
+		if i.lastEngineKey != nil && bytes.Compare(key, i.lastEngineKey[statePrefixBytes:]) <= 0 {
+			return fmt.Errorf("%w: keys are not ascending", ErrInvalidChunk)
+		}
+		i.lastEngineKey = i.prefix.encodeKey(i.lastEngineKey, key)
+		i.batch.Set(i.lastEngineKey, value)
 		rows = rows[keySize+valueSize:]
 	}
 	i.sequence++
-	i.isComplete = chunk[5] != 0
+	i.digest.AddChunk(chunk)
+	if i.isComplete, i.batchBytes = isLast, i.batchBytes+len(chunk); isLast || i.batchBytes >= installBatchBytes {
+		return i.commitRows()
+	}
+	return nil
+}
+
+func (i *Install) commitRows() error {
+	batch := i.batch
+	if i.batch, i.batchBytes = nil, 0; batch == nil {
+		return nil
+	}
 	return i.store.commitBatch(batch)
 }
+
+// GetDigest returns the StateDigest of the chunks that were written.
+func (i *Install) GetDigest() uint64 { return i.digest.GetDigest() }
 
 func (i *Install) checkChunk(chunk []byte) error {
 	switch {
@@ -142,6 +245,7 @@ func (i *Install) Abort() {
 		return
 	}
 	i.isEnded = true
+	_ = i.commitRows() // Only a commit releases a batch. An error is reported as a fault.
 	batch := i.store.engine.NewBatch(0)
 	i.prefix.deleteAll(batch)
 	_ = i.store.commitBatch(batch) // Reported as a fault.

@@ -53,6 +53,8 @@ type State struct {
 	// attachment is nil while the group is not open.
 	attachment         *attachment
 	committed, durable stateMarker
+	// pendingSnapshots get their view of the engine in the next commitFrozen.
+	pendingSnapshots []*Snapshot
 }
 
 // attachment is one period between OpenGroup and Close.

@@ -162,6 +162,7 @@ func (s *State) freezeDirty() {
 func (s *State) commitFrozen() {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
+	defer s.captureSnapshots()
 	buffer := s.uncommitted
 	if s.uncommitted = nil; buffer == nil {
 		return

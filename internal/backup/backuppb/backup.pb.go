@@ -41,6 +41,8 @@ const (
 	ExportRequest_STEP_CLOSE ExportRequest_Step = 7
 	// Begins the lease of export_id, which STEP_OPEN requires. It is the step that is audited.
 	ExportRequest_STEP_BEGIN ExportRequest_Step = 8
+	// Returns state_digest, once a majority of the replicas has confirmed it.
+	ExportRequest_STEP_GET_STATE_DIGEST ExportRequest_Step = 9
 )
 
 // Enum value maps for ExportRequest_Step.
@@ -55,6 +57,7 @@ var (
 		6: "STEP_RENEW",
 		7: "STEP_CLOSE",
 		8: "STEP_BEGIN",
+		9: "STEP_GET_STATE_DIGEST",
 	}
 	ExportRequest_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED":         0,
@@ -66,6 +69,7 @@ var (
 		"STEP_RENEW":               6,
 		"STEP_CLOSE":               7,
 		"STEP_BEGIN":               8,
+		"STEP_GET_STATE_DIGEST":    9,
 	}
 )
 
@@ -192,8 +196,10 @@ type ExportResponse struct {
 	ClusterConfig []byte `protobuf:"bytes,4,opt,name=cluster_config,json=clusterConfig,proto3" json:"cluster_config,omitempty"`
 	// An encoded quorate.v1.ClusterDescription.
 	ClusterDescription []byte `protobuf:"bytes,5,opt,name=cluster_description,json=clusterDescription,proto3" json:"cluster_description,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The storage.StateDigest of the export's snapshot. Unset while the replicas are still hashing.
+	StateDigest   *uint64 `protobuf:"fixed64,6,opt,name=state_digest,json=stateDigest,proto3,oneof" json:"state_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -259,6 +265,13 @@ func (x *ExportResponse) GetClusterDescription() []byte {
 		return x.ClusterDescription
 	}
 	return nil
+}
+
+func (x *ExportResponse) GetStateDigest() uint64 {
+	if x != nil && x.StateDigest != nil {
+		return *x.StateDigest
+	}
+	return 0
 }
 
 // Position describes a group after one log entry.
@@ -723,14 +736,14 @@ var File_internal_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"%internal/backup/backuppb/backup.proto\x12\x11quorate.backup.v1\"\x99\x03\n" +
+	"%internal/backup/backuppb/backup.proto\x12\x11quorate.backup.v1\"\xb4\x03\n" +
 	"\rExportRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\x04step\x18\x02 \x01(\x0e2%.quorate.backup.v1.ExportRequest.StepR\x04step\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\rR\x05group\x12\x1b\n" +
 	"\texport_id\x18\x04 \x01(\x06R\bexportId\x127\n" +
 	"\bposition\x18\x05 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12\x1a\n" +
-	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xaa\x01\n" +
+	"\bsequence\x18\x06 \x01(\x04R\bsequence\"\xc5\x01\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTEP_DESCRIBE\x10\x01\x12\r\n" +
@@ -743,13 +756,16 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"STEP_CLOSE\x10\a\x12\x0e\n" +
 	"\n" +
-	"STEP_BEGIN\x10\b\"\xe7\x01\n" +
+	"STEP_BEGIN\x10\b\x12\x19\n" +
+	"\x15STEP_GET_STATE_DIGEST\x10\t\"\xa0\x02\n" +
 	"\x0eExportResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x127\n" +
 	"\bposition\x18\x02 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12.\n" +
 	"\x05block\x18\x03 \x01(\v2\x18.quorate.backup.v1.BlockR\x05block\x12%\n" +
 	"\x0ecluster_config\x18\x04 \x01(\fR\rclusterConfig\x12/\n" +
-	"\x13cluster_description\x18\x05 \x01(\fR\x12clusterDescription\"p\n" +
+	"\x13cluster_description\x18\x05 \x01(\fR\x12clusterDescription\x12&\n" +
+	"\fstate_digest\x18\x06 \x01(\x06H\x00R\vstateDigest\x88\x01\x01B\x0f\n" +
+	"\r_state_digest\"p\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x1b\n" +
@@ -837,6 +853,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 	if File_internal_backup_backuppb_backup_proto != nil {
 		return
 	}
+	file_internal_backup_backuppb_backup_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

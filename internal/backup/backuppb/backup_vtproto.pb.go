@@ -61,6 +61,10 @@ func (m *ExportResponse) CloneVT() *ExportResponse {
 		copy(tmpBytes, rhs)
 		r.ClusterDescription = tmpBytes
 	}
+	if rhs := m.StateDigest; rhs != nil {
+		tmpVal := *rhs
+		r.StateDigest = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -348,6 +352,12 @@ func (m *ExportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StateDigest != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.StateDigest))
+		i--
+		dAtA[i] = 0x31
 	}
 	if len(m.ClusterDescription) > 0 {
 		i -= len(m.ClusterDescription)
@@ -864,6 +874,9 @@ func (m *ExportResponse) SizeVT() (n int) {
 	l = len(m.ClusterDescription)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StateDigest != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1406,6 +1419,17 @@ func (m *ExportResponse) UnmarshalVT(dAtA []byte) error {
 				m.ClusterDescription = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateDigest", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StateDigest = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2805,6 +2829,17 @@ func (m *ExportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterDescription = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StateDigest", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StateDigest = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package export
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -29,11 +30,18 @@ type fixture struct {
 	recorder  *Recorder
 	service   *Service
 	status    group.Status
+	// finishComparison ends the last comparison.
+	finishComparison func(digest uint64, err error)
 }
 
 func (f *fixture) GetStatus() group.Status { return f.status }
 
 func (f *fixture) ConfirmRead(done func(bool)) { done(f.status.Leading) }
+
+func (f *fixture) CompareState(onPosition func(), done func(uint64, error)) {
+	f.finishComparison = done
+	onPosition()
+}
 
 func getPosition(index uint64) *backuppb.Position {
 	return &backuppb.Position{Index: index, Term: 1, TreeSize: index, AuditRoot: []byte{byte(index)}}
@@ -139,6 +147,20 @@ func TestSealRefusesAnExportThatCannotBeTrusted(t *testing.T) {
 			require.Nil(t, f.readBlock(0).Block)
 		})
 	}
+}
+
+func TestStateDigestIsThatOfTheComparison(t *testing.T) {
+	request := &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_GET_STATE_DIGEST, ExportId: 1}
+	f := newFixture(t)
+	require.Empty(t, f.openExport())
+	require.Equal(t, &backuppb.ExportResponse{}, f.sendStep(request))
+	f.finishComparison(7, nil)
+	require.EqualValues(t, 7, f.sendStep(request).GetStateDigest())
+
+	f = newFixture(t)
+	require.Empty(t, f.openExport())
+	f.finishComparison(7, errors.New("no majority"))
+	require.Equal(t, &backuppb.ExportResponse{Error: "no majority"}, f.sendStep(request))
 }
 
 func TestOnlyCurrentReplicasExportAndOnlyLeadersGivePositions(t *testing.T) {

@@ -20,6 +20,7 @@ const maxRecordedBytes = 64 << 20
 type Replica interface {
 	GetStatus() group.Status
 	ConfirmRead(done func(confirmed bool))
+	CompareState(onPosition func(), done func(digest uint64, err error))
 }
 
 // RecorderConfig describes one replica.

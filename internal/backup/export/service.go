@@ -59,6 +59,9 @@ type export struct {
 	snapshot                              *storage.Snapshot
 	isOpen, isSealing, isSealed, isClosed bool
 	entries                               []*backuppb.Entry
+	// stateDigest or comparisonErr is set once the replicas have compared the snapshot's state.
+	stateDigest   *uint64
+	comparisonErr error
 	// lastBlock has the sequence nextSequence-1.
 	lastBlock    *backuppb.Block
 	nextSequence uint64
@@ -133,18 +136,29 @@ func (s *Service) runStep(request *backuppb.ExportRequest, respond responder) er
 				s.config.Loop.Post(func() { respond(&backuppb.ExportResponse{Position: position}, err) })
 			})
 		})
-	case backuppb.ExportRequest_STEP_SEAL, backuppb.ExportRequest_STEP_READ:
+	case backuppb.ExportRequest_STEP_SEAL, backuppb.ExportRequest_STEP_READ, backuppb.ExportRequest_STEP_GET_STATE_DIGEST:
 		found := held.findExport(id)
 		if found == nil || !found.isOpen {
 			return fmt.Errorf("export_id %x of group %d is not open; it has expired, or the node has restarted", request.ExportId, id)
 		}
-		if request.Step == backuppb.ExportRequest_STEP_SEAL {
-			return s.sealExport(found, request.Position, respond)
-		}
-		block, err := found.readBlock(request.Sequence, s.config.BlockBytes)
-		respond(&backuppb.ExportResponse{Block: block}, err)
+		return s.continueExport(found, request, respond)
 	default:
 		return fmt.Errorf("step %d is unknown", request.Step)
+	}
+	return nil
+}
+
+func (s *Service) continueExport(open *export, request *backuppb.ExportRequest, respond responder) error {
+	switch {
+	case open.comparisonErr != nil:
+		return open.comparisonErr
+	case request.Step == backuppb.ExportRequest_STEP_SEAL:
+		return s.sealExport(open, request.Position, respond)
+	case request.Step == backuppb.ExportRequest_STEP_READ:
+		block, err := open.readBlock(request.Sequence, s.config.BlockBytes)
+		respond(&backuppb.ExportResponse{Block: block}, err)
+	default:
+		respond(&backuppb.ExportResponse{StateDigest: open.stateDigest}, nil)
 	}
 	return nil
 }
@@ -179,14 +193,22 @@ func (s *Service) openExport(exportID uint64, added *export, respond responder) 
 		return fmt.Errorf("export_id %x has no lease, or already has an export of group %d", exportID, added.group)
 	}
 	held.exports = append(held.exports, added)
-	added.recorder.config.Loop.Post(func() {
+	added.recorder.config.Replica.CompareState(func() {
 		snapshot, err := added.recorder.beginRecording(added.recording)
 		position := added.recording.start
 		s.config.Loop.Post(func() {
 			if added.snapshot, added.isOpen = snapshot, err == nil; added.isClosed {
-				added.closeSnapshot()
+				added.closeExport()
 			}
 			respond(&backuppb.ExportResponse{Position: position}, err)
+		})
+	}, func(digest uint64, err error) {
+		s.config.Loop.Post(func() {
+			if added.comparisonErr = err; err != nil {
+				respond(nil, err)
+			} else {
+				added.stateDigest = &digest
+			}
 		})
 	})
 	return nil
@@ -207,9 +229,7 @@ func (s *Service) closeLease(exportID uint64) {
 	}
 	delete(s.leases, exportID)
 	for _, closed := range held.exports {
-		closed.isClosed = true
-		closed.closeSnapshot()
-		closed.recorder.config.Loop.Post(func() { closed.recorder.endRecording(closed.recording, errors.New("the export is closed")) })
+		closed.closeExport()
 	}
 	held.exports = nil
 }
@@ -228,6 +248,12 @@ func (s *Service) sealExport(open *export, end *backuppb.Position, respond respo
 		})
 	})
 	return nil
+}
+
+func (e *export) closeExport() {
+	e.isClosed = true
+	e.closeSnapshot()
+	e.recorder.config.Loop.Post(func() { e.recorder.endRecording(e.recording, errors.New("the export is closed")) })
 }
 
 func (e *export) closeSnapshot() {

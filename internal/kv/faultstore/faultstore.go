@@ -63,6 +63,16 @@ func (s *Store) Delete(key []byte) {
 	s.Store.Delete(key)
 }
 
+// DeleteRange implements kv.Store.
+func (s *Store) DeleteRange(start, end []byte) {
+	for key := range s.corruptRows {
+		if string(start) <= key && key < string(end) {
+			s.forgetCorruptRow([]byte(key))
+		}
+	}
+	s.Store.DeleteRange(start, end)
+}
+
 // forgetCorruptRow precedes each write. A write over a row that is still corrupt may have spread the corruption.
 func (s *Store) forgetCorruptRow(key []byte) {
 	if s.corruptRows[string(key)] == nil || s.isArmed.Load() {

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DigestReport_Status int32
+
+const (
+	// The sender has yet to reach the position, or is hashing its state.
+	DigestReport_STATUS_PENDING DigestReport_Status = 0
+	DigestReport_STATUS_HASHED  DigestReport_Status = 1
+	// The sender cannot have its state at the position.
+	DigestReport_STATUS_MISSED DigestReport_Status = 2
+)
+
+// Enum value maps for DigestReport_Status.
+var (
+	DigestReport_Status_name = map[int32]string{
+		0: "STATUS_PENDING",
+		1: "STATUS_HASHED",
+		2: "STATUS_MISSED",
+	}
+	DigestReport_Status_value = map[string]int32{
+		"STATUS_PENDING": 0,
+		"STATUS_HASHED":  1,
+		"STATUS_MISSED":  2,
+	}
+)
+
+func (x DigestReport_Status) Enum() *DigestReport_Status {
+	p := new(DigestReport_Status)
+	*p = x
+	return p
+}
+
+func (x DigestReport_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DigestReport_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_replica_replicapb_replica_proto_enumTypes[0].Descriptor()
+}
+
+func (DigestReport_Status) Type() protoreflect.EnumType {
+	return &file_internal_replica_replicapb_replica_proto_enumTypes[0]
+}
+
+func (x DigestReport_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DigestReport_Status.Descriptor instead.
+func (DigestReport_Status) EnumDescriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // Envelope is the payload of every message between the replicas of a group.
 // Exactly one of the message fields is set.
 type Envelope struct {
@@ -44,6 +95,7 @@ type Envelope struct {
 	Begin         *Begin         `protobuf:"bytes,15,opt,name=begin,proto3" json:"begin,omitempty"`
 	Abort         *Abort         `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
 	Resignation   *Resignation   `protobuf:"bytes,17,opt,name=resignation,proto3" json:"resignation,omitempty"`
+	DigestReport  *DigestReport  `protobuf:"bytes,30,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +245,13 @@ func (x *Envelope) GetAbort() *Abort {
 func (x *Envelope) GetResignation() *Resignation {
 	if x != nil {
 		return x.Resignation
+	}
+	return nil
+}
+
+func (x *Envelope) GetDigestReport() *DigestReport {
+	if x != nil {
+		return x.DigestReport
 	}
 	return nil
 }
@@ -717,6 +776,8 @@ type SnapshotChunk struct {
 	// Set with sequence 0.
 	Configuration *Configuration `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ProbeId       uint64         `protobuf:"varint,9,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
+	// Set with is_last. The receiver installs the snapshot only if its rows have this digest.
+	StateDigest   uint64 `protobuf:"fixed64,10,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +875,101 @@ func (x *SnapshotChunk) GetProbeId() uint64 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetStateDigest() uint64 {
+	if x != nil {
+		return x.StateDigest
+	}
+	return 0
+}
+
+// DigestReport is the sender's part of one comparison of the replicas' states.
+type DigestReport struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	ComparisonId uint64                 `protobuf:"fixed64,1,opt,name=comparison_id,json=comparisonId,proto3" json:"comparison_id,omitempty"`
+	// The position of the compared states. Index 0 asks the leader to choose and announce it.
+	Index  uint64              `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term   uint64              `protobuf:"fixed64,3,opt,name=term,proto3" json:"term,omitempty"`
+	Status DigestReport_Status `protobuf:"varint,4,opt,name=status,proto3,enum=quorate.replica.v1.DigestReport_Status" json:"status,omitempty"`
+	// Set with STATUS_HASHED.
+	Digest uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The receiver should take part in the comparison, and reply.
+	IsRequest     bool `protobuf:"varint,6,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DigestReport) Reset() {
+	*x = DigestReport{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DigestReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DigestReport) ProtoMessage() {}
+
+func (x *DigestReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
+func (*DigestReport) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *DigestReport) GetComparisonId() uint64 {
+	if x != nil {
+		return x.ComparisonId
+	}
+	return 0
+}
+
+func (x *DigestReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *DigestReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DigestReport) GetStatus() DigestReport_Status {
+	if x != nil {
+		return x.Status
+	}
+	return DigestReport_STATUS_PENDING
+}
+
+func (x *DigestReport) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *DigestReport) GetIsRequest() bool {
+	if x != nil {
+		return x.IsRequest
+	}
+	return false
+}
+
 type SnapshotAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -829,7 +985,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +997,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +1010,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -907,7 +1063,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1075,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1088,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 type JoinAnswer struct {
@@ -945,7 +1101,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1113,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1126,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -998,7 +1154,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1166,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1179,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1060,7 +1216,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1228,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1241,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1169,7 +1325,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1337,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1350,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1243,7 +1399,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1411,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1424,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1299,7 +1455,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1467,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1480,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -1357,7 +1513,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1525,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1538,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -1401,7 +1557,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1569,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1582,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -1449,7 +1605,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1617,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1630,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -1514,7 +1670,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1682,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1695,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -1553,7 +1709,7 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\x85\a\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\xcc\a\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x14\n" +
@@ -1574,7 +1730,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fconfirmation\x18\x0e \x01(\v2 .quorate.replica.v1.ConfirmationR\fconfirmation\x12/\n" +
 	"\x05begin\x18\x0f \x01(\v2\x19.quorate.replica.v1.BeginR\x05begin\x12/\n" +
 	"\x05abort\x18\x10 \x01(\v2\x19.quorate.replica.v1.AbortR\x05abort\x12A\n" +
-	"\vresignation\x18\x11 \x01(\v2\x1f.quorate.replica.v1.ResignationR\vresignation\"\xb9\x02\n" +
+	"\vresignation\x18\x11 \x01(\v2\x1f.quorate.replica.v1.ResignationR\vresignation\x12E\n" +
+	"\rdigest_report\x18\x1e \x01(\v2 .quorate.replica.v1.DigestReportR\fdigestReport\"\xb9\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -1616,7 +1773,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
 	"incomplete\x12G\n" +
-	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\xbd\x02\n" +
+	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\xe0\x02\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -1627,7 +1784,21 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12G\n" +
 	"\rconfiguration\x18\b \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12\x19\n" +
-	"\bprobe_id\x18\t \x01(\x04R\aprobeId\"\xb8\x01\n" +
+	"\bprobe_id\x18\t \x01(\x04R\aprobeId\x12!\n" +
+	"\fstate_digest\x18\n" +
+	" \x01(\x06R\vstateDigest\"\x99\x02\n" +
+	"\fDigestReport\x12#\n" +
+	"\rcomparison_id\x18\x01 \x01(\x06R\fcomparisonId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x06R\x04term\x12?\n" +
+	"\x06status\x18\x04 \x01(\x0e2'.quorate.replica.v1.DigestReport.StatusR\x06status\x12\x16\n" +
+	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x1d\n" +
+	"\n" +
+	"is_request\x18\x06 \x01(\bR\tisRequest\"B\n" +
+	"\x06Status\x12\x12\n" +
+	"\x0eSTATUS_PENDING\x10\x00\x12\x11\n" +
+	"\rSTATUS_HASHED\x10\x01\x12\x11\n" +
+	"\rSTATUS_MISSED\x10\x02\"\xb8\x01\n" +
 	"\vSnapshotAck\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -1695,65 +1866,70 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_replica_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
-	(*Envelope)(nil),            // 0: quorate.replica.v1.Envelope
-	(*RaftMessage)(nil),         // 1: quorate.replica.v1.RaftMessage
-	(*RaftEntry)(nil),           // 2: quorate.replica.v1.RaftEntry
-	(*Resignation)(nil),         // 3: quorate.replica.v1.Resignation
-	(*Configuration)(nil),       // 4: quorate.replica.v1.Configuration
-	(*ConfigurationRecord)(nil), // 5: quorate.replica.v1.ConfigurationRecord
-	(*EpochRecord)(nil),         // 6: quorate.replica.v1.EpochRecord
-	(*Metadata)(nil),            // 7: quorate.replica.v1.Metadata
-	(*SnapshotChunk)(nil),       // 8: quorate.replica.v1.SnapshotChunk
-	(*SnapshotAck)(nil),         // 9: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 10: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 11: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 12: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 13: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 14: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 15: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 16: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 17: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 18: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 19: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 20: quorate.replica.v1.Abort
+	(DigestReport_Status)(0),    // 0: quorate.replica.v1.DigestReport.Status
+	(*Envelope)(nil),            // 1: quorate.replica.v1.Envelope
+	(*RaftMessage)(nil),         // 2: quorate.replica.v1.RaftMessage
+	(*RaftEntry)(nil),           // 3: quorate.replica.v1.RaftEntry
+	(*Resignation)(nil),         // 4: quorate.replica.v1.Resignation
+	(*Configuration)(nil),       // 5: quorate.replica.v1.Configuration
+	(*ConfigurationRecord)(nil), // 6: quorate.replica.v1.ConfigurationRecord
+	(*EpochRecord)(nil),         // 7: quorate.replica.v1.EpochRecord
+	(*Metadata)(nil),            // 8: quorate.replica.v1.Metadata
+	(*SnapshotChunk)(nil),       // 9: quorate.replica.v1.SnapshotChunk
+	(*DigestReport)(nil),        // 10: quorate.replica.v1.DigestReport
+	(*SnapshotAck)(nil),         // 11: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 12: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 13: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 14: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 15: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 16: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 17: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 18: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 19: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 20: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 21: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 22: quorate.replica.v1.Abort
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
-	1,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
-	8,  // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	9,  // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	10, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	11, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	12, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	13, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	15, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	16, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	17, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	18, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	19, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	20, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
-	3,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
-	2,  // 14: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
-	4,  // 15: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 16: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
-	4,  // 17: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
-	4,  // 18: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	4,  // 19: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	4,  // 20: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	14, // 21: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	4,  // 22: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	4,  // 23: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	4,  // 24: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	14, // 25: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	4,  // 26: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	4,  // 27: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 28: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	2,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
+	9,  // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
+	11, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	12, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	13, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	14, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	15, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	17, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	18, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	19, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	20, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	21, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	22, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	4,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
+	10, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
+	3,  // 15: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
+	5,  // 16: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 17: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
+	5,  // 18: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
+	5,  // 19: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
+	0,  // 20: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
+	5,  // 21: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	5,  // 22: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	16, // 23: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	5,  // 24: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	5,  // 25: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	5,  // 26: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	16, // 27: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	5,  // 28: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	5,  // 29: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 30: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1766,13 +1942,14 @@ func file_internal_replica_replicapb_replica_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   21,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_replica_replicapb_replica_proto_goTypes,
 		DependencyIndexes: file_internal_replica_replicapb_replica_proto_depIdxs,
+		EnumInfos:         file_internal_replica_replicapb_replica_proto_enumTypes,
 		MessageInfos:      file_internal_replica_replicapb_replica_proto_msgTypes,
 	}.Build()
 	File_internal_replica_replicapb_replica_proto = out.File

@@ -69,6 +69,8 @@ type Engine interface {
 	// NewSortedBatch is NewBatch for a caller that first adds disjoint range
 	// deletions in ascending order, and then distinct keys in ascending order.
 	NewSortedBatch(sizeHint int) Batch
+	// NewBulkBatch is NewSortedBatch for megabytes of rows in a range that has no key yet.
+	NewBulkBatch() Batch
 	NewSnapshot() Snapshot
 	// Flush blocks until every committed batch is durable.
 	Flush() error

@@ -212,6 +212,8 @@ func (e engine) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 
 func (e engine) NewBatch(sizeHint int) disk.Batch { return batch{e.Engine.NewBatch(sizeHint), e.disk} }
 
+func (e engine) NewBulkBatch() disk.Batch { return batch{e.Engine.NewBulkBatch(), e.disk} }
+
 func (e engine) NewSortedBatch(sizeHint int) disk.Batch {
 	return batch{e.Engine.NewSortedBatch(sizeHint), e.disk}
 }

@@ -34,12 +34,20 @@ func (e *engine) NewSortedBatch(sizeHint int) disk.Batch {
 	if sizeHint < minTableBatchBytes {
 		return e.NewBatch(sizeHint)
 	}
+	return e.newTableBatch(0)
+}
+
+// NewBulkBatch writes a table in the format of the last level, where Pebble puts
+// a table that overlaps no other. No compaction then has to rewrite it.
+func (e *engine) NewBulkBatch() disk.Batch { return e.newTableBatch(len(e.options.Levels) - 1) }
+
+func (e *engine) newTableBatch(level int) disk.Batch {
 	b := &tableBatch{engine: e, path: filepath.Join(e.tableDirectory, strconv.FormatUint(e.tableCount.Add(1), 10))}
 	file, err := e.options.FS.Create(b.path, vfs.WriteCategoryUnspecified)
 	if b.err = err; err == nil {
 		// Writing back as it goes keeps the final sync from delaying the log's.
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
-		b.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.db.TableFormat()))
+		b.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(level, e.db.TableFormat()))
 	}
 	return b
 }
