@@ -20,6 +20,9 @@ type planner struct {
 	entryDecoder
 	resolver schema.Resolver
 	commands []plannedCommand
+	// keys are slices of keyBuffer.
+	keys      [][]byte
+	keyBuffer []byte
 }
 
 // planners is shared by all Machines, since a processor's last planner is likely to be in its cache.
@@ -37,5 +40,22 @@ func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedComman
 		resolved, refusal := m.resolveActiveCall(&p.resolver, command)
 		p.commands = append(p.commands, plannedCommand{m.identifyCommand(command), resolved, refusal})
 	}
+	m.prefetchRows(p)
 	return p.commands
+}
+
+// prefetchRows lets the store overlap the cache misses of the planned commands.
+func (m *Machine) prefetchRows(p *planner) {
+	p.keys, p.keyBuffer = p.keys[:0], p.keyBuffer[:0]
+	addKey := func(extended []byte) { p.keys, p.keyBuffer = append(p.keys, extended[len(p.keyBuffer):]), extended }
+	for index := range p.commands {
+		planned := &p.commands[index]
+		addKey(append(p.keyBuffer, planned.identity.dedupKey...))
+		for _, access := range planned.call.declared {
+			for _, row := range access.Rows {
+				addKey(appendRowKey(p.keyBuffer, access.Entity, row.Table, row.Key))
+			}
+		}
+	}
+	m.store.PrefetchKeys(p.keys)
 }
