@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -50,10 +51,7 @@ func requirePositive[T int | time.Duration](name string, value T) error {
 
 // sleepFor returns the cause of ctx if it ends first.
 func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
+	delay.SleepFor(ctx, duration)
 	return context.Cause(ctx)
 }
 

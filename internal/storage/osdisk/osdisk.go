@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/storage/disk"
 )
@@ -61,7 +62,7 @@ func Open(dataDirectory string, options Options) (*Disk, error) {
 	case errors.Is(err, unix.EWOULDBLOCK):
 		err = disk.ErrLocked
 	case err == nil:
-		err = errors.Join(d.createStoreDirectory(), syncDirectory(filepath.Dir(filepath.Clean(dataDirectory))))
+		err = errors.Join(d.createStoreDirectory(), config.SyncDirectory(filepath.Dir(filepath.Clean(dataDirectory))))
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", dataDirectory, err), lock.Close())
@@ -76,7 +77,7 @@ func (d *Disk) createStoreDirectory() error {
 	if err := os.MkdirAll(d.getPath(engineName), directoryMode); err != nil {
 		return err
 	}
-	return syncDirectory(d.dataDirectory)
+	return config.SyncDirectory(d.dataDirectory)
 }
 
 func (d *Disk) getPath(name string) string { return filepath.Join(d.storeDirectory, name) }
@@ -111,15 +112,7 @@ func (d *Disk) RenameFile(oldName, newName string) error {
 func (d *Disk) RemoveFile(name string) error { return os.Remove(d.getPath(name)) }
 
 // SyncDirectory implements disk.Disk.
-func (d *Disk) SyncDirectory() error { return syncDirectory(d.storeDirectory) }
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
+func (d *Disk) SyncDirectory() error { return config.SyncDirectory(d.storeDirectory) }
 
 // RunSync implements disk.Disk.
 func (*Disk) RunSync(_ loop.Loop, operation func()) { operation() }
