@@ -28,6 +28,7 @@ type commandLine struct {
 	Demo        demoCommand        `cmd:"" help:"Settle claims on a temporary cluster, kill a leader, and check every answer."`
 	Dev         devCommand         `cmd:"" help:"Run a cluster and the gateway stub on this machine until interrupted."`
 	Node        nodeCommand        `cmd:"" help:"Run one node."`
+	Compiler    compilerCommand    `cmd:"" hidden:""`
 	Cluster     clusterCommand     `cmd:"" help:"Create or recover a cluster."`
 	Status      statusCommand      `cmd:"" help:"Show each partition's leader, replicas and backlog."`
 	Submit      submitCommand      `cmd:"" help:"Submit one command, or a JSON Lines file of them."`

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/handlerlog"
+	"github.com/nivara-health/quorate/internal/sandbox"
 )
 
 type nodeCommand struct {
@@ -22,7 +23,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	// Unlike os.Executable, this does not resolve a symbolic link, which an upgrade may change.
 	executable, _ := exec.LookPath(os.Args[0])
 	logger := c.newLogger()
-	options := daemon.Options{ConfigPath: c.Config, Executable: executable, Logger: logger}
+	options := daemon.Options{ConfigPath: c.Config, Executable: executable, CompilerArguments: []string{"compiler"}, Logger: logger}
 	if c.HandlerLog != "" {
 		file, err := os.OpenFile(c.HandlerLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {
@@ -42,4 +43,11 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		logger.Info("restarting", "executable", executable)
 		return syscall.Exec(executable, os.Args, os.Environ())
 	}
+}
+
+// compilerCommand is the child process in which a node compiles a module.
+type compilerCommand struct{}
+
+func (compilerCommand) Run(ctx context.Context) error {
+	return sandbox.ServeCompiler(ctx, os.Stdin, os.Stdout)
 }

@@ -31,16 +31,17 @@ type fakePartition struct {
 // fixture plays the replica and the partitions of one Control.
 type fixture struct {
 	group.Replica
-	t          *testing.T
-	scheduler  *simloop.Scheduler
-	process    *simloop.Process
-	loop       loop.Loop
-	store      *kvtest.Store
-	control    *control.Control
-	term       uint64
-	logIndex   uint64
-	catalog    *wire.Catalog
-	partitions [partitionCount]fakePartition
+	t           *testing.T
+	scheduler   *simloop.Scheduler
+	process     *simloop.Process
+	loop        loop.Loop
+	store       *kvtest.Store
+	control     *control.Control
+	term        uint64
+	logIndex    uint64
+	catalog     *wire.Catalog
+	partitions  [partitionCount]fakePartition
+	isCompiling bool
 	// afterStage runs after each successful StageModule.
 	afterStage func(partition *fakePartition)
 }
@@ -96,6 +97,12 @@ func (f *fixture) Handle(request *wire.Request, respond func(*wire.Response)) {
 	switch {
 	case partition.isDown:
 		code = wire.Code_CODE_UNAVAILABLE
+	case activation == nil && len(request.GetStageModule().CompressedArtifact) == 0:
+		if !slices.Contains(partition.staged, string(request.GetStageModule().CodeHash)) {
+			code = wire.Code_CODE_NOT_FOUND
+		} else if f.isCompiling {
+			code = wire.Code_CODE_UNAVAILABLE
+		}
 	case activation == nil:
 		partition.staged = append(partition.staged, string(request.GetStageModule().CodeHash))
 		if f.afterStage != nil {
@@ -220,6 +227,19 @@ func TestDeploymentsOfOneModuleRunInTurn(t *testing.T) {
 	require.NotEmpty(t, first.CodeHash)
 	require.Equal(t, first.CodeHash, repeat.CodeHash)
 	f.requireActive(second.CodeHash)
+}
+
+func TestPartitionsCompileConcurrentlyAfterOneTransferEach(t *testing.T) {
+	f := newFixture(t)
+	f.isCompiling = true
+	response := f.deploy(1, firstVersion)
+	for _, partition := range f.partitions {
+		require.Len(t, partition.staged, 1)
+		require.Nil(t, partition.active)
+	}
+	f.isCompiling = false
+	f.scheduler.RunFor(5 * time.Second)
+	f.requireActive(response.CodeHash)
 }
 
 func TestStagesAgainOnPartitionThatLostTheVersion(t *testing.T) {

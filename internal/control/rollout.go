@@ -11,11 +11,12 @@ import (
 )
 
 const (
-	// maxStageConcurrency bounds the copies of an artifact in flight. An activation is small.
-	maxStageConcurrency    = 8
-	maxActivateConcurrency = 64
-	minRetryDelay          = 50 * time.Millisecond
-	maxRetryDelay          = time.Second
+	// maxTransferCount bounds the copies of an artifact in flight, since each delays the other groups of its nodes.
+	maxTransferCount = 2
+	// maxPartitionConcurrency bounds the partitions that are being staged or activated.
+	maxPartitionConcurrency = 128
+	minRetryDelay           = 50 * time.Millisecond
+	maxRetryDelay           = time.Second
 	// A partition's refusals are logged once in this many attempts.
 	attemptsPerLog = 30
 )
@@ -23,6 +24,16 @@ const (
 var (
 	rolloutStartedStep   = probe.NewStep("control.rollout_started")
 	rolloutCompletedStep = probe.NewStep("control.rollout_completed")
+)
+
+// rolloutStep is a request to one partition.
+type rolloutStep int
+
+const (
+	// stepCompile waits until a majority has compiled the version. It carries no artifact, so repeating it is cheap.
+	stepCompile rolloutStep = iota
+	stepTransfer
+	stepActivate
 )
 
 // rollout stages one pending deployment on every partition, then activates it on every partition.
@@ -35,6 +46,9 @@ type rollout struct {
 	isActivating  bool
 	nextPartition int
 	inFlightCount int
+	// transferQueue lists the partitions that wait for one of the maxTransferCount transfers.
+	transferQueue []int
+	transferCount int
 }
 
 func (c *Control) advanceRollouts() {
@@ -68,52 +82,68 @@ func (r *rollout) advance() {
 		}
 		r.isActivating, r.nextPartition = true, 0
 	}
-	maxConcurrency := maxStageConcurrency
+	step := stepCompile
 	if r.isActivating {
-		maxConcurrency = maxActivateConcurrency
+		step = stepActivate
 	}
-	for ; r.nextPartition < partitionCount && r.inFlightCount < maxConcurrency; r.nextPartition++ {
+	for ; r.nextPartition < partitionCount && r.inFlightCount < maxPartitionConcurrency; r.nextPartition++ {
 		r.inFlightCount++
-		r.send(r.nextPartition, r.isActivating, 0)
+		r.send(r.nextPartition, step, 0)
+	}
+}
+
+func (r *rollout) startTransfers() {
+	for ; len(r.transferQueue) > 0 && r.transferCount < maxTransferCount; r.transferQueue = r.transferQueue[1:] {
+		r.transferCount++
+		r.send(r.transferQueue[0], stepTransfer, 0)
 	}
 }
 
 // send repeats a step on one partition until it succeeds or the rollout is cancelled.
-func (r *rollout) send(partition int, isActivation bool, retryCount int) {
+func (r *rollout) send(partition int, step rolloutStep, retryCount int) {
 	if r.isCancelled {
 		return
 	}
 	request := &wire.Request{Group: uint32(partition)}
-	if isActivation {
+	switch step {
+	case stepCompile:
+		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CodeHash: r.pending.CodeHash}}
+	case stepTransfer:
+		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.pending.CodeHash}}
+	case stepActivate:
 		request.Operation = &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{
 			CodeHash: r.pending.CodeHash, ControlEpoch: r.pending.Epoch, ControlIndex: r.pending.LogIndex,
 		}}
-	} else {
-		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.pending.CodeHash}}
 	}
 	config := &r.control.config
 	config.Partitions.Handle(request, func(response *wire.Response) {
-		config.Loop.Post(func() { r.handleResponse(partition, isActivation, retryCount, response) })
+		config.Loop.Post(func() { r.handleResponse(partition, step, retryCount, response) })
 	})
 }
 
-func (r *rollout) handleResponse(partition int, isActivation bool, retryCount int, response *wire.Response) {
-	switch {
+func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int, response *wire.Response) {
+	switch code := response.Code; {
 	case r.isCancelled:
-	case response.Code == wire.Code_CODE_OK && isActivation == r.isActivating:
-		r.inFlightCount--
-		r.advance()
-	case response.Code == wire.Code_CODE_OK:
-		r.send(partition, true, retryCount)
-	default:
+	// A partition that returned to older disks has lost the version. An older build refuses the absent artifact as invalid.
+	case code == wire.Code_CODE_NOT_FOUND && step != stepTransfer, code == wire.Code_CODE_INVALID_REQUEST && step == stepCompile:
+		r.transferQueue = append(r.transferQueue, partition)
+		r.startTransfers()
+	case code != wire.Code_CODE_OK:
 		config := &r.control.config
 		if (retryCount+1)%attemptsPerLog == 0 {
 			config.Logger.Warn("a deployment is waiting for a partition",
-				"module", r.pending.Module, "partition", partition, "code", response.Code.String(), "reason", response.Message)
+				"module", r.pending.Module, "partition", partition, "code", code.String(), "reason", response.Message)
 		}
-		// A partition that returned to older disks has lost the staged version.
-		isActivation = isActivation && response.Code != wire.Code_CODE_NOT_FOUND
 		delay := min(minRetryDelay*time.Duration(retryCount+1), maxRetryDelay)
-		config.Loop.PostAfter(delay, func() { r.send(partition, isActivation, retryCount+1) })
+		config.Loop.PostAfter(delay, func() { r.send(partition, step, retryCount+1) })
+	case step == stepTransfer:
+		r.transferCount--
+		r.startTransfers()
+		r.send(partition, stepCompile, 0)
+	case step == stepCompile && r.isActivating:
+		r.send(partition, stepActivate, retryCount)
+	default:
+		r.inFlightCount--
+		r.advance()
 	}
 }

@@ -72,11 +72,11 @@ func (m *Machine) stageModule(stage *wire.StageModule) Result {
 	if m.IsStaged(stage.CodeHash) {
 		return Result{}
 	}
-	artifact, err := execution.DecompressArtifact(stage.CompressedArtifact)
+	decoded, err := execution.DecodeArtifact(stage.CompressedArtifact)
 	if err != nil {
 		return refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
-	codeHash := execution.ComputeCodeHash(artifact)
+	artifact, codeHash := decoded.Artifact, decoded.CodeHash
 	if !bytes.Equal(codeHash[:], stage.CodeHash) {
 		return refuse(wire.Code_CODE_INVALID_REQUEST, "artifact has code hash %x, expected %x", codeHash, stage.CodeHash)
 	}
@@ -89,7 +89,7 @@ func (m *Machine) stageModule(stage *wire.StageModule) Result {
 	}
 	m.store.Set(makeArtifactKey(codeHash[:]), stage.CompressedArtifact)
 	m.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
-	m.writeRecord(makeCodeDescriptionKey(codeHash[:]), execution.DescribeCode(artifact))
+	m.writeRecord(makeCodeDescriptionKey(codeHash[:]), decoded.Description)
 	m.config.Loader.Preload(codeHash, artifact)
 	if version := m.getVersion(codeHash[:]); version != nil {
 		version.preloaded = true

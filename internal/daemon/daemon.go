@@ -32,6 +32,8 @@ type Options struct {
 	ConfigPath string
 	// Executable is the path of the binary that an operator's restart executes. Without it, restarts are refused.
 	Executable string
+	// CompilerArguments are those of sandbox.Options.
+	CompilerArguments []string
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// WriteHandlerLog, if set, receives the messages and panics of handlers.
@@ -76,7 +78,7 @@ func Run(ctx context.Context, options Options) error {
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
-			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}).run(ctx)
+			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}).run(ctx)
 		}
 		if isDiskFull(err) {
 			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {

@@ -40,11 +40,12 @@ const (
 
 // instance is one life of a node, from opening its store until closing it.
 type instance struct {
-	configPath string
-	executable string
-	config     *config.Node
-	disk       disk.Disk
-	logger     *slog.Logger
+	configPath        string
+	executable        string
+	compilerArguments []string
+	config            *config.Node
+	disk              disk.Disk
+	logger            *slog.Logger
 	// certificates is nil without TLS.
 	certificates *certificate.Store
 	// writeHandlerLog is nil in production.
@@ -88,7 +89,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	i.loader = sandbox.NewLoader(sandbox.Options{
 		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
-		WriteHandlerLog: i.writeHandlerLog,
+		WriteHandlerLog: i.writeHandlerLog, CompilerArguments: i.compilerArguments,
 	})
 	i.transport = i.createTransport()
 	i.gatewayClient = httpgateway.New()

@@ -1,9 +1,11 @@
 package execution
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"sync"
+	"weak"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -52,4 +54,36 @@ func DecompressArtifact(compressed []byte) (*wire.Artifact, error) {
 		return nil, fmt.Errorf("decode artifact: %w", err)
 	}
 	return artifact, nil
+}
+
+// DecodedArtifact is shared by its users, which must not modify it.
+type DecodedArtifact struct {
+	Artifact    *wire.Artifact
+	Description *wire.CodeDescription
+	CodeHash    CodeHash
+
+	compressed []byte
+}
+
+// lastDecoded lets the replicas of a node share the work, since all stage the same artifact.
+var lastDecoded struct {
+	mutex  sync.Mutex
+	result weak.Pointer[DecodedArtifact]
+}
+
+// DecodeArtifact decompresses and hashes an artifact.
+func DecodeArtifact(compressed []byte) (*DecodedArtifact, error) {
+	lastDecoded.mutex.Lock()
+	defer lastDecoded.mutex.Unlock()
+	if decoded := lastDecoded.result.Value(); decoded != nil && bytes.Equal(decoded.compressed, compressed) {
+		return decoded, nil
+	}
+	artifact, err := DecompressArtifact(compressed)
+	if err != nil {
+		return nil, err
+	}
+	description := DescribeCode(artifact)
+	decoded := &DecodedArtifact{artifact, description, sha256.Sum256(description.Preimage), bytes.Clone(compressed)}
+	lastDecoded.result = weak.Make(decoded)
+	return decoded, nil
 }

@@ -130,8 +130,6 @@ func (p *Partition) handleResult(r *request, result core.Result) {
 	case result.Conflict:
 		r.inLog = false
 		p.retryAfterConflict(r, result.LockedEntity)
-	case result.Code == wire.Code_CODE_OK && r.GetStageModule() != nil:
-		p.answerWhenCompiled(r)
 	default:
 		p.answerResult(r, result)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -27,7 +28,24 @@ var (
 	sharedLoader         *sandbox.Loader
 )
 
+// runCompilerMode is a Loader's child process. directory exists until the first child of the mode "stall-once" runs.
+func runCompilerMode(mode, directory string) error {
+	if mode == "stall" || mode == "stall-once" && os.Remove(directory) == nil {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+	}
+	if mode == "fail" {
+		return errTestHost
+	}
+	return sandbox.ServeCompiler(context.Background(), os.Stdin, os.Stdout)
+}
+
 func TestMain(m *testing.M) {
+	if len(os.Args) == 3 && !strings.HasPrefix(os.Args[1], "-") {
+		if err := runCompilerMode(os.Args[1], os.Args[2]); err != nil {
+			panic(err)
+		}
+		return
+	}
 	var err error
 	if sharedCacheDirectory, err = os.MkdirTemp("", "sandbox-test-"); err != nil {
 		panic(err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/handlerlog"
+	"github.com/nivara-health/quorate/internal/sandbox/rewrite"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -22,6 +23,9 @@ type Options struct {
 	// CacheDirectory keeps native code across restarts. Processes may share it.
 	// If it is empty, every load compiles.
 	CacheDirectory string
+	// CompilerArguments make this executable call ServeCompiler. With them and a CacheDirectory,
+	// Verify and Preload compile in a child process on Linux, unless no program is loaded yet.
+	CompilerArguments []string
 	// Logger receives the loader's own events. Nil discards them.
 	Logger *slog.Logger
 	// WriteHandlerLog, if set, is called concurrently with the messages and
@@ -62,6 +66,9 @@ type loaderEntry struct {
 	program *program
 	err     error
 	lastUse uint64
+	// childContext is cancelled once the load must not wait for a child process.
+	childContext context.Context
+	cancelChild  context.CancelFunc
 }
 
 var _ execution.Loader = (*Loader)(nil)
@@ -88,7 +95,7 @@ func (l *Loader) Close() {
 
 // Verify loads artifact, which checks its code and that its manifest is the code's own.
 func (l *Loader) Verify(artifact *wire.Artifact) error {
-	_, err := l.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
+	_, err := l.waitForProgram(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil }, false)
 	return err
 }
 
@@ -116,13 +123,20 @@ func (l *Loader) IsLoaded(codeHash execution.CodeHash) bool {
 
 // Load implements execution.Loader. It calls readArtifact on the calling goroutine.
 func (l *Loader) Load(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (execution.Program, error) {
+	return l.waitForProgram(codeHash, readArtifact, true)
+}
+
+func (l *Loader) waitForProgram(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error), isUrgent bool) (execution.Program, error) {
 	entry, loaded, isNew := l.getOrCreateEntry(codeHash)
 	switch {
 	case loaded != nil:
 		return loaded, nil
 	case entry == nil:
 		return nil, errClosed
-	case isNew:
+	case isUrgent:
+		entry.cancelChild()
+	}
+	if isNew {
 		l.loadEntry(entry, codeHash, readArtifact)
 	}
 	if <-entry.done; entry.err != nil {
@@ -140,6 +154,9 @@ func (l *Loader) getOrCreateEntry(codeHash execution.CodeHash) (entry *loaderEnt
 			return nil, nil, false
 		}
 		entry, isNew = &loaderEntry{done: make(chan struct{})}, true
+		if entry.childContext, entry.cancelChild = context.WithCancel(l.ctx); !l.shouldCompileInChild() {
+			entry.cancelChild()
+		}
 		l.entries[codeHash] = entry
 		l.loads.Add(1)
 	}
@@ -148,9 +165,20 @@ func (l *Loader) getOrCreateEntry(codeHash execution.CodeHash) (entry *loaderEnt
 	return entry, entry.program, isNew
 }
 
+// shouldCompileInChild requires the mutex. Without a loaded program, compiling delays no command.
+func (l *Loader) shouldCompileInChild() bool {
+	for _, entry := range l.entries {
+		if entry.program != nil {
+			return runningExecutable != "" && l.options.CompilerArguments != nil && l.options.CacheDirectory != ""
+		}
+	}
+	return false
+}
+
 func (l *Loader) loadEntry(entry *loaderEntry, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) {
 	defer l.loads.Done()
-	loaded, err := l.loadProgram(codeHash, readArtifact)
+	defer entry.cancelChild()
+	loaded, err := l.loadProgram(entry.childContext, codeHash, readArtifact)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if err != nil {
@@ -162,7 +190,7 @@ func (l *Loader) loadEntry(entry *loaderEntry, codeHash execution.CodeHash, read
 	close(entry.done)
 }
 
-func (l *Loader) loadProgram(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (*program, error) {
+func (l *Loader) loadProgram(childContext context.Context, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (*program, error) {
 	start := time.Now()
 	artifact, err := readArtifact()
 	if err != nil {
@@ -171,7 +199,11 @@ func (l *Loader) loadProgram(codeHash execution.CodeHash, readArtifact func() (*
 	if actual := execution.ComputeCodeHash(artifact); actual != codeHash {
 		return nil, fmt.Errorf("artifact has code hash %x, expected %x", actual, codeHash)
 	}
-	module, err := compileModule(l.ctx, artifact, l.options)
+	var instrumented *rewrite.Module
+	if childContext.Err() == nil {
+		instrumented = compileInChild(childContext, artifact, l.options)
+	}
+	module, err := compileModule(l.ctx, artifact, instrumented, l.options)
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +211,7 @@ func (l *Loader) loadProgram(codeHash execution.CodeHash, readArtifact func() (*
 		module.close()
 		return nil, newModuleError("manifest differs from the one that %s returns", exportDescribe)
 	}
-	l.options.Logger.Info("module loaded", "code_hash", fmt.Sprintf("%x", codeHash), "duration", time.Since(start))
+	l.options.Logger.Info("module loaded", "code_hash", fmt.Sprintf("%x", codeHash), "duration", time.Since(start), "in_child", instrumented != nil)
 	return newProgram(module), nil
 }
 

@@ -58,11 +58,12 @@ type compiledModule struct {
 	definitionBytes int
 }
 
-// compileModule instruments, compiles and initializes artifact.Wasm.
-func compileModule(ctx context.Context, artifact *wire.Artifact, options Options) (*compiledModule, error) {
-	instrumented, err := instrumentArtifact(artifact)
-	if err != nil {
-		return nil, err
+// compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
+func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *rewrite.Module, options Options) (_ *compiledModule, err error) {
+	if instrumented == nil {
+		if instrumented, err = instrumentArtifact(artifact); err != nil {
+			return nil, err
+		}
 	}
 	m := &compiledModule{
 		options:          options,

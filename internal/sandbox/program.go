@@ -42,6 +42,8 @@ type instancePool struct {
 
 func newProgram(module *compiledModule) *program {
 	p := &program{&instancePool{module: module, slots: make([]slot, runtime.GOMAXPROCS(0)+spareInstances)}}
+	// The first command then does not wait for an instance. Invoke repeats a failed attempt.
+	p.pool.slots[0].instance, _ = module.instantiate()
 	runtime.AddCleanup(p, (*instancePool).close, p.pool)
 	return p
 }

@@ -46,7 +46,7 @@ func BuildArtifact(ctx context.Context, wasm []byte, limits Limits) (*wire.Artif
 		SandboxVersion:   Version,
 	}
 	// For a single run, interpreting is faster than compiling.
-	module, err := compileModule(ctx, artifact, Options{useInterpreter: true}.applyDefaults())
+	module, err := compileModule(ctx, artifact, nil, Options{useInterpreter: true}.applyDefaults())
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,38 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// runningExecutable names this build even after an upgrade has replaced its file.
+const runningExecutable = "/proc/self/exe"
+
+// setIdlePriority applies SCHED_IDLE to every thread. Threads that start later inherit it.
+func setIdlePriority() error {
+	for previousCount := 0; ; {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil || len(threads) == previousCount {
+			return err
+		}
+		for _, thread := range threads {
+			threadID, _ := strconv.Atoi(thread.Name()) // The kernel writes numbers.
+			if err := unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil && !errors.Is(err, unix.ESRCH) {
+				return fmt.Errorf("set SCHED_IDLE: %w", err)
+			}
+		}
+		previousCount = len(threads)
+	}
+}
+
+func getCPUTime(processID int) (time.Duration, error) {
+	var elapsed unix.Timespec
+	// This is the clock ID that clock_getcpuclockid(3) returns.
+	err := unix.ClockGettime(int32(^processID<<3|2), &elapsed)
+	return time.Duration(elapsed.Nano()), err
+}
