@@ -5,6 +5,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,8 @@ import (
 	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+const standbyInterval = time.Second
 
 // adoptTopology ignores nil, so the config's nodes stay in effect until the control group has recorded a topology.
 func (n *Node) adoptTopology(next *wire.Topology) {
@@ -74,6 +77,26 @@ func (n *Node) reportPlacement() {
 	// The offset spreads the reports of all nodes over the interval.
 	if (n.gossiper.beat+uint64(n.config.ID))%uint64(control.ReportInterval/gossipInterval) == 0 {
 		n.sendReport()
+	}
+	if n.gossiper.beat%uint64(standbyInterval/gossipInterval) == 1 {
+		n.openStandbyConnections()
+	}
+}
+
+// openStandbyConnections sends an empty message to each other replica on the lane of appends, which followers do
+// not use between them. A new leader's first entry would otherwise wait for two TLS handshakes in turn.
+func (n *Node) openStandbyConnections() {
+	var peers []group.NodeID
+	for _, entry := range n.directory {
+		if entry.isPlacedOn(n.config.ID) {
+			peers = append(peers, entry.getReplicas()...)
+		}
+	}
+	slices.Sort(peers)
+	for _, peer := range slices.Compact(peers) {
+		if peer != n.config.ID {
+			n.config.Network.Send(peer, network.LaneNormal, encodeGossip(&nodepb.Gossip{}))
+		}
 	}
 }
 

@@ -18,10 +18,11 @@ import (
 
 const (
 	// maxAppendBytes bounds the entries of one message; a larger entry travels alone.
-	maxAppendBytes = 1 << 20
-	// maxInflightAppends and maxInflightBytes bound what a follower has not acknowledged.
+	maxAppendBytes = 256 << 10
+	// maxInflightAppends and maxInflightBytes bound what a follower has not acknowledged. The appends
+	// of one that catches up share the leader's link with new entries, and delay them by their length.
 	maxInflightAppends = 256
-	maxInflightBytes   = 8 << 20
+	maxInflightBytes   = 1 << 20
 	// maxApplyingBytes bounds the entries queued on the apply loop.
 	maxApplyingBytes = 4 << 20
 	// maxHeldResponses bounds the messages that wait for one log write.
