@@ -46,3 +46,19 @@ func TestStallOfAllPunctualMachinesCausesNoElection(t *testing.T) {
 	c.waitForCommit()
 	require.Equal(t, term, c.getLeader().getStatus().Term)
 }
+
+func TestShortStallOfAnIdleLeaderCausesNoElection(t *testing.T) {
+	c := startCluster(t, 5)
+	c.isLoadPaused = true
+	leader := c.getLeader()
+	term := leader.getStatus().Term
+	// Each stall begins at another phase of the leader's tick.
+	for range 10 {
+		c.RunFor(punctualPeriod + time.Second)
+		leader.process.Pause()
+		c.RunFor(130 * time.Millisecond)
+		leader.process.Resume()
+	}
+	c.RunFor(time.Second)
+	require.Equal(t, term, c.getLeader().getStatus().Term)
+}

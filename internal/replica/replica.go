@@ -267,7 +267,7 @@ func (r *Replica) fail(err error) {
 func (r *Replica) handleTick() {
 	now := r.config.RaftLoop.GetElapsed()
 	r.detector.recordInterval(r.lastTickTime, now)
-	isLate := now-r.lastTickTime > 2*tickPeriod
+	isLate := now-r.lastTickTime > fastTimeout // Until then, a leader's heartbeat still prevents an election.
 	// After a stall, the peers' messages may still be in the socket buffers.
 	skip := isLate && !r.wasTickLate
 	r.lastTickTime, r.wasTickLate = now, isLate
