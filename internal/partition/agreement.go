@@ -67,6 +67,8 @@ func (p *Partition) recordEntry(entry group.Entry, applied *core.Applied) {
 	if len(p.proposals) > 0 || len(p.attemptWaiters) > 0 {
 		outputs := &core.Applied{Results: slices.Clone(applied.Results), Completions: slices.Clone(applied.Completions)}
 		p.holdUntilConfirmed(func() { p.answerEntry(entry, outputs) })
+	} else {
+		p.machine.ReleaseRecords()
 	}
 	if p.leader != nil {
 		p.leader.holdOutputs(applied.ChangedChannels, len(entry.Data) > 0)
