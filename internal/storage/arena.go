@@ -42,6 +42,8 @@ func (a *arena) allocateBytes(region *arenaRegion, size int) arenaAddress {
 	address := region.next
 	region.next += arenaAddress(size / arenaAlignment)
 	region.freeBytes -= size
+	// A chunk's memory is cold, and writes to it are too far apart for the processor's own prefetcher.
+	prefetchBytes(a.getBytes(address)[size+min(size, region.freeBytes):])
 	return address
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/nivara-health/quorate/internal/prefetch"
 )
 
-// keysPerFilterBlock gives a full filter 12.8 bits per key, and about 0.3% false positives.
-const keysPerFilterBlock = 40
+// keysPerFilterBlock gives a full filter 16 bits per key, and about 0.1% false positives.
+const keysPerFilterBlock = 32
 
 func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
@@ -59,12 +59,17 @@ func (f bloomFilter) addHash(hash uint64) (isNew bool) {
 	return true
 }
 
-func (f bloomFilter) addHashAtomically(hash uint64) {
+// addHashAtomically is addHash for concurrent use.
+func (f bloomFilter) addHashAtomically(hash uint64) (isNew bool) {
 	block, selectors := f.getBlock(hash), getBitSelectors(hash)
 	for index := range block {
-		atomic.OrUint64(&block[index], 1<<(selectors&63))
+		if bit := uint64(1) << (selectors & 63); atomic.LoadUint64(&block[index])&bit == 0 {
+			atomic.OrUint64(&block[index], bit)
+			isNew = true
+		}
 		selectors >>= 6
 	}
+	return isNew
 }
 
 // keyFilter contains every key that has a value in a state, except ledger
@@ -79,7 +84,7 @@ type keyFilter struct {
 	// keyCount includes deleted keys, and false positives: a saturated filter
 	// recognizes no key as new. At maxKeyCount the filter is full.
 	keyCount, maxKeyCount int
-	// loadedKeyCount is the number of keys that the last load found.
+	// loadedKeyCount is keyCount after the last load.
 	loadedKeyCount int
 	// loader is nil unless a replacement is being loaded.
 	loader *filterLoader
@@ -96,8 +101,8 @@ func (f *keyFilter) prefetchBlocks(hash uint64) {
 
 // addHash reports whether the filter excluded hash before.
 func (f *keyFilter) addHash(hash uint64) (isNew bool) {
-	if f.loader != nil {
-		f.loader.filter.addHashAtomically(hash)
+	if f.loader != nil && f.loader.filter.addHashAtomically(hash) {
+		f.loader.setKeyCount++
 	}
 	if isNew = f.current.addHash(hash); isNew {
 		f.keyCount++

@@ -10,11 +10,10 @@ import (
 )
 
 const (
-	// A new filter has room for smallFilterGrowth times its keys if that takes at most
-	// 1/smallFilterDivisor of the node's budget, and for at least minFilterGrowth times.
-	smallFilterGrowth  = 8
-	smallFilterDivisor = 16
-	minFilterGrowth    = 2
+	// A new filter has room for minFilterGrowth times its keys, and within its
+	// group's share of the node's budget for up to maxFilterGrowth times.
+	minFilterGrowth = 2
+	maxFilterGrowth = 8
 	// filterLoadPause separates the steps of a load while the previous filter still serves.
 	filterLoadPause = 20 * time.Millisecond
 )
@@ -36,6 +35,8 @@ type filterLoader struct {
 	// The apply loop may read keyCount once isComplete is set.
 	keyCount               int
 	isComplete, isCanceled atomic.Bool
+	// setKeyCount counts the keys that the apply loop has added.
+	setKeyCount int
 }
 
 // resetFilter replaces the filter of a state that has no buffered rows. It
@@ -60,7 +61,7 @@ func (s *State) replaceFullFilter() {
 	if s.store.recordFault(err) != nil {
 		return
 	}
-	loader := s.beginFilterLoad(max(min(keyCount+s.frozen.rowCount, s.filter.keyCount), s.filter.loadedKeyCount), filterLoadPause)
+	loader := s.beginFilterLoad(max(keyCount+s.frozen.rowCount, s.filter.loadedKeyCount), filterLoadPause)
 	s.store.commitLoop.PostAfter(loader.pause, func() {
 		s.commitFrozen()
 		loader.continueLoad()
@@ -69,10 +70,10 @@ func (s *State) replaceFullFilter() {
 
 // allocateFilter returns an empty filter for keyCount keys and their growth, and charges it in place of the
 // state's previous one. Past the node's budget a filter is too small, which only sends more reads to the engine.
-func (s *State) allocateFilter(keyCount int) bloomFilter {
+func (s *State) allocateFilter(keyCount, groupCount int) bloomFilter {
 	limits := &s.store.limits
 	size := keyCount * cacheLineBytes / keysPerFilterBlock
-	size = max(minFilterGrowth*size, min(smallFilterGrowth*size, limits.FilterBytes/smallFilterDivisor))
+	size = max(minFilterGrowth*size, min(maxFilterGrowth*size, limits.FilterBytes/groupCount))
 	for {
 		usedBytes := s.store.filterBytes.Load()
 		otherBytes := int(usedBytes) - s.filter.chargedBytes
@@ -85,7 +86,7 @@ func (s *State) allocateFilter(keyCount int) bloomFilter {
 }
 
 func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader {
-	s.filter.loader = &filterLoader{store: s.store, filter: s.allocateFilter(keyCount), pause: pause, remaining: []keyRange{
+	s.filter.loader = &filterLoader{store: s.store, filter: s.allocateFilter(keyCount, len(s.store.listGroups())), pause: pause, remaining: []keyRange{
 		{s.prefix.encodeKey(nil, nil), s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix})},
 		{s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix + 1}), s.prefix.getEnd()},
 	}}
@@ -134,7 +135,7 @@ func (l *filterLoader) loadKeys() error {
 
 func (s *State) adoptLoadedFilter() {
 	if loader := s.filter.loader; loader != nil && loader.isComplete.Load() {
-		s.filter.setCurrent(loader.filter, loader.keyCount)
+		s.filter.setCurrent(loader.filter, loader.keyCount+loader.setKeyCount)
 	}
 }
 

@@ -30,7 +30,8 @@ type cacheBucket [slotsPerBucket]cacheSlot
 // bucket drops a slot instead of overflowing. It grows and shrinks by one
 // bucket at a time (linear hashing), so no operation rehashes the whole table.
 type cacheIndex struct {
-	segments               []*[bucketsPerSegment]cacheBucket
+	// A segment is a slice because the nil check of an array pointer would read a second cache line.
+	segments               [][]cacheBucket
 	bucketCount, slotCount int
 }
 
@@ -91,7 +92,7 @@ func (x *cacheIndex) removeSlot(slot cacheSlot) bool {
 
 func (x *cacheIndex) splitBucket() {
 	if x.bucketCount%bucketsPerSegment == 0 {
-		x.segments = append(x.segments, new([bucketsPerSegment]cacheBucket))
+		x.segments = append(x.segments, make([]cacheBucket, bucketsPerSegment))
 	}
 	bucket := x.getBucket(x.bucketCount - x.getBaseCount())
 	x.bucketCount++

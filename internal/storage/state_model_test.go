@@ -166,7 +166,7 @@ func TestFilterSizeFollowsLiveKeys(t *testing.T) {
 		f.scheduler.RunFor(filterLoadPause)
 	}
 	statistics := f.store.GetStatistics()
-	require.LessOrEqual(t, statistics.FilterBytes, uint64(smallFilterGrowth*keysPerEntry*(liveEntryCount+1)*cacheLineBytes/keysPerFilterBlock))
+	require.LessOrEqual(t, statistics.FilterBytes, uint64(maxFilterGrowth*keysPerEntry*(liveEntryCount+1)*cacheLineBytes/keysPerFilterBlock))
 	require.Less(t, statistics.EngineReadCount, uint64(keysPerEntry*entryCount/100))
 }
 

@@ -18,6 +18,7 @@ type engine struct {
 	db      *pebble.DB
 	options *pebble.Options
 	faults  *faultReporter
+	pacer   *compactionPacer
 
 	tableDirectory string
 	tableCount     atomic.Uint64
@@ -29,9 +30,10 @@ type engine struct {
 // OpenEngine implements disk.Disk.
 func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, error) {
 	faults := &faultReporter{logger: d.options.Logger, onFault: onFault, failed: make(chan struct{})}
-	options := newPebbleOptions(d.options, faults)
+	pacer := &compactionPacer{}
+	options := newPebbleOptions(d.options, faults, pacer)
 	options.ErrorIfNotExists = !mayCreate
-	e := &engine{options: options, faults: faults, snapshots: map[*snapshot]struct{}{}}
+	e := &engine{options: options, faults: faults, pacer: pacer, snapshots: map[*snapshot]struct{}{}}
 	err := faults.runToCompletion(func() (err error) {
 		if e.db, err = openVerified(d.getPath(engineName), options); err != nil {
 			return err
@@ -44,6 +46,7 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 	if err != nil {
 		return nil, classifyError(err)
 	}
+	pacer.db.Store(e.db)
 	return e, nil
 }
 
@@ -88,6 +91,7 @@ func scanReader(reader pebble.Reader, start, end []byte, visit func(key, value [
 func (e *engine) Flush() error { return classifyError(e.faults.runInterruptibly(e.db.Flush)) }
 
 func (e *engine) Close() error {
+	e.pacer.db.Store(nil)
 	return e.faults.runToCompletion(func() error {
 		e.mutex.Lock()
 		defer e.mutex.Unlock()

@@ -1,25 +1,104 @@
 package osdisk
 
 import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
 	"io"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/nivara-health/quorate/internal/storage/disk"
 )
 
 // engineFileSystem is the file system of one Pebble instance. An instance that
 // does not close after a fault is abandoned, and another then opens the same
 // path, so the first must keep no lock and touch no file.
-type engineFileSystem struct{ vfs.FS }
+type engineFileSystem struct {
+	vfs.FS
+	pacer *compactionPacer
+}
 
-func newEngineFileSystem(faults *faultReporter) vfs.FS {
+func newEngineFileSystem(faults *faultReporter, pacer *compactionPacer) vfs.FS {
 	return engineFileSystem{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if faults.isAbandoned.Load() {
 			select {} // Pebble would retry an error for ever.
 		}
 		return nil
-	}))}
+	})), pacer}
 }
 
 // Lock takes no lock: the Disk holds one on the whole data directory.
 func (engineFileSystem) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+const (
+	// tableWriteBytes is the size of a write to a table. Pebble's own writes, one
+	// unaligned block each, cost four times as much CPU in the kernel.
+	tableWriteBytes = 256 << 10
+	// compactionCategory is the category with which Pebble creates the output of a compaction.
+	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+)
+
+func (fs engineFileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !isTablePath(name) {
+		return file, err
+	}
+	var writer io.Writer = file
+	if category == compactionCategory {
+		writer = fs.pacer.wrapWriter(file)
+	}
+	return tableFile{file, bufio.NewWriterSize(writer, tableWriteBytes)}, nil
+}
+
+// tableFile buffers the writes of a table.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func (f tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+
+func (f tableFile) Sync() error { return cmp.Or(f.buffer.Flush(), f.File.Sync()) }
+
+func (f tableFile) SyncData() error { return cmp.Or(f.buffer.Flush(), f.File.SyncData()) }
+
+// SyncTo only starts write-back, so it leaves the buffer alone and never reports a full sync.
+func (f tableFile) SyncTo(length int64) (isFullSync bool, err error) {
+	_, err = f.File.SyncTo(length)
+	return false, err
+}
+
+func (f tableFile) Close() error { return cmp.Or(f.buffer.Flush(), f.File.Close()) }
+
+func (fs engineFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err == nil && isTablePath(name) {
+		if err := checkTableVersion(file); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	return file, err
+}
+
+// checkTableVersion refuses the one damaged footer on which Pebble panics, also on its own goroutines.
+// Row tables have version 4 and no footer checksum, and one bit makes that 5, which no release has written.
+func checkTableVersion(table vfs.File) error {
+	const versionOffsetFromEnd, refusedVersion = 12, 5
+	info, err := table.Stat()
+	if err != nil || info.Size() < versionOffsetFromEnd {
+		return err
+	}
+	var version [1]byte
+	if _, err := table.ReadAt(version[:], info.Size()-versionOffsetFromEnd); err != nil || version[0] != refusedVersion {
+		return err
+	}
+	return fmt.Errorf("%w: table %s has version %d", disk.ErrCorrupt, info.Name(), refusedVersion)
+}
+
+func isTablePath(name string) bool {
+	return filepath.Ext(name) == ".sst" || filepath.Base(filepath.Dir(name)) == tableDirectoryName
+}

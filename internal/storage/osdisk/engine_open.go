@@ -12,29 +12,30 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	defaultBlockCacheBytes = 256 << 20
+	defaultBlockCacheBytes = 128 << 20
 	defaultMemTableBytes   = 16 << 20
 	bloomBitsPerKey        = 10
 	maxMemTableCount       = 3
 	maxCompactionCount     = 3
+	// compactionSublevels is the depth of level 0 at which its compaction starts.
+	compactionSublevels = 6
 )
 
-func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
+func newPebbleOptions(settings Options, faults *faultReporter, pacer *compactionPacer) *pebble.Options {
 	memTableBytes := cmp.Or(settings.MemTableBytes, defaultMemTableBytes)
 	options := &pebble.Options{
-		FS:                 newEngineFileSystem(faults),
+		FS:                 newEngineFileSystem(faults, pacer),
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.
 		CacheSize:                   cmp.Or(settings.BlockCacheBytes, defaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
-		L0CompactionThreshold:       12,
+		L0CompactionThreshold:       2 * compactionSublevels,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               256 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
@@ -44,13 +45,20 @@ func newPebbleOptions(settings Options, faults *faultReporter) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { faults.reportFault(info.Details) },
 		},
 	}
-	options.TargetFileSizes[0] = 16 << 20
+	options.TargetFileSizes[0] = 4 << 20
 	options.Levels[0].BlockSize, options.Levels[0].IndexBlockSize = 8<<10, 64<<10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
+	// Pebble reads no filter of the last level.
+	options.Levels[len(options.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
+	// Row blocks cost a third less CPU to write and to compact. See checkTableVersion.
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Tables of level 0 are short-lived, so compressing them saves little disk space.
 	compression := pebble.DBCompressionFastest
 	compression.Levels[0] = pebble.DBCompressionNone.Levels[0]
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	// A second compaction would mostly rewrite level 0 into itself, so it starts only for a large backlog.
+	options.Experimental.L0CompactionConcurrency, options.Experimental.CompactionDebtConcurrency = 3*compactionSublevels, 16<<30
+	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 	// Without Pebble's log, a table that is queued behind a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// Value separation stays off. It would keep ledger bodies out of compactions,
@@ -97,7 +105,7 @@ func verifyTables(db *pebble.DB, directory string, options *pebble.Options) erro
 
 func verifyTable(path string, options *pebble.Options) (err error) {
 	defer convertPanic(&err)
-	table, err := vfs.Default.Open(path)
+	table, err := options.FS.Open(path)
 	if err != nil {
 		return err
 	}
