@@ -101,7 +101,7 @@ func (n *node) runStream() error {
 	n.abort = abort
 	n.mutex.Unlock()
 
-	stream := newServiceClient(&http.Client{Transport: n.newTransport(ctx)}, n.url).Stream(ctx)
+	stream := newServiceClient(&http.Client{Transport: envelopeTransport{n.newTransport(ctx)}}, n.url).Stream(ctx)
 	n.client.authorize(stream.RequestHeader())
 	// A nil message sends the headers. Receive reports any failure.
 	_ = stream.Send(nil)
