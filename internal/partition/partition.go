@@ -117,7 +117,9 @@ func New(configuration Config) *Partition {
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.triggerReport = loop.NewTrigger(p.loop, p.reportDigests)
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
-	loop.PostEvery(p.loop, idleTickInterval, p.runIdleTick)
+	// The partitions of a node take turns, so that their periodic work does not add up to a pause.
+	offset := idleTickInterval * time.Duration(configuration.ID) / time.Duration(configuration.Cluster.Placement.PartitionCount)
+	loop.PostEvery(p.loop, idleTickInterval, func() { p.loop.PostAfter(offset, p.runIdleTick) })
 	return p
 }
 
@@ -327,10 +329,10 @@ func (p *Partition) runIdleTick() {
 		return
 	}
 	p.notifyDifferingPeers()
-	if p.leader != nil {
-		p.leader.selectAllFollowers()
-		p.leader.scheduleSigning()
-		p.leader.proposeHousekeeping()
+	if l := p.leader; l != nil {
+		l.selectAllFollowers()
+		l.proposeHousekeeping()
+		l.advanceSigning()
 	}
 	p.updateArchive()
 }

@@ -108,27 +108,24 @@ func (l *leader) tickSigning() (isBusy bool) {
 	return isBusy
 }
 
-// scheduleSigning runs on each idle tick. The partitions of a node take turns, so that their work does not add up to a pause.
-func (l *leader) scheduleSigning() {
-	delay := idleTickInterval * time.Duration(l.config.ID) / time.Duration(l.config.Cluster.Placement.PartitionCount)
-	l.loop.PostAfter(delay, func() {
-		if l.isStopped() || l.status.HandingOver {
-			return
-		}
-		s := &l.signing
-		s.proofWaiters = slices.DeleteFunc(s.proofWaiters, func(waiter proofWaiter) bool { return waiter.isAnswered() })
-		l.certifyVoters()
-		s.nextVoters = nil
-		if s.checkpointRound != nil && l.loop.GetElapsed()-s.checkpointRound.beginTime > checkpointTimeout {
-			s.checkpointRound = nil
-		}
-		s.isLogDue = l.confirmedTree.size > s.loggedSize && l.getUnavailableReason() == ""
-		if l.notary.checkpoint.treeSize >= l.confirmedTree.size {
-			l.logCheckpointIfDue()
-		} else {
-			l.signCheckpoint()
-		}
-	})
+// advanceSigning runs on each idle tick.
+func (l *leader) advanceSigning() {
+	if l.isStopped() || l.status.HandingOver {
+		return
+	}
+	s := &l.signing
+	s.proofWaiters = slices.DeleteFunc(s.proofWaiters, func(waiter proofWaiter) bool { return waiter.isAnswered() })
+	l.certifyVoters()
+	s.nextVoters = nil
+	if s.checkpointRound != nil && l.loop.GetElapsed()-s.checkpointRound.beginTime > checkpointTimeout {
+		s.checkpointRound = nil
+	}
+	s.isLogDue = l.confirmedTree.size > s.loggedSize && l.getUnavailableReason() == ""
+	if l.notary.checkpoint.treeSize >= l.confirmedTree.size {
+		l.logCheckpointIfDue()
+	} else {
+		l.signCheckpoint()
+	}
 }
 
 // signCheckpoint begins a round for the confirmed tree, unless one is in progress.
