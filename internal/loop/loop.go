@@ -41,6 +41,9 @@ type Runtime interface {
 	Clock
 	// NewLoop starts a loop; name labels it in profiles and traces.
 	NewLoop(name string) Loop
+	// NewPool returns a constructor of loops, labelled name-suffix, that take turns on
+	// one thread. A task that blocks delays the other loops by a few milliseconds.
+	NewPool(name string) func(suffix string) Loop
 }
 
 // PostEvery runs task on l until l stops. Runs are aligned to multiples of

@@ -38,7 +38,7 @@ func FormatGroupID(id group.ID) string {
 // createGroup returns a replica that has not started. isFounder bootstraps it.
 func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	name := FormatGroupID(entry.id)
-	raftLoop, applyLoop := n.config.Runtime.NewLoop("raft-"+name), n.config.Runtime.NewLoop("apply-"+name)
+	raftLoop, applyLoop := n.newRaftLoop(name), n.config.Runtime.NewLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.id, raftLoop, applyLoop)
 	hosted := &hostedGroup{entry: entry, replica: replica.New(replica.Config{
 		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id), Target: entry.getTarget(), Create: isFounder,

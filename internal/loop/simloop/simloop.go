@@ -95,6 +95,11 @@ func (p *Process) NewLoop(name string) loop.Loop {
 	return l
 }
 
+// NewPool implements loop.Runtime.
+func (p *Process) NewPool(name string) func(string) loop.Loop {
+	return func(suffix string) loop.Loop { return p.NewLoop(name + "-" + suffix) }
+}
+
 // Kill discards the process's queued and future tasks.
 func (p *Process) Kill() { p.killed = true }
 

@@ -3,9 +3,6 @@ package systemloop
 
 import (
 	"context"
-	cryptorand "crypto/rand"
-	"math/rand/v2"
-	"runtime/pprof"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,9 +16,11 @@ type Runtime struct {
 	// wallOffsetNanos is added to the wall clock; fault tests set it.
 	wallOffsetNanos atomic.Int64
 
-	ctx     context.Context
-	cancel  context.CancelFunc
-	running sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelFunc
+	// stopMutex orders additions to running before Stop waits for it.
+	stopMutex sync.Mutex
+	running   sync.WaitGroup
 }
 
 // New returns a Runtime without loops.
@@ -41,78 +40,26 @@ func (r *Runtime) SetWallOffset(offset time.Duration) { r.wallOffsetNanos.Store(
 
 // Stop stops every loop and waits for their running tasks. Do not call it from a task.
 func (r *Runtime) Stop() {
+	r.stopMutex.Lock()
 	r.cancel()
+	r.stopMutex.Unlock()
 	r.running.Wait()
 }
 
+// startGoroutine does nothing after Stop.
+func (r *Runtime) startGoroutine(run func()) {
+	r.stopMutex.Lock()
+	defer r.stopMutex.Unlock()
+	if r.ctx.Err() == nil {
+		r.running.Go(run)
+	}
+}
+
 // NewLoop implements loop.Runtime.
-func (r *Runtime) NewLoop(name string) loop.Loop {
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // Never fails.
-	l := &goroutineLoop{Clock: r, random: rand.New(rand.NewChaCha8(seed))}
-	l.notEmpty.L = &l.mutex
-	unregister := context.AfterFunc(r.ctx, l.Stop)
-	r.running.Go(func() {
-		defer unregister()
-		pprof.Do(context.Background(), pprof.Labels("loop", name), func(context.Context) { l.runTasks() })
-	})
-	return l
-}
+func (r *Runtime) NewLoop(name string) loop.Loop { return (&pool{runtime: r, name: name}).newLoop() }
 
-type goroutineLoop struct {
-	loop.Clock
-	random      *rand.Rand
-	queueLength atomic.Int64
-	stopped     atomic.Bool
-
-	mutex    sync.Mutex
-	notEmpty sync.Cond
-	queue    []func()
-}
-
-func (l *goroutineLoop) Post(task func()) {
-	if l.stopped.Load() {
-		return
-	}
-	l.queueLength.Add(1)
-	l.mutex.Lock()
-	l.queue = append(l.queue, task)
-	l.mutex.Unlock()
-	l.notEmpty.Signal()
-}
-
-func (l *goroutineLoop) PostAfter(delay time.Duration, task func()) {
-	time.AfterFunc(delay, func() { l.Post(task) })
-}
-
-func (l *goroutineLoop) GetQueueLength() int { return int(l.queueLength.Load()) }
-
-func (l *goroutineLoop) GetRandom() *rand.Rand { return l.random }
-
-func (l *goroutineLoop) Stop() {
-	l.mutex.Lock()
-	l.stopped.Store(true)
-	l.queue = nil
-	l.mutex.Unlock()
-	l.notEmpty.Signal()
-}
-
-func (l *goroutineLoop) runTasks() {
-	var batch []func()
-	for !l.stopped.Load() {
-		l.mutex.Lock()
-		for len(l.queue) == 0 && !l.stopped.Load() {
-			l.notEmpty.Wait()
-		}
-		batch, l.queue = l.queue, batch[:0]
-		l.mutex.Unlock()
-		for index, task := range batch {
-			if l.stopped.Load() {
-				return
-			}
-			batch[index] = nil
-			l.queueLength.Add(-1)
-			task()
-		}
-	}
+// NewPool implements loop.Runtime.
+func (r *Runtime) NewPool(name string) func(string) loop.Loop {
+	shared := &pool{runtime: r, name: name}
+	return func(string) loop.Loop { return shared.newLoop() }
 }
