@@ -185,7 +185,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.leader != nil {
 		p.leader.notifyCommitted(entry)
 	}
-	wasHalted := p.machine.IsHalted()
+	wasHalted, startTime := p.machine.IsHalted(), p.loop.GetElapsed()
 	applied, err := p.machine.Apply(entry)
 	if err != nil {
 		p.dropMachine()
@@ -195,7 +195,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
 		p.config.Pacer.recordItems(len(applied.Results), p.lastEntryTime)
-		p.workers.recordItems(len(applied.Results))
+		p.workers.recordItems(len(applied.Results), startTime, p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.IsHalted() {
 		p.ready.Store(false)

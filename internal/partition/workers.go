@@ -1,27 +1,39 @@
 package partition
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 const (
 	// minCommandsPerWorker keeps the cost of waking a worker below a tenth of its work.
 	minCommandsPerWorker = 8
 	// maxWorkerCount is where the serial part of a command, about half, leaves little to gain.
 	maxWorkerCount = 4
+	// minUtilization is the share of time in Apply from which one core begins to delay entries.
+	minUtilization = 0.5
 )
 
-// parallelWorkers implements core.Workers with goroutines. Speculation costs CPU time, so a partition
-// gets only its share of the node's processors: none on a node whose partitions are evenly loaded.
+// parallelWorkers implements core.Workers with goroutines. Speculation costs CPU time, so only
+// a partition with a busy apply loop gets workers, and only its share of the node's processors.
 type parallelWorkers struct {
 	pacer          *Pacer
 	processorCount int
 	// itemCount and nodeItemCount are the items that this replica and its node have applied lately.
 	itemCount, nodeItemCount float64
 	lastNodeTotal            uint64
+	// busySeconds of the last elapsedSeconds were spent in Apply.
+	busySeconds, elapsedSeconds float64
+	lastEndTime                 time.Duration
 }
 
-// recordItems follows Pacer.recordItems for each entry of this replica.
-func (w *parallelWorkers) recordItems(itemCount int) {
+// recordItems follows Pacer.recordItems for each entry of this replica, which was applied from startTime to endTime.
+func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Duration) {
 	const decay = 0.98
+	busyTime := endTime - startTime
+	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
+	// A long idle period must not hide the burst after it.
+	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime
 	nodeTotal := w.pacer.totalItemCount.Load()
 	w.itemCount = decay*w.itemCount + float64(itemCount)
 	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal
@@ -33,6 +45,9 @@ func (w *parallelWorkers) getNodeShare() float64 { return w.itemCount / max(w.no
 // GetWorkerCount implements core.Workers.
 func (w *parallelWorkers) GetWorkerCount(commandCount int) int {
 	const roundingMargin = 0.25
+	if w.busySeconds < minUtilization*w.elapsedSeconds {
+		return 1
+	}
 	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), commandCount/minCommandsPerWorker, maxWorkerCount)
 }
 
