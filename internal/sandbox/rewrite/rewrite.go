@@ -14,7 +14,9 @@ package rewrite
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	MaxMemoryPages = 1 << 14
 	// MaxCallDepth is below the 2,000 frames of wazero's interpreter.
 	MaxCallDepth = 1900
+	// maxWorkerCount goroutines rewrite the functions. The output does not depend on their number.
+	maxWorkerCount = 8
 )
 
 // Names that the output imports and exports.
@@ -166,32 +170,57 @@ func (e *encoder) addTypesAndImports() {
 	e.addImport(HostModule, RandomImport, e.addType(signature{results: []byte{typeI64}}))
 }
 
-func (e *encoder) addFunctions() error {
+// rewriteFunctions returns the new body of each defined function, or the error of the first invalid one.
+func (e *encoder) rewriteFunctions() ([][]byte, error) {
 	m := e.module
 	randomIndex := m.findFunction("runtime.rand")
 	deferReturnCall := instruction{opCall, -1}
 	if index := m.findFunction("runtime.deferreturn"); index >= 0 {
 		deferReturnCall.immediate = int64(len(m.imports) + index)
 	}
-	var instructions []instruction
-	var body []byte
-	for index, typeIndex := range m.functionTypes {
-		var err error
-		f := m.decodeFunction(&reader{data: m.bodies[index], err: &err}, m.types[typeIndex], instructions)
+	bodies, failures := make([][]byte, len(m.functionTypes)), make([]error, len(m.functionTypes))
+	workerCount := min(runtime.GOMAXPROCS(0), maxWorkerCount)
+	var workers sync.WaitGroup
+	for firstIndex := range workerCount {
+		workers.Go(func() {
+			var instructions []instruction
+			var body []byte
+			for index := firstIndex; index < len(bodies); index += workerCount {
+				f := m.decodeFunction(&reader{data: m.bodies[index], err: &failures[index]}, m.types[m.functionTypes[index]], instructions)
+				if failures[index] != nil {
+					return
+				}
+				instructions = f.instructions
+				if index == randomIndex && len(m.globals) > 0 {
+					body, e.replacesRandom = e.buildRandomFunction(), true
+				} else {
+					restructure(f, deferReturnCall)
+					expandBulkOperations(f)
+					invertExits(f)
+					simplifyConditions(f)
+					body = e.instrumentFunction(f, body)
+				}
+				bodies[index] = slices.Clone(body)
+			}
+		})
+	}
+	workers.Wait()
+	for index, err := range failures {
 		if err != nil {
-			return fmt.Errorf("function %d: %w", len(m.imports)+index, err)
+			return nil, fmt.Errorf("function %d: %w", len(m.imports)+index, err)
 		}
-		instructions = f.instructions
-		if index == randomIndex && len(m.globals) > 0 {
-			body, e.replacesRandom = e.buildRandomFunction(), true
-		} else {
-			restructure(f, deferReturnCall)
-			expandBulkOperations(f)
-			invertExits(f)
-			simplifyConditions(f)
-			body = e.instrumentFunction(f, body)
-		}
-		e.addFunction(int(e.firstDepthType)+int(typeIndex), body)
+	}
+	return bodies, nil
+}
+
+func (e *encoder) addFunctions() error {
+	m := e.module
+	bodies, err := e.rewriteFunctions()
+	if err != nil {
+		return err
+	}
+	for index, body := range bodies {
+		e.addFunction(int(e.firstDepthType)+int(m.functionTypes[index]), body)
 	}
 	bulkType := e.addType(bulkSignature)
 	e.addFunction(bulkType, e.buildCopyHelper())
