@@ -29,10 +29,13 @@ func (r *Replica) awaitPosition(c *comparison, position storage.Position) {
 	})
 }
 
-// ObserveRestore implements Observer. It precedes the application's Restore, so the check must wait for that.
+// ObserveRestore implements Observer. A copy of another replica's state confirms nothing.
 func (w *positionWatcher) ObserveRestore() {
 	w.restoreCount++
-	w.replica.config.ApplyLoop.Post(w.checkPositions)
+	for _, c := range w.waiting {
+		w.reportMiss(c)
+	}
+	w.waiting = nil
 	if w.next != nil {
 		w.next.ObserveRestore()
 	}
@@ -57,10 +60,14 @@ func (w *positionWatcher) checkPositions() {
 			c.restoreCount = w.restoreCount
 			c.onPosition()
 		default:
-			r.post(func() { r.setOwnReport(c, statusMissed, 0) })
+			w.reportMiss(c)
 		}
 		return true
 	})
+}
+
+func (w *positionWatcher) reportMiss(c *comparison) {
+	w.replica.post(func() { w.replica.setOwnReport(c, statusMissed, 0) })
 }
 
 // handleDivergence rebuilds the replica, unless the state that c has compared is already gone.

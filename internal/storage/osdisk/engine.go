@@ -22,6 +22,7 @@ type engine struct {
 
 	tableDirectory string
 	tableCount     atomic.Uint64
+	isReadingAhead atomic.Bool
 
 	mutex     sync.Mutex
 	snapshots map[*snapshot]struct{}
@@ -97,7 +98,7 @@ func (e *engine) Close() error {
 		defer e.mutex.Unlock()
 		var err error
 		for s := range e.snapshots {
-			err = errors.Join(err, s.view.Close())
+			err = errors.Join(err, s.closeView())
 		}
 		clear(e.snapshots)
 		return errors.Join(err, e.db.Close())
@@ -139,10 +140,18 @@ func (e *engine) NewSnapshot() disk.Snapshot {
 type snapshot struct {
 	engine *engine
 	view   *pebble.Snapshot
+
+	mutex sync.Mutex
+	// The last Scan had the argument end, and stopped at stopKey unless that is nil. ahead may be nil.
+	stopKey, end []byte
+	ahead        *readAhead
 }
 
-func (s *snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
-	return scanReader(s.view, start, end, visit)
+func (s *snapshot) closeView() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.endReadAhead()
+	return s.view.Close()
 }
 
 func (s *snapshot) Close() {
@@ -150,6 +159,6 @@ func (s *snapshot) Close() {
 	defer s.engine.mutex.Unlock()
 	if _, isOpen := s.engine.snapshots[s]; isOpen {
 		delete(s.engine.snapshots, s)
-		_ = s.view.Close() // Never fails.
+		_ = s.closeView() // Never fails.
 	}
 }
