@@ -23,7 +23,7 @@ const (
 )
 
 // installBatchBytes is the size of the batches that an Install commits, before compression.
-const installBatchBytes = 32 << 20
+const installBatchBytes = 256 << 20
 
 var (
 	// ErrInvalidChunk means that a snapshot chunk is damaged or out of order. It is not a fault of the Store.
@@ -163,7 +163,7 @@ type Install struct {
 	isComplete bool
 	digest     StateDigest
 	// batch is nil, or holds batchBytes of rows that are not committed yet.
-	batch      disk.Batch
+	batch      disk.BulkBatch
 	batchBytes int
 	// lastEngineKey is nil before the first row.
 	lastEngineKey []byte

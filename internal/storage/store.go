@@ -170,7 +170,7 @@ func (s *Store) reportFault(err error) {
 	}
 }
 
-func (s *Store) commitBatch(batch disk.Batch) error {
+func (s *Store) commitBatch(batch disk.BulkBatch) error {
 	if err := s.Err(); err != nil {
 		return err
 	}

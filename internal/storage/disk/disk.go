@@ -69,8 +69,7 @@ type Engine interface {
 	// NewSortedBatch is NewBatch for a caller that first adds disjoint range
 	// deletions in ascending order, and then distinct keys in ascending order.
 	NewSortedBatch(sizeHint int) Batch
-	// NewBulkBatch is NewSortedBatch for megabytes of rows in a range that has no key yet.
-	NewBulkBatch() Batch
+	NewBulkBatch() BulkBatch
 	NewSnapshot() Snapshot
 	// Flush blocks until every committed batch is durable.
 	Flush() error
@@ -84,6 +83,12 @@ type Batch interface {
 	Delete(key []byte)
 	DeleteRange(start, end []byte)
 	// Commit makes the writes visible and releases the Batch.
+	Commit() error
+}
+
+// BulkBatch is a Batch for many megabytes of distinct keys in ascending order, in a range that has no key yet.
+type BulkBatch interface {
+	Set(key, value []byte)
 	Commit() error
 }
 

@@ -212,7 +212,7 @@ func (e engine) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 
 func (e engine) NewBatch(sizeHint int) disk.Batch { return batch{e.Engine.NewBatch(sizeHint), e.disk} }
 
-func (e engine) NewBulkBatch() disk.Batch { return batch{e.Engine.NewBulkBatch(), e.disk} }
+func (e engine) NewBulkBatch() disk.BulkBatch { return bulkBatch{e.Engine.NewBulkBatch(), e.disk} }
 
 func (e engine) NewSortedBatch(sizeHint int) disk.Batch {
 	return batch{e.Engine.NewSortedBatch(sizeHint), e.disk}
@@ -226,6 +226,15 @@ func (e engine) Flush() error {
 type batch struct {
 	disk.Batch
 	disk *Disk
+}
+
+type bulkBatch struct {
+	disk.BulkBatch
+	disk *Disk
+}
+
+func (b bulkBatch) Commit() error {
+	return b.disk.runWrite(b.BulkBatch.Commit, FaultStuck, FaultStuckState)
 }
 
 func (b batch) Commit() error { return b.disk.runWrite(b.Batch.Commit, FaultStuck, FaultStuckState) }

@@ -23,6 +23,8 @@ type engine struct {
 	tableDirectory string
 	tableCount     atomic.Uint64
 	isReadingAhead atomic.Bool
+	// bulkBlockSlots has an element for each block of a bulk batch that waits for its writer.
+	bulkBlockSlots chan struct{}
 
 	mutex     sync.Mutex
 	snapshots map[*snapshot]struct{}
@@ -34,7 +36,7 @@ func (d *Disk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, err
 	pacer := &compactionPacer{}
 	options := newPebbleOptions(d.options, faults, pacer)
 	options.ErrorIfNotExists = !mayCreate
-	e := &engine{options: options, faults: faults, pacer: pacer, snapshots: map[*snapshot]struct{}{}}
+	e := &engine{options: options, faults: faults, pacer: pacer, bulkBlockSlots: newBulkBlockSlots(), snapshots: map[*snapshot]struct{}{}}
 	err := faults.runToCompletion(func() (err error) {
 		if e.db, err = openVerified(d.getPath(engineName), options); err != nil {
 			return err

@@ -8,24 +8,13 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
-	"sync"
-
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
 	// rangeReaderCount ranges are read at a time, each into at most maxQueuedBlocks blocks.
 	rangeReaderCount = 2
 	maxQueuedBlocks  = 64
-	rowBlockBytes    = 256 << 10
-	// minReadAheadProcessors leaves two processors for commands.
-	minReadAheadProcessors = rangeReaderCount + 2
 )
-
-// rowBlock holds length-prefixed keys and values in turn.
-type rowBlock struct{ data []byte }
-
-var rowBlockPool = sync.Pool{New: func() any { return &rowBlock{make([]byte, 0, rowBlockBytes+rowBlockBytes/8)} }}
 
 // rangeReader sends the rows of one range, closes blocks, and then sends its result.
 type rangeReader struct {
@@ -40,9 +29,8 @@ type readAhead struct {
 	// bounds separate the ranges that have no reader yet.
 	bounds   [][]byte
 	canceled chan struct{}
-	// rows is the unread part of block.
+	// block is nil, or has unread rows.
 	block *rowBlock
-	rows  []byte
 }
 
 // Scan reads ahead if it continues at the row on which the last call stopped.
@@ -51,7 +39,7 @@ func (s *snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) e
 	defer s.mutex.Unlock()
 	if s.stopKey == nil || !bytes.Equal(start, s.stopKey) || !bytes.Equal(end, s.end) {
 		s.endReadAhead()
-	} else if s.ahead == nil && runtime.GOMAXPROCS(0) >= minReadAheadProcessors && !s.engine.isReadingAhead.Swap(true) {
+	} else if s.ahead == nil && runtime.GOMAXPROCS(0) >= minParallelProcessors && !s.engine.isReadingAhead.Swap(true) {
 		s.ahead = &readAhead{snapshot: s, bounds: s.engine.splitRange(s.stopKey, s.end), canceled: make(chan struct{})}
 	}
 	s.stopKey, s.end = nil, bytes.Clone(end)
@@ -95,11 +83,11 @@ func (e *engine) splitRange(start, end []byte) [][]byte {
 
 func (a *readAhead) startReader(start, end []byte) rangeReader {
 	blocks := make(chan *rowBlock, maxQueuedBlocks)
-	var block *rowBlock
+	block := newRowBlock()
 	sendBlock := func() bool {
 		select {
 		case blocks <- block:
-			block = nil
+			block = newRowBlock()
 			return true
 		case <-a.canceled:
 			return false
@@ -107,17 +95,8 @@ func (a *readAhead) startReader(start, end []byte) rangeReader {
 	}
 	return rangeReader{blocks, startOperation(func() error {
 		defer close(blocks)
-		err := scanReader(a.snapshot.view, start, end, func(key, value []byte) bool {
-			if block == nil {
-				block = rowBlockPool.Get().(*rowBlock)
-				block.data = block.data[:0]
-			}
-			block.data = protowire.AppendBytes(protowire.AppendBytes(block.data, key), value)
-			return len(block.data) < rowBlockBytes || sendBlock()
-		})
-		if block != nil {
-			sendBlock()
-		}
+		err := scanReader(a.snapshot.view, start, end, func(key, value []byte) bool { return !block.addRow(key, value) || sendBlock() })
+		sendBlock()
 		return err
 	})}
 }
@@ -125,16 +104,11 @@ func (a *readAhead) startReader(start, end []byte) rangeReader {
 // visitRows keeps the row on which visit stops.
 func (a *readAhead) visitRows(visit func(key, value []byte) bool) error {
 	for {
-		for len(a.rows) > 0 {
-			key, keySize := protowire.ConsumeBytes(a.rows)
-			value, valueSize := protowire.ConsumeBytes(a.rows[keySize:])
-			if !visit(key, value) {
+		if a.block != nil {
+			if !a.block.visitRows(visit) {
 				return nil
 			}
-			a.rows = a.rows[keySize+valueSize:]
-		}
-		if a.block != nil {
-			rowBlockPool.Put(a.block)
+			a.block.releaseBlock()
 		}
 		for ; len(a.readers) < rangeReaderCount && len(a.bounds) > 1; a.bounds = a.bounds[1:] {
 			a.readers = append(a.readers, a.startReader(a.bounds[0], a.bounds[1]))
@@ -143,7 +117,6 @@ func (a *readAhead) visitRows(visit func(key, value []byte) bool) error {
 			return nil
 		}
 		if a.block = <-a.readers[0].blocks; a.block != nil {
-			a.rows = a.block.data
 			continue
 		}
 		err := <-a.readers[0].result

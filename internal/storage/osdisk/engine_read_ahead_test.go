@@ -12,7 +12,7 @@ import (
 func TestSnapshotScansReturnEachRowOnceInOrder(t *testing.T) {
 	const tableCount, rowsPerTable = 7, 1500
 	const rowCount = tableCount * rowsPerTable
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minReadAheadProcessors))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minParallelProcessors))
 	makeKey := func(index int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(index)) }
 	device, err := Open(t.TempDir(), Options{})
 	require.NoError(t, err)

@@ -37,11 +37,7 @@ func (e *engine) NewSortedBatch(sizeHint int) disk.Batch {
 	return e.newTableBatch(0)
 }
 
-// NewBulkBatch writes a table in the format of the last level, where Pebble puts
-// a table that overlaps no other. No compaction then has to rewrite it.
-func (e *engine) NewBulkBatch() disk.Batch { return e.newTableBatch(len(e.options.Levels) - 1) }
-
-func (e *engine) newTableBatch(level int) disk.Batch {
+func (e *engine) newTableBatch(level int) *tableBatch {
 	b := &tableBatch{engine: e, path: filepath.Join(e.tableDirectory, strconv.FormatUint(e.tableCount.Add(1), 10))}
 	file, err := e.options.FS.Create(b.path, vfs.WriteCategoryUnspecified)
 	if b.err = err; err == nil {
@@ -80,15 +76,22 @@ func (b *tableBatch) DeleteRange(start, end []byte) {
 	}
 }
 
-func (b *tableBatch) Commit() error {
-	if b.writer != nil {
-		b.err = cmp.Or(b.err, b.writer.Close())
+func (b *tableBatch) Commit() error { return b.engine.ingestTables(b.closeWriter(), b.path) }
+
+func (b *tableBatch) closeWriter() error {
+	if b.writer == nil {
+		return b.err
 	}
-	if b.err == nil {
-		b.err = b.engine.faults.runInterruptibly(func() error { return b.engine.db.Ingest(context.Background(), []string{b.path}) })
+	return cmp.Or(b.err, b.writer.Close())
+}
+
+// ingestTables adds the tables atomically, unless writing them has failed with err.
+func (e *engine) ingestTables(err error, paths ...string) error {
+	if err == nil {
+		err = e.faults.runInterruptibly(func() error { return e.db.Ingest(context.Background(), paths) })
 	}
-	if b.err != nil {
-		return fmt.Errorf("ingest table: %w", classifyError(b.err))
+	if err != nil {
+		return fmt.Errorf("ingest table: %w", classifyError(err))
 	}
 	return nil
 }

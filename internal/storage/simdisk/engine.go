@@ -73,7 +73,7 @@ func (e *engine) NewBatch(int) disk.Batch { return &batch{engine: e} }
 
 func (e *engine) NewSortedBatch(int) disk.Batch { return &batch{engine: e} }
 
-func (e *engine) NewBulkBatch() disk.Batch { return &batch{engine: e} }
+func (e *engine) NewBulkBatch() disk.BulkBatch { return &batch{engine: e} }
 
 func (e *engine) Flush() error {
 	if e.disk.isFull {
