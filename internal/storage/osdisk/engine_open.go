@@ -117,5 +117,5 @@ func verifyTable(path string, options *pebble.Options) (err error) {
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}
-	return errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	return errors.Join(verifyBlocks(reader, table), reader.Close())
 }
