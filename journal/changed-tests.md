@@ -57,4 +57,15 @@ The new fuzz tests found one fault: a leaf with a zero decision had a second, lo
 | Change | Verdict |
 |---|---|
 | `restart-cold-start` waits for any restarted node to freeze, not for the first (`0f30b40`) | As strict: the interruptions still begin only once a cold start has frozen a replica. |
-| The simulator stops waiting for a divergence that a snapshot has discarded (`0e128a6`) | Seeds 204402 and 206477 at `ad6ed38` waited for a detection after a snapshot had replaced the corrupt rows. An independent review found the first replacement weaker, since it watched one row. It now requires that every corrupt row is gone, and a later divergence of that machine fails the run. A second review found a narrower gap, which is open: after a discard, a faulty installation that kept rows derived from the corrupt ones would be caught only by the scrub or a query. Comparing all rows with a healthy replica would close it. |
+| The simulator stops waiting for a divergence that a snapshot has discarded (`0e128a6`) | Seeds 204402 and 206477 at `ad6ed38` waited for a detection after a snapshot had replaced the corrupt rows. An independent review found the first replacement weaker, since it watched one row. It now requires that every corrupt row is gone, and a later divergence of that machine fails the run. A second review found a narrower gap: after a discard, a faulty installation that kept rows derived from the corrupt ones would be caught only by the scrub or a query. The fault now compares all rows with another current replica, after a discard and after a rebuild, and its injector also sees range deletions. |
+
+## The snapshot gate's tests
+
+The [comparison of states](divergence.md#a-comparison-outside-the-log) replaced the gate, and its three tests moved from `partition` to
+`replica`, where they run real transfers. This section is by the author of that change.
+
+| Old test | Replacement |
+|---|---|
+| `TestSnapshotOfADivergedLeaderIsNeverReleased` | The same name and steps |
+| `TestSnapshotIsReleasedAfterAConfirmedFullScrub` | `TestComparisonRebuildsTheReplicaThatDiffers`; `TestCompareStateConfirmsOnlyTheStateOfAMajority`, in which an earlier success does not cover a later corruption |
+| `TestSnapshotWithoutAWitnessIsReleasedAfterTheTimeout` | Reversed: `TestSnapshotWaitsForASilentWitnessOrAnOperator` |

@@ -43,6 +43,7 @@ type machine struct {
 	cluster *testCluster
 	id      group.NodeID
 	disk    *simdisk.Disk
+	store   *storage.Store
 	process *simloop.Process
 	// isConnected is false before creation is durable, after a kill, and during an isolation.
 	isConnected, isCreated bool
@@ -94,7 +95,7 @@ func (m *machine) startProcess() {
 	m.process = c.scheduler.NewProcess()
 	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()})
 	require.NoError(c.t, err)
-	m.isConnected = m.isCreated
+	m.store, m.isConnected = store, m.isCreated
 	m.Node, err = node.New(node.Config{
 		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },

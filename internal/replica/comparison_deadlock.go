@@ -27,7 +27,7 @@ func (r *Replica) resolveComparisonDeadlock() {
 		return
 	}
 	for _, receiver := range m.leadership.peers {
-		if u := receiver.upload; u != nil && u.comparison.isOwned() && holdsVote(m.configuration, u.raftID) && !r.isRecoveryForced() && r.unblockWitness(m, u.comparison) {
+		if u := receiver.upload; u != nil && u.comparison.isOwned() && holdsVote(m.configuration, u.raftID) && !u.isForced && r.unblockWitness(m, u.comparison) {
 			*stall = commitStall{}
 			return
 		}

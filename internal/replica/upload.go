@@ -58,6 +58,8 @@ type upload struct {
 	// comparison takes this replica's digest from the chunks. heldChunk, the last one, waits for its outcome.
 	comparison *comparison
 	heldChunk  *replicapb.SnapshotChunk
+	// isForced is true once an operator has waived the comparison.
+	isForced bool
 	// probeID changes with each chunk sent, which invalidates the probes in flight.
 	probeID     uint64
 	silentTicks int
@@ -140,9 +142,10 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 	if u == nil {
 		return
 	}
+	u.isForced = u.isForced || r.tickCount < r.poll.forcedUntilTick
 	switch outcome := r.evaluateComparison(u.comparison, m.leadership.needsSnapshot); {
-	case !u.comparison.isOwned():
-	case outcome == outcomeMissed && !r.isRecoveryForced():
+	case !u.comparison.isOwned() || u.isForced:
+	case outcome == outcomeMissed:
 		r.finishUpload(m, peer, raft.SnapshotFailure)
 		return
 	case outcome == outcomeBlocked && u.comparison.ageTicks%comparisonWarningTicks == 0:
@@ -235,11 +238,9 @@ func (l *leadership) needsSnapshot(node group.NodeID) bool {
 	return peer != nil && peer.upload != nil
 }
 
-func (r *Replica) isRecoveryForced() bool { return r.tickCount < r.poll.forcedUntilTick }
-
 // sendHeldChunk sends the last chunk if the snapshot is confirmed, or if an operator has forced a recovery.
 func (r *Replica) sendHeldChunk(l *leadership, u *upload) {
-	if chunk := u.heldChunk; chunk != nil && (r.isRecoveryForced() || r.evaluateComparison(u.comparison, l.needsSnapshot) == outcomeConfirmed) {
+	if chunk := u.heldChunk; chunk != nil && (u.isForced || r.evaluateComparison(u.comparison, l.needsSnapshot) == outcomeConfirmed) {
 		stepConfirmSnapshot.Record()
 		u.comparison.releaseOwnership()
 		u.window, u.heldChunk = append(u.window, chunk), nil
