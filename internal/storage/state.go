@@ -173,13 +173,13 @@ func (s *State) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	if bytes.Compare(start, end) >= 0 {
 		return
 	}
-	scanEngine := func(visit visitFunc) error {
+	scanEngine := func(start, end []byte, visit visitFunc) error {
 		return s.store.engine.Scan(s.prefix.encodeKey(nil, start), s.prefix.encodeKey(nil, end),
 			func(key, value []byte) bool { return visit(key[statePrefixBytes:], value) })
 	}
 	scanOlder := scanEngine
 	if frozen := s.frozen; frozen != nil && !frozen.isCommitted.Load() {
-		scanOlder = func(visit visitFunc) error { return frozen.scanOver(start, end, visit, scanEngine) }
+		scanOlder = func(start, end []byte, visit visitFunc) error { return frozen.scanOver(start, end, visit, scanEngine) }
 	}
 	if err := s.dirty.scanOver(start, end, visit, scanOlder); err != nil {
 		s.store.reportFault(err)

@@ -115,7 +115,7 @@ func (c *rowCursor) selectFromOrder(class *rowClass) (isComplete bool) {
 type visitFunc = func(key, value []byte) bool
 
 // scanOver visits [start, end) of the buffer merged over the older rows that scanOlder visits.
-func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder func(visitFunc) error) error {
+func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder func(start, end []byte, visit visitFunc) error) (err error) {
 	cursor := b.openCursor(start, end)
 	next, shouldContinue := cursor.readRow(), true
 	visitNext := func() {
@@ -124,7 +124,7 @@ func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder fun
 			next = cursor.readRow()
 		}
 	}
-	err := scanOlder(func(key, value []byte) bool {
+	visitOlder := func(key, value []byte) bool {
 		for shouldContinue && next != nil {
 			order := bytes.Compare(next.getKey(), key)
 			if order > 0 {
@@ -134,11 +134,39 @@ func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder fun
 				return shouldContinue
 			}
 		}
-		shouldContinue = shouldContinue && (b.isInDeletedRange(key) || visit(key, value))
+		shouldContinue = shouldContinue && visit(key, value)
 		return shouldContinue
-	})
+	}
+	for _, remaining := range b.subtractDeletedRanges(start, end) {
+		if err == nil && shouldContinue {
+			err = scanOlder(remaining.start, remaining.end, visitOlder)
+		}
+	}
 	for err == nil && shouldContinue && next != nil {
 		visitNext()
 	}
 	return err
+}
+
+// subtractDeletedRanges returns the rest of [start, end) in order, so that a scan need not step over each deleted row.
+func (b *writeBuffer) subtractDeletedRanges(start, end []byte) (remaining []keyRange) {
+	var overlapping []keyRange
+	for _, deleted := range b.ranges {
+		if bytes.Compare(deleted.start, end) < 0 && bytes.Compare(start, deleted.end) < 0 {
+			overlapping = append(overlapping, deleted)
+		}
+	}
+	slices.SortFunc(overlapping, func(x, y keyRange) int { return bytes.Compare(x.start, y.start) })
+	for _, deleted := range overlapping {
+		if bytes.Compare(start, deleted.start) < 0 {
+			remaining = append(remaining, keyRange{start, deleted.start})
+		}
+		if bytes.Compare(start, deleted.end) < 0 {
+			start = deleted.end
+		}
+	}
+	if bytes.Compare(start, end) < 0 {
+		remaining = append(remaining, keyRange{start, end})
+	}
+	return remaining
 }

@@ -21,7 +21,7 @@ func TestScanContinuesPastSelectedRows(t *testing.T) {
 			require.Equal(t, formatKey(nextIndex), key)
 			nextIndex++
 			return true
-		}, func(visitFunc) error { return nil }))
+		}, func(_, _ []byte, _ visitFunc) error { return nil }))
 		require.Equal(t, 7+rangeLength, nextIndex)
 		require.Equal(t, rangeLength >= 2*minSelectedRows, buffer.classes['r'].order != nil, "only a long range needs the order")
 	}
