@@ -48,7 +48,9 @@ type stateSummary struct {
 	Large                []stateSample `json:"large"`
 	Small                []stateSample `json:"small"`
 	// StateBytes is the size of the follower's state on disk, after compression, before it is wiped.
-	StateBytes     int64   `json:"state_bytes"`
+	StateBytes int64 `json:"state_bytes"`
+	// RebuiltBytes is that size after the rebuild, and so without the rows that await a compaction.
+	RebuiltBytes   int64   `json:"rebuilt_bytes"`
 	RebuildSeconds float64 `json:"rebuild_seconds"`
 	Normal         Latency `json:"normal"`
 	Rebuilding     Latency `json:"during_rebuild"`
@@ -184,7 +186,8 @@ func (s State) measureRebuild(ctx context.Context, h *Harness, node *localcluste
 	}
 	summary.Normal = trial.Commands
 	node.Kill()
-	summary.StateBytes = measureDirectoryBytes(filepath.Join(node.DataDirectory, localcluster.StatePath))
+	stateDirectory := filepath.Join(node.DataDirectory, localcluster.StatePath)
+	summary.StateBytes = measureDirectoryBytes(stateDirectory)
 	if err := node.WipeData(); err != nil {
 		return nil, err
 	}
@@ -199,6 +202,7 @@ func (s State) measureRebuild(ctx context.Context, h *Harness, node *localcluste
 		defer endRebuild()
 		summary.RebuildSeconds, rebuildErr = h.timeNodeStart(rebuildContext, node)
 		period.end = events.getOffset()
+		summary.RebuiltBytes = measureDirectoryBytes(stateDirectory)
 	}()
 	for err == nil && rebuildContext.Err() == nil {
 		_, err = h.RunTrial(ctx, TrialOptions{Rate: s.Rate, ContinuesLoad: true, Observe: events.recordCompletion})
@@ -242,7 +246,8 @@ func (s *stateSummary) writeRows(writeRow rowWriter) {
 			large.OperationsPerSecond, small.OperationsPerSecond, computeRatio(large.OperationsPerSecond, small.OperationsPerSecond),
 			large.CPUPerOperation, small.CPUPerOperation, computeRatio(large.CPUPerOperation, small.CPUPerOperation))
 	}
-	writeRow("Rebuild", "%.1f s, %.1f MB/s, at %d/s offered", s.RebuildSeconds, computeRatio(float64(s.StateBytes)/1e6, s.RebuildSeconds), s.OfferedRate)
+	writeRow("Rebuild", "%.1f s at %d/s offered: %.1f MB/s of the wiped state, %.1f MB/s of the rebuilt one (%d MB)", s.RebuildSeconds, s.OfferedRate,
+		computeRatio(float64(s.StateBytes)/1e6, s.RebuildSeconds), computeRatio(float64(s.RebuiltBytes)/1e6, s.RebuildSeconds), s.RebuiltBytes/1e6)
 	writeRow("", "p99 %.1f ms before it and %.1f ms during it (%.2fx)", s.Normal.P99, s.Rebuilding.P99, computeRatio(s.Rebuilding.P99, s.Normal.P99))
 	writeRow("Start", "%.1f s from a restart after SIGKILL until the replica is current", s.StartSeconds)
 }

@@ -109,10 +109,7 @@ func (r *Replica) storeChunk(m *member, from uint64, chunk *replicapb.SnapshotCh
 		d.acceptedCount++
 		install := d.install
 		r.config.SnapshotLoop.Post(func() {
-			err := install.WriteChunk(chunk.Data)
-			if err == nil && chunk.IsLast && install.GetDigest() != chunk.StateDigest {
-				err = fmt.Errorf("the rows have digest %016x, expected %016x", install.GetDigest(), chunk.StateDigest)
-			}
+			err := writeChunk(install, chunk)
 			r.post(func() {
 				if r.member == m && m.download == d {
 					r.finishChunk(m, from, chunk, err)
@@ -121,6 +118,18 @@ func (r *Replica) storeChunk(m *member, from uint64, chunk *replicapb.SnapshotCh
 		})
 	}
 	return true
+}
+
+// writeChunk runs on the snapshot loop.
+func writeChunk(install *storage.Install, chunk *replicapb.SnapshotChunk) error {
+	if chunk.Sequence == 1 {
+		install.ExpectKeys(int(chunk.EstimatedKeyCount))
+	}
+	err := install.WriteChunk(chunk.Data)
+	if err == nil && chunk.IsLast && install.GetDigest() != chunk.StateDigest {
+		return fmt.Errorf("the rows have digest %016x, expected %016x", install.GetDigest(), chunk.StateDigest)
+	}
+	return err
 }
 
 // finishChunk follows the write of chunk. The log may have changed meanwhile, so it repeats the checks of chunk's arrival.

@@ -9,6 +9,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 
@@ -39,12 +40,13 @@ var (
 
 // upload is the transfer of one snapshot to one peer.
 type upload struct {
-	id     uint64
-	raftID uint64
+	id, term uint64
+	raftID   uint64
 	// snapshot is nil until the apply loop has opened it. Only readLoop reads and closes it.
 	snapshot *storage.Snapshot
 	readLoop loop.Loop
-	// hasReadEnded belongs to readLoop, and makes it skip the reads that follow the last chunk.
+	// readCount and hasReadEnded belong to readLoop. The latter makes it skip the reads that follow the last chunk.
+	readCount    uint64
 	hasReadEnded bool
 	// readingCount is the number of chunks that readLoop has yet to return.
 	readingCount int
@@ -78,7 +80,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 	r.finishUpload(m, peer, raft.SnapshotFailure)
 	stepSendSnapshot.Record()
 	l.lastTransferID++
-	u := &upload{id: l.lastTransferID, raftID: to, readLoop: r.config.SnapshotLoop, probeID: 1, comparison: r.addOwnComparison()}
+	u := &upload{id: l.lastTransferID, term: m.term, raftID: to, readLoop: r.config.SnapshotLoop, probeID: 1, comparison: r.addOwnComparison()}
 	peer.upload, peer.retainedIndex = u, r.applied.Index
 	u.comparison.onChange = func() { r.sendHeldChunk(l, u) }
 	u.comparison.onPosition = func() {
@@ -92,7 +94,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 				return
 			}
 			u.snapshot, u.configuration = snapshot, m.configuration
-			r.sendProbe(m, u)
+			r.sendProbe(u)
 		})
 	}
 	r.announcePosition(m, u.comparison)
@@ -117,13 +119,13 @@ func (r *Replica) finishUpload(m *member, peer *peer, status raft.SnapshotStatus
 	}
 }
 
-func (u *upload) newChunk(term uint64) *replicapb.SnapshotChunk {
+func (u *upload) newChunk() *replicapb.SnapshotChunk {
 	position := u.snapshot.Position
-	return &replicapb.SnapshotChunk{Term: term, TransferId: u.id, SnapshotIndex: position.Index, SnapshotTerm: position.Term}
+	return &replicapb.SnapshotChunk{Term: u.term, TransferId: u.id, SnapshotIndex: position.Index, SnapshotTerm: position.Term}
 }
 
-func (r *Replica) sendProbe(m *member, u *upload) {
-	chunk := u.newChunk(m.term)
+func (r *Replica) sendProbe(u *upload) {
+	chunk := u.newChunk()
 	chunk.Configuration, chunk.ProbeId = u.configuration, u.probeID
 	r.send(u.raftID, network.LaneBulk, &replicapb.Envelope{SnapshotChunk: chunk})
 }
@@ -159,7 +161,7 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 		return
 	}
 	if !u.hasProgress {
-		r.sendProbe(m, u)
+		r.sendProbe(u)
 	}
 	u.hasProgress = false
 }
@@ -179,11 +181,11 @@ func (r *Replica) handleSnapshotAck(m *member, from uint64, ack *replicapb.Snaps
 	case ack.Failed:
 		r.finishUpload(m, peer, raft.SnapshotFailure)
 	default:
-		r.advanceUpload(m, peer.upload, ack)
+		r.advanceUpload(peer.upload, ack)
 	}
 }
 
-func (r *Replica) advanceUpload(m *member, u *upload, ack *replicapb.SnapshotAck) {
+func (r *Replica) advanceUpload(u *upload, ack *replicapb.SnapshotAck) {
 	u.silentTicks = 0
 	for len(u.window) > 0 && u.ackedCount < ack.ReceivedCount {
 		u.window[0] = nil
@@ -195,36 +197,49 @@ func (r *Replica) advanceUpload(m *member, u *upload, ack *replicapb.SnapshotAck
 			r.sendChunk(u, chunk)
 		}
 	}
-	r.readChunks(m, u)
+	r.readChunks(u)
 }
 
 // readChunks has the snapshot loop read as many chunks as the window has room for.
-func (r *Replica) readChunks(m *member, u *upload) {
+func (r *Replica) readChunks(u *upload) {
 	for !u.hasReadAll && len(u.window)+u.readingCount < snapshotWindowChunks {
 		u.readingCount++
 		u.readLoop.Post(func() {
 			if u.hasReadEnded {
 				return
 			}
-			data, isLast, err := u.snapshot.ReadChunk(r.config.SnapshotChunkBytes)
-			u.hasReadEnded = isLast || err != nil
+			chunk, err := u.readChunk(r.config.SnapshotChunkBytes)
+			u.hasReadEnded = chunk.IsLast || err != nil
 			r.post(func() {
 				if err != nil {
 					r.fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
 				} else if !u.isClosed {
-					r.addChunk(m, u, data, isLast)
+					r.addChunk(u, chunk)
 				}
 			})
 		})
 	}
 }
 
-func (r *Replica) addChunk(m *member, u *upload, data []byte, isLast bool) {
-	u.readingCount--
-	chunk := u.newChunk(m.term)
-	chunk.Sequence, chunk.Data, chunk.IsLast = u.ackedCount+uint64(len(u.window))+1, data, isLast
-	if isLast {
-		chunk.StateDigest, u.heldChunk, u.hasReadAll = u.snapshot.GetDigest(), chunk, true
+// readChunk runs on readLoop.
+func (u *upload) readChunk(maxBytes int) (chunk *replicapb.SnapshotChunk, err error) {
+	u.readCount++
+	chunk = u.newChunk()
+	chunk.Sequence = u.readCount
+	if chunk.Data, chunk.IsLast, err = u.snapshot.ReadChunk(maxBytes); chunk.IsLast {
+		chunk.StateDigest = u.snapshot.GetDigest()
+	}
+	if err != nil || chunk.Sequence > 1 {
+		return chunk, err
+	}
+	keyCount, err := u.snapshot.EstimateKeyCount()
+	chunk.EstimatedKeyCount = uint32(min(keyCount, math.MaxInt32))
+	return chunk, err
+}
+
+func (r *Replica) addChunk(u *upload, chunk *replicapb.SnapshotChunk) {
+	if u.readingCount--; chunk.IsLast {
+		u.heldChunk, u.hasReadAll = chunk, true
 		r.setOwnReport(u.comparison, statusHashed, chunk.StateDigest)
 		return
 	}

@@ -72,6 +72,13 @@ func (f bloomFilter) addHashAtomically(hash uint64) (isNew bool) {
 	return isNew
 }
 
+func (f bloomFilter) addHashesAtomically(hashes []uint64) {
+	for index, hash := range hashes {
+		f.prefetchBlock(hashes[min(index+2*prefetchDistance, len(hashes)-1)])
+		f.addHashAtomically(hash)
+	}
+}
+
 // keyFilter contains every key that has a value in a state, except ledger
 // keys. Half of a command's reads look for a key that is new, and the filter
 // answers those without a search of each level of the engine.

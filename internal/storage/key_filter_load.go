@@ -42,16 +42,22 @@ type filterLoader struct {
 // resetFilter replaces the filter of a state that has no buffered rows. It
 // reads a small state at once, and the rest of a large one in the background.
 func (s *State) resetFilter() error {
-	if s.filter.loader != nil {
-		s.filter.loader.isCanceled.Store(true)
-	}
-	s.filter = keyFilter{chargedBytes: s.filter.chargedBytes}
+	s.filter.releaseFilter(s.store)
 	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
 	if err == nil {
 		err = s.beginFilterLoad(keyCount, 0).loadKeys()
 		s.adoptLoadedFilter()
 	}
 	return err
+}
+
+// releaseFilter leaves a filter that excludes no key, and is not charged.
+func (f *keyFilter) releaseFilter(store *Store) {
+	if f.loader != nil {
+		f.loader.isCanceled.Store(true)
+	}
+	store.filterBytes.Add(-int64(f.chargedBytes))
+	*f = keyFilter{}
 }
 
 // replaceFullFilter must directly follow freezeDirty: the loader then finds every earlier key in the engine.
@@ -68,25 +74,25 @@ func (s *State) replaceFullFilter() {
 	})
 }
 
-// allocateFilter returns an empty filter for keyCount keys and their growth, and charges it in place of the
-// state's previous one. Past the node's budget a filter is too small, which only sends more reads to the engine.
-func (s *State) allocateFilter(keyCount, groupCount int) bloomFilter {
-	limits := &s.store.limits
+// allocateFilter returns an empty filter for keyCount keys and their growth, and charges it in place of
+// f's previous one. Past the node's budget a filter is too small, which only sends more reads to the engine.
+func (f *keyFilter) allocateFilter(store *Store, keyCount, groupCount int) bloomFilter {
+	limits := &store.limits
 	size := keyCount * cacheLineBytes / keysPerFilterBlock
 	size = max(minFilterGrowth*size, min(maxFilterGrowth*size, limits.FilterBytes/groupCount))
 	for {
-		usedBytes := s.store.filterBytes.Load()
-		otherBytes := int(usedBytes) - s.filter.chargedBytes
+		usedBytes := store.filterBytes.Load()
+		otherBytes := int(usedBytes) - f.chargedBytes
 		blockCount := max(min(size, limits.FilterBytes-otherBytes), limits.MinFilterBytes, cacheLineBytes) / cacheLineBytes
-		if s.store.filterBytes.CompareAndSwap(usedBytes, int64(otherBytes+blockCount*cacheLineBytes)) {
-			s.filter.chargedBytes = blockCount * cacheLineBytes
+		if store.filterBytes.CompareAndSwap(usedBytes, int64(otherBytes+blockCount*cacheLineBytes)) {
+			f.chargedBytes = blockCount * cacheLineBytes
 			return make(bloomFilter, blockCount)
 		}
 	}
 }
 
 func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader {
-	s.filter.loader = &filterLoader{store: s.store, filter: s.allocateFilter(keyCount, len(s.store.listGroups())), pause: pause, remaining: []keyRange{
+	s.filter.loader = &filterLoader{store: s.store, filter: s.filter.allocateFilter(s.store, keyCount, len(s.store.listGroups())), pause: pause, remaining: []keyRange{
 		{s.prefix.encodeKey(nil, nil), s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix})},
 		{s.prefix.encodeKey(nil, []byte{kv.LedgerPrefix + 1}), s.prefix.getEnd()},
 	}}
@@ -119,10 +125,7 @@ func (l *filterLoader) loadKeys() error {
 			l.remaining = l.remaining[1:]
 		}
 	}
-	for index, hash := range l.hashes {
-		l.filter.prefetchBlock(l.hashes[min(index+2*prefetchDistance, len(l.hashes)-1)])
-		l.filter.addHashAtomically(hash)
-	}
+	l.filter.addHashesAtomically(l.hashes)
 	l.keyCount += len(l.hashes)
 	if len(l.remaining) == 0 {
 		l.isComplete.Store(true)

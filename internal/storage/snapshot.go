@@ -134,6 +134,12 @@ func (s *Snapshot) readChunkInto(buffer []byte, maxBytes int) (chunk []byte, isL
 	return chunk, isLast, nil
 }
 
+// EstimateKeyCount returns the argument of Install.ExpectKeys. Call it after the first ReadChunk.
+func (s *Snapshot) EstimateKeyCount() (int, error) {
+	keyCount, err := s.state.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
+	return keyCount, s.state.store.recordFault(err)
+}
+
 // GetDigest returns the StateDigest of the chunks that were read or skipped.
 func (s *Snapshot) GetDigest() uint64 { return s.digest.GetDigest() }
 
@@ -167,6 +173,9 @@ type Install struct {
 	batchBytes int
 	// lastEngineKey is nil before the first row.
 	lastEngineKey []byte
+	// filter has no blocks without ExpectKeys. keyHashes is the buffer for the keys of one chunk.
+	filter    keyFilter
+	keyHashes []uint64
 }
 
 // BeginInstall is safe for concurrent use. The caller must finish or abort the Install.
@@ -176,6 +185,14 @@ func (s *State) BeginInstall() *Install {
 		store:      s.store,
 		generation: generation,
 		prefix:     newStatePrefix(s.id, generation),
+	}
+}
+
+// ExpectKeys makes the Install build the state's key filter, for about keyCount keys. Without
+// it, the state reads all rows again after FinishInstall. It does nothing after the first chunk.
+func (i *Install) ExpectKeys(keyCount int) {
+	if i.lastEngineKey == nil && !i.isEnded {
+		i.filter.current = i.filter.allocateFilter(i.store, keyCount, len(i.store.listGroups()))
 	}
 }
 
@@ -190,6 +207,7 @@ func (i *Install) WriteChunk(chunk []byte) error {
 	} else if i.batch == nil {
 		i.batch = i.store.engine.NewBulkBatch()
 	}
+	i.keyHashes = i.keyHashes[:0]
 	for rows := chunk[chunkHeaderBytes:]; len(rows) > 0; {
 		key, keySize := protowire.ConsumeBytes(rows)
 		value, valueSize := protowire.ConsumeBytes(rows[max(keySize, 0):])
@@ -201,8 +219,13 @@ func (i *Install) WriteChunk(chunk []byte) error {
 		}
 		i.lastEngineKey = i.prefix.encodeKey(i.lastEngineKey, key)
 		i.batch.Set(i.lastEngineKey, value)
+		if len(i.filter.current) > 0 && !isLedgerKey(key) {
+			i.keyHashes = append(i.keyHashes, hashKey(key))
+		}
 		rows = rows[keySize+valueSize:]
 	}
+	i.filter.current.addHashesAtomically(i.keyHashes)
+	i.filter.keyCount += len(i.keyHashes)
 	i.sequence++
 	i.digest.AddChunk(chunk)
 	if i.isComplete, i.batchBytes = isLast, i.batchBytes+len(chunk); isLast || i.batchBytes >= installBatchBytes {
@@ -245,6 +268,7 @@ func (i *Install) Abort() {
 		return
 	}
 	i.isEnded = true
+	i.filter.releaseFilter(i.store)
 	_ = i.commitRows() // Only a commit releases a batch. An error is reported as a fault.
 	batch := i.store.engine.NewBatch(0)
 	i.prefix.deleteAll(batch)
@@ -272,6 +296,12 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	install.isEnded = true
 	s.prefix, s.stateMarker, s.frozenMarker = install.prefix, marker, marker
 	s.resetRows()
+	s.filter.releaseFilter(s.store)
+	if s.filter = install.filter; len(s.filter.current) > 0 {
+		s.filter.setCurrent(s.filter.current, s.filter.keyCount)
+	} else {
+		_ = s.store.recordFault(s.resetFilter())
+	}
 	s.runDeferredFlushes()
 	s.Flush(done)
 }

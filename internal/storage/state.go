@@ -82,7 +82,7 @@ func newState(store *Store, id group.ID) *State {
 		dirty:  newWriteBuffer(),
 		cache:  readCache{budget: &store.cacheBudget},
 	}
-	s.filter.setCurrent(s.allocateFilter(0, 1), 0)
+	s.filter.setCurrent(s.filter.allocateFilter(store, 0, 1), 0)
 	return s
 }
 

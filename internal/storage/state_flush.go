@@ -60,7 +60,6 @@ func (s *State) resetRows() {
 	s.dirty, s.frozen, s.isInEntry = newWriteBuffer(), nil, false
 	s.reportDirtyBytes()
 	s.cache.dropRows()
-	_ = s.store.recordFault(s.resetFilter())
 }
 
 // FinishEntry marks the end of the writes of the entry at position. Writes

@@ -777,9 +777,11 @@ type SnapshotChunk struct {
 	Configuration *Configuration `protobuf:"bytes,8,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	ProbeId       uint64         `protobuf:"varint,9,opt,name=probe_id,json=probeId,proto3" json:"probe_id,omitempty"`
 	// Set with is_last. The receiver installs the snapshot only if its rows have this digest.
-	StateDigest   uint64 `protobuf:"fixed64,10,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StateDigest uint64 `protobuf:"fixed64,10,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
+	// Set with sequence 1.
+	EstimatedKeyCount uint32 `protobuf:"varint,11,opt,name=estimated_key_count,json=estimatedKeyCount,proto3" json:"estimated_key_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
@@ -878,6 +880,13 @@ func (x *SnapshotChunk) GetProbeId() uint64 {
 func (x *SnapshotChunk) GetStateDigest() uint64 {
 	if x != nil {
 		return x.StateDigest
+	}
+	return 0
+}
+
+func (x *SnapshotChunk) GetEstimatedKeyCount() uint32 {
+	if x != nil {
+		return x.EstimatedKeyCount
 	}
 	return 0
 }
@@ -1773,7 +1782,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
 	"incomplete\x12G\n" +
-	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\xe0\x02\n" +
+	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\x90\x03\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -1786,7 +1795,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rconfiguration\x18\b \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12\x19\n" +
 	"\bprobe_id\x18\t \x01(\x04R\aprobeId\x12!\n" +
 	"\fstate_digest\x18\n" +
-	" \x01(\x06R\vstateDigest\"\x99\x02\n" +
+	" \x01(\x06R\vstateDigest\x12.\n" +
+	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\"\x99\x02\n" +
 	"\fDigestReport\x12#\n" +
 	"\rcomparison_id\x18\x01 \x01(\x06R\fcomparisonId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

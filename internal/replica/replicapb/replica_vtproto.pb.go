@@ -236,6 +236,7 @@ func (m *SnapshotChunk) CloneVT() *SnapshotChunk {
 	r.Configuration = m.Configuration.CloneVT()
 	r.ProbeId = m.ProbeId
 	r.StateDigest = m.StateDigest
+	r.EstimatedKeyCount = m.EstimatedKeyCount
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1189,6 +1190,11 @@ func (m *SnapshotChunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EstimatedKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EstimatedKeyCount))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.StateDigest != 0 {
 		i -= 8
@@ -2285,6 +2291,9 @@ func (m *SnapshotChunk) SizeVT() (n int) {
 	}
 	if m.StateDigest != 0 {
 		n += 9
+	}
+	if m.EstimatedKeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EstimatedKeyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4466,6 +4475,25 @@ func (m *SnapshotChunk) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StateDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedKeyCount", wireType)
+			}
+			m.EstimatedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedKeyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7902,6 +7930,25 @@ func (m *SnapshotChunk) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StateDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EstimatedKeyCount", wireType)
+			}
+			m.EstimatedKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EstimatedKeyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -130,7 +130,9 @@ func (s *snapshot) endReadAhead() {
 	if a := s.ahead; a != nil {
 		close(a.canceled)
 		for _, reader := range a.readers {
-			<-reader.result
+			for block := range reader.blocks {
+				block.releaseBlock()
+			}
 		}
 		s.ahead = nil
 		s.engine.isReadingAhead.Store(false)
