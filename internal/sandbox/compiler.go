@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/delay"
@@ -25,11 +26,16 @@ import (
 )
 
 const (
-	// A child that has had less than 1/maxCompilerSlowdown of a core is starved. One of
-	// normal priority replaces it, with 1/compilerCPUDivisor of the CPUs.
-	maxCompilerSlowdown     = 12
-	compilerCPUDivisor      = 4
-	starvationCheckInterval = time.Second
+	// A child that gets less than busyCoreShare of a core in compilerRunTime is stopped for compilerPauseTime.
+	// The last idle CPU time of a busy machine is not free: it shares a core or a quota with the node.
+	busyCoreShare     = 0.75
+	compilerRunTime   = 20 * time.Millisecond
+	compilerPauseTime = 40 * time.Millisecond
+	// A child that has had less than starvedCoreShare of a core, over at least minStarvationTime of
+	// running, is starved. One of normal priority replaces it, with 1/compilerCPUDivisor of the CPUs.
+	starvedCoreShare   = 0.08
+	minStarvationTime  = 500 * time.Millisecond
+	compilerCPUDivisor = 4
 )
 
 var errCompilerStarved = errors.New("no CPU is idle")
@@ -40,7 +46,7 @@ type compilerRequest struct {
 	IsIdlePriority bool
 }
 
-// ServeCompiler is the child process of Options.CompilerArguments. It stops when input ends.
+// ServeCompiler is the child process of Options.CompilerArguments.
 func ServeCompiler(ctx context.Context, input io.Reader, output io.Writer) error {
 	var request compilerRequest
 	if err := gob.NewDecoder(input).Decode(&request); err != nil {
@@ -51,18 +57,12 @@ func ServeCompiler(ctx context.Context, input io.Reader, output io.Writer) error
 	} else if err := setIdlePriority(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		_, _ = io.Copy(io.Discard, input) // It ends with the node.
-		cancel()
-	}()
 	artifact := &wire.Artifact{}
 	if err := artifact.UnmarshalVTUnsafe(request.Artifact); err != nil {
 		return fmt.Errorf("decode artifact: %w", err)
 	}
 	instrumented, err := instrumentArtifact(artifact)
-	if err := errors.Join(err, ctx.Err()); err != nil {
+	if err != nil {
 		return err
 	}
 	m := &compiledModule{options: Options{CacheDirectory: request.CacheDirectory}.applyDefaults()}
@@ -93,7 +93,7 @@ func runCompiler(ctx context.Context, arguments []string, request compilerReques
 	defer cancel(nil)
 	var diagnostics bytes.Buffer
 	child := exec.CommandContext(ctx, runningExecutable, arguments...)
-	child.Args[0], child.Stderr = os.Args[0], &diagnostics
+	child.Args[0], child.Stderr, child.SysProcAttr = os.Args[0], &diagnostics, getChildAttributes()
 	input, inputErr := child.StdinPipe()
 	output, outputErr := child.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
@@ -103,7 +103,11 @@ func runCompiler(ctx context.Context, arguments []string, request compilerReques
 		return nil, err
 	}
 	if request.IsIdlePriority {
-		go watchForStarvation(ctx, child.Process.Pid, cancel)
+		go func() {
+			if err := paceCompiler(ctx, child.Process); err != nil {
+				cancel(err)
+			}
+		}()
 	}
 	// A starved child is slow to exit, so a cancellation does not wait for it.
 	context.AfterFunc(ctx, func() { _, _ = input.Close(), output.Close() })
@@ -124,10 +128,24 @@ func runCompiler(ctx context.Context, arguments []string, request compilerReques
 	return instrumented, nil
 }
 
-func watchForStarvation(ctx context.Context, processID int, cancel context.CancelCauseFunc) {
-	for start := time.Now(); delay.SleepFor(ctx, starvationCheckInterval); {
-		if cpuTime, err := getCPUTime(processID); err == nil && cpuTime*maxCompilerSlowdown < time.Since(start) {
-			cancel(errCompilerStarved)
+// paceCompiler returns when ctx or the child ends, or with errCompilerStarved.
+func paceCompiler(ctx context.Context, child *os.Process) error {
+	var runTime, previousCPUTime time.Duration
+	for start := time.Now(); delay.SleepFor(ctx, compilerRunTime); start = time.Now() {
+		cpuTime, isRunning := getCPUTime(child.Pid)
+		elapsed := time.Since(start)
+		switch runTime += elapsed; {
+		case !isRunning:
+			return nil
+		case runTime >= minStarvationTime && cpuTime.Seconds() < starvedCoreShare*runTime.Seconds():
+			return errCompilerStarved
+		case (cpuTime - previousCPUTime).Seconds() < busyCoreShare*elapsed.Seconds():
+			// A signal fails only once the child has ended.
+			_ = child.Signal(syscall.SIGSTOP)
+			delay.SleepFor(ctx, compilerPauseTime)
+			_ = child.Signal(syscall.SIGCONT)
 		}
+		previousCPUTime = cpuTime
 	}
+	return nil
 }

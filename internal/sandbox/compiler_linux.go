@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -12,6 +13,11 @@ import (
 
 // runningExecutable names this build even after an upgrade has replaced its file.
 const runningExecutable = "/proc/self/exe"
+
+// getChildAttributes ends the child with the node, even while it is stopped.
+func getChildAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
 
 // setIdlePriority applies SCHED_IDLE to every thread. Threads that start later inherit it.
 func setIdlePriority() error {
@@ -30,9 +36,9 @@ func setIdlePriority() error {
 	}
 }
 
-func getCPUTime(processID int) (time.Duration, error) {
+func getCPUTime(processID int) (_ time.Duration, isRunning bool) {
 	var elapsed unix.Timespec
 	// This is the clock ID that clock_getcpuclockid(3) returns.
 	err := unix.ClockGettime(int32(^processID<<3|2), &elapsed)
-	return time.Duration(elapsed.Nano()), err
+	return time.Duration(elapsed.Nano()), err == nil
 }

@@ -4,12 +4,15 @@ package sandbox
 
 import (
 	"errors"
+	"syscall"
 	"time"
 )
 
 // runningExecutable is empty, so modules are compiled in the node's process.
 const runningExecutable = ""
 
+func getChildAttributes() *syscall.SysProcAttr { return nil }
+
 func setIdlePriority() error { return errors.ErrUnsupported }
 
-func getCPUTime(int) (time.Duration, error) { return 0, errors.ErrUnsupported }
+func getCPUTime(int) (time.Duration, bool) { return 0, false }
