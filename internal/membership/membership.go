@@ -69,6 +69,9 @@ func chooseIdentity(list *client.NodeList, address client.NodeAddress) (self con
 		if lastID, err = group.ParseNodeID(node.ID); err != nil {
 			return self, nil, err
 		}
+		if node.State != client.NodeRemoved && (node.Zone == "") != (address.Zone == "") {
+			return self, nil, fmt.Errorf("the new node's zone is %q and that of %s is %q, expected a zone for all nodes or for none", address.Zone, node.ID, node.Zone)
+		}
 		if node.URL == address.URL && node.State != client.NodeRemoved {
 			self.ID = lastID
 		} else if node.ReplicaCount > 0 {
