@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,10 @@ func (b *backlog) holdNewCall(pending *call) bool {
 	pending.mutex.Lock()
 	pending.history.recordFailure(errBacklogged)
 	pending.mutex.Unlock()
+	// At most cap(slots) calls are unfinished. findFirstQueue drops finished ones only at the front.
+	if len(b.unsent) >= 2*cap(pending.client.slots) {
+		b.unsent = slices.DeleteFunc(b.unsent, (*call).hasFinished)
+	}
 	b.unsent = append(b.unsent, pending)
 	return true
 }

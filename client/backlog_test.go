@@ -2,9 +2,13 @@ package client_test
 
 import (
 	"context"
+	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,10 +20,11 @@ import (
 type submitWait = func() (*client.Result, error)
 
 // fillBacklog returns once the node has refused count commands for capacity. It goes on refusing.
-func fillBacklog(t *testing.T, count int, timeout time.Duration) (*servertest.Cluster, *client.Client, []submitWait) {
+func fillBacklog(t *testing.T, count int, config client.Config) (*servertest.Cluster, *client.Client, []submitWait) {
 	var refusalCount atomic.Int64
 	cluster := servertest.StartCluster(t, 1)
-	connection := newClient(t, cluster, client.Config{RequestTimeout: timeout, ObserveAttempt: func(client.Attempt) { refusalCount.Add(1) }})
+	config.ObserveAttempt = func(client.Attempt) { refusalCount.Add(1) }
+	connection := newClient(t, cluster, config)
 	responders := make(chan func(*wire.Response), count)
 	cluster.Nodes[0].Intercept(func(_ *wire.Request, respond func(*wire.Response)) { responders <- respond })
 	var waits []submitWait
@@ -51,7 +56,7 @@ func TestNewCommandWaitsBehindThoseRefusedForCapacity(t *testing.T) {
 	t.Parallel()
 	const commandCount = 1000
 	start := time.Now()
-	cluster, connection, waits := fillBacklog(t, commandCount, time.Hour)
+	cluster, connection, waits := fillBacklog(t, commandCount, client.Config{RequestTimeout: time.Hour})
 	time.Sleep(300 * time.Millisecond)
 	retryCount := cluster.Nodes[0].RequestCount.Load() - commandCount
 	require.LessOrEqual(t, retryCount, 5+time.Since(start).Milliseconds()/80)
@@ -66,14 +71,14 @@ func TestNewCommandWaitsBehindThoseRefusedForCapacity(t *testing.T) {
 func TestNewCommandPrecedesThoseNearTheirTimeout(t *testing.T) {
 	t.Parallel()
 	const commandCount, timeout = 500, 6 * time.Second
-	cluster, connection, _ := fillBacklog(t, commandCount, timeout)
+	cluster, connection, _ := fillBacklog(t, commandCount, client.Config{RequestTimeout: timeout})
 	time.Sleep(timeout / 2)
 	require.Less(t, getLeafIndexOfNewCommand(t, cluster, connection), commandCount/2)
 }
 
 func TestCallsInTheBacklogEndAsNotExecuted(t *testing.T) {
 	t.Parallel()
-	_, connection, waits := fillBacklog(t, 1000, time.Hour)
+	_, connection, waits := fillBacklog(t, 1000, client.Config{RequestTimeout: time.Hour})
 	ctx, cancel := context.WithCancel(t.Context())
 	wait := startSubmit(ctx, connection)
 	cancel()
@@ -85,4 +90,23 @@ func TestCallsInTheBacklogEndAsNotExecuted(t *testing.T) {
 		_, err := wait()
 		require.ErrorIs(t, err, client.ErrClosed)
 	}
+}
+
+func TestBacklogFreesCancelledCallsWhileThePartitionRefusesAll(t *testing.T) {
+	t.Parallel()
+	const maxInFlight, commandCount = 50, 2000
+	_, connection, _ := fillBacklog(t, 10, client.Config{RequestTimeout: time.Hour, MaxInFlight: maxInFlight})
+	var callbackStates []weak.Pointer[sync.WaitGroup]
+	for range commandCount {
+		ctx, cancel := context.WithCancel(t.Context())
+		finished := &sync.WaitGroup{}
+		finished.Add(1)
+		connection.SubmitAsync(ctx, sampleCommand, func(*client.Result, error) { finished.Done() })
+		cancel()
+		finished.Wait()
+		callbackStates = append(callbackStates, weak.Make(finished))
+	}
+	runtime.GC()
+	retained := slices.DeleteFunc(callbackStates, func(state weak.Pointer[sync.WaitGroup]) bool { return state.Value() == nil })
+	require.LessOrEqual(t, len(retained), 3*maxInFlight)
 }
