@@ -121,11 +121,11 @@ func (p *Partition) reportDigests() {
 	}
 }
 
-// sendDigests sends the newest digests, none of them before firstIndex.
+// sendDigests sends the newest digests, none of them before firstIndex. They share the writes of Raft's acknowledgements.
 func (p *Partition) sendDigests(node group.NodeID, firstIndex uint64, replyRequested bool) {
 	own := &p.agreement.own
 	offset := max(int(max(firstIndex, own.firstIndex)-own.firstIndex), len(own.digests)-maxReportedDigests)
-	p.sendReplicaMessage(node, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: &corepb.DigestReport{
+	p.sendPeerMessage(node, p.config.ID, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: &corepb.DigestReport{
 		Epoch: p.machine.GetEpoch(), FirstIndex: own.firstIndex + uint64(offset), Digests: own.digests[offset:],
 	}})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit/audittest"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/executor/simgateway"
@@ -85,7 +86,9 @@ func (n testNetwork) Send(to group.NodeID, lane network.Lane, message network.Me
 		return true
 	}
 	getDelays := c.getDelays
-	if lane == network.LaneUrgent {
+	peerMessage := &corepb.PeerMessage{}
+	require.NoError(c.t, peerMessage.UnmarshalVT(message.Payload))
+	if lane == network.LaneUrgent || peerMessage.DigestReport != nil {
 		getDelays = c.getReplicaDelays
 	}
 	for _, delay := range getDelays(n.node, message.Group) {
