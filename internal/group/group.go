@@ -99,9 +99,6 @@ type Replica interface {
 	// SelectFollowers lets the leader of term send entries to the followers that nodes
 	// does not list in batches, up to 25 ms late. nil selects all, as each term begins.
 	SelectFollowers(term uint64, nodes []NodeID)
-	// HoldCommitNotices announces that the commit of the entry after afterIndex will cause
-	// a proposal, with which followers can learn of that commit. 0 withdraws the announcement.
-	HoldCommitNotices(afterIndex uint64)
 	// ConfirmRead calls done(true) once the application has applied every
 	// entry that was committed before this call, or done(false) if this replica
 	// cannot confirm that it leads. Concurrent calls share one round trip.

@@ -64,11 +64,10 @@ type testReplica struct {
 	// isIsolated keeps entries and status changes from the replica.
 	isIsolated bool
 	// mayRebuild permits one call of Rebuild, which isolates the replica and sets rebuildReason.
-	mayRebuild      bool
-	rebuildReason   string
-	leftEpoch       uint64
-	selectedNodes   []group.NodeID
-	heldCommitIndex uint64
+	mayRebuild    bool
+	rebuildReason string
+	leftEpoch     uint64
+	selectedNodes []group.NodeID
 }
 
 type testNetwork struct {
@@ -227,9 +226,6 @@ func (r *testReplica) Propose(term uint64, data []byte) {
 
 // SelectFollowers implements group.Replica.
 func (r *testReplica) SelectFollowers(_ uint64, nodes []group.NodeID) { r.selectedNodes = nodes }
-
-// HoldCommitNotices implements group.Replica.
-func (r *testReplica) HoldCommitNotices(afterIndex uint64) { r.heldCommitIndex = afterIndex }
 
 // ConfirmRead implements group.Replica.
 func (r *testReplica) ConfirmRead(done func(bool)) {

@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/executor"
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -46,8 +45,6 @@ type leader struct {
 	lastStampUnixNanos int64
 	isWaitingForSlot   bool
 	triggerPropose     func()
-	// holdsCommitNotices is true while the next entry waits only for a commit.
-	holdsCommitNotices bool
 	selection          followerSelection
 
 	// preloadReplies are the newest replies of followers that have compiled a version.
@@ -79,7 +76,6 @@ func newLeader(p *Partition) *leader {
 func (l *leader) isStopped() bool { return l.leader != l }
 
 func (l *leader) stop() {
-	l.releaseCommitNotices()
 	l.stopExecutor()
 	l.redirectQueued()
 	l.serveWaitingProofs()
@@ -139,30 +135,7 @@ func (l *leader) proposeEntries() {
 func (l *leader) waitForCommit() bool {
 	waitingCount := len(l.internalItems) + len(l.admission.normal.requests) + len(l.admission.batch.requests)
 	isBusy := l.loop.GetElapsed()-l.lastEntryTime < busyTickInterval
-	if len(l.proposals) <= l.unconfirmedCount || waitingCount >= minPipelinedItems || !isBusy {
-		return false
-	}
-	l.holdsCommitNotices = true
-	l.config.Replica.HoldCommitNotices(l.agreement.own.getEndIndex() - 1)
-	return true
-}
-
-// notifyCommitted precedes the application of entry, so that the next entry's replication overlaps it.
-func (l *leader) notifyCommitted(entry group.Entry) {
-	if !l.holdsCommitNotices {
-		return
-	}
-	if entry.Term == l.term && len(entry.Data) > 0 {
-		l.unconfirmedCount++
-		l.proposeEntries()
-		l.unconfirmedCount--
-	}
-	l.releaseCommitNotices()
-}
-
-func (l *leader) releaseCommitNotices() {
-	l.holdsCommitNotices = false
-	l.config.Replica.HoldCommitNotices(0)
+	return isBusy && len(l.proposals) > l.unconfirmedCount && waitingCount < minPipelinedItems
 }
 
 // proposeEntry proposes whatever waits, if the clock permits it.

@@ -182,9 +182,6 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if p.machine == nil {
 		return errStopped
 	}
-	if p.leader != nil {
-		p.leader.notifyCommitted(entry)
-	}
 	wasHalted, startTime := p.machine.IsHalted(), p.loop.GetElapsed()
 	applied, err := p.machine.Apply(entry)
 	if err != nil {

@@ -45,16 +45,3 @@ func TestWaitingSessionReadEndsTheSelection(t *testing.T) {
 	c.RunFor(time.Millisecond)
 	require.Nil(t, leader.selectedNodes)
 }
-
-func TestCommitNoticeIsHeldOnlyWhileAnEntryWaitsForTheCommit(t *testing.T) {
-	c, leader := startWithSelection(t)
-	first := c.start(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(transitDelay)
-	require.Zero(t, leader.heldCommitIndex)
-	c.start(c.newCommand("add:a/1:a", "a/1"))
-	c.RunFor(transitDelay)
-	require.EqualValues(t, leader.appliedIndex, leader.heldCommitIndex)
-	first.waitForResponse()
-	require.Zero(t, leader.heldCommitIndex)
-	require.Len(t, c.groups[0].uncommitted, 1)
-}

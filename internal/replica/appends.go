@@ -45,13 +45,6 @@ func (r *Replica) SelectFollowers(term uint64, nodes []group.NodeID) {
 	})
 }
 
-// HoldCommitNotices implements group.Replica.
-func (r *Replica) HoldCommitNotices(afterIndex uint64) {
-	if r.heldCommitIndex.Store(afterIndex); afterIndex == 0 {
-		r.config.RaftLoop.Post(r.queueReady)
-	}
-}
-
 // queueAppend takes a MsgApp, which sendDueAppends or the delay timer sends.
 func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message) {
 	end := appendEnd{message.GetTo(), message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
@@ -82,17 +75,11 @@ func (r *Replica) sendPendingAppend(m *member, q *appendQueue) {
 }
 
 func (r *Replica) sendDueAppends(m *member) {
-	l, heldIndex := m.leadership, r.heldCommitIndex.Load()
+	l := m.leadership
 	for _, peer := range l.peers {
-		message := peer.appends.pending
-		if message == nil {
-			continue
-		}
-		isSelected := l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node)
-		isHeld := len(message.Entries) == 0 && heldIndex != 0 && message.GetCommit() > heldIndex
-		if isSelected && !isHeld || l.handover != nil {
+		if l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node) || l.handover != nil {
 			r.sendPendingAppend(m, &peer.appends)
-		} else if !l.isAppendTimerArmed {
+		} else if peer.appends.pending != nil && !l.isAppendTimerArmed {
 			r.armAppendTimer(m, l)
 		}
 	}

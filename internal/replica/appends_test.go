@@ -56,19 +56,3 @@ func TestEntryCommitsWithoutTheSelectedFollowers(t *testing.T) {
 	c.proposeAndRead()
 	require.Less(t, c.GetElapsed()-startTime, 2*maxAppendDelay)
 }
-
-func TestHeldCommitNoticeTravelsWithTheNextEntry(t *testing.T) {
-	c, appendCounts := startIdleCluster(t)
-	leader, follower := c.machines[0], c.machines[1]
-	startIndex := leader.application.applied.Index
-	leader.replica.HoldCommitNotices(startIndex)
-	c.proposeAndRead()
-	c.RunFor(3 * time.Millisecond)
-	c.proposeAndRead()
-	c.RunFor(3 * time.Millisecond)
-	require.Equal(t, 2, appendCounts[follower.id])
-	require.Equal(t, startIndex+1, follower.application.applied.Index)
-	leader.replica.HoldCommitNotices(0)
-	c.RunFor(3 * time.Millisecond)
-	require.Equal(t, startIndex+2, follower.application.applied.Index)
-}

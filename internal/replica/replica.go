@@ -108,8 +108,6 @@ type Replica struct {
 	logger  *slog.Logger
 	applier applier
 	details atomic.Pointer[Details]
-	// heldCommitIndex is the last argument of HoldCommitNotices.
-	heldCommitIndex atomic.Uint64
 	// voterGate is nil unless the application is one.
 	voterGate       group.VoterGate
 	positionWatcher positionWatcher
