@@ -166,7 +166,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 	if c.Cluster == "" {
 		options.LocalCluster.Directory, options.LocalCluster.UseTLS = c.DataDir, c.TLS
-		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling = c.Profiling }
+		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling, node.UseHugePages = c.Profiling, true }
 		options.LocalCluster.NodeCPUs, err = parseCPUList(c.NodeCPUs)
 		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster))
 	}

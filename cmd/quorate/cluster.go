@@ -82,6 +82,7 @@ func (c *clusterCreateCommand) createFromFlags() error {
 }
 
 func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) error {
+	options.UseHugePages = true
 	if options.Archive.URL == "" && countHosts(options.NodeURLs) > 1 {
 		return newUsageError("nodes on several hosts require --archive, or archive.url in --config: an S3 bucket, or a directory that all of them mount")
 	}

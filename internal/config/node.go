@@ -44,6 +44,9 @@ type Node struct {
 	DialAddresses map[group.NodeID]string `json:"dial_addresses,omitempty"`
 	// CacheDirectory holds compiled modules. Nodes may share it. Empty selects a subdirectory of DataDirectory.
 	CacheDirectory string `json:"cache_directory,omitempty"`
+	// UseHugePages saves about a tenth of a busy node's CPU, and occupies 384 MiB from the start. It is off
+	// unless set, for the sake of small local clusters; "cluster create" sets it (journal/state-memory.md).
+	UseHugePages bool `json:"use_huge_pages,omitempty"`
 	// EnableProfiling serves /debug/pprof/ to holders of the token. It is off by
 	// default because profiles cost CPU; enable it to investigate performance.
 	EnableProfiling bool `json:"enable_profiling,omitempty"`

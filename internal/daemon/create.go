@@ -44,6 +44,8 @@ type ClusterOptions struct {
 	Original *config.Cluster
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
+	// UseHugePages is copied to each node's config.
+	UseHugePages bool
 	// ConfigureNode, if set, edits each node's config before it is written.
 	ConfigureNode func(node *config.Node)
 }
@@ -178,6 +180,7 @@ func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) 
 			Archive:       applyArchiveDefaults(options.Archive),
 		}
 		ConfigureTLS(node, peer)
+		node.UseHugePages = options.UseHugePages
 		if options.ConfigureNode != nil {
 			options.ConfigureNode(node)
 		}

@@ -49,8 +49,13 @@ func Run(ctx context.Context, options Options) error {
 		return err
 	}
 	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
+	heapContext, stopHeapTuning := context.WithCancel(ctx)
+	defer stopHeapTuning()
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		defer startGarbageLimiter()()
+		go limitGarbage(heapContext)
+	}
+	if nodeConfig.UseHugePages {
+		startHugeHeap(heapContext)
 	}
 	certificates, err := loadCertificates(nodeConfig)
 	if err != nil {

@@ -1,0 +1,43 @@
+package daemon
+
+import (
+	"context"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// hugeHeapBytes hold a heap with full caches, and initialHugeHeapBytes that of a small state.
+	hugeHeapBytes        = 1280 << 20
+	initialHugeHeapBytes = 384 << 20
+	hugePageBytes        = 2 << 20
+)
+
+// startHugeHeap backs the lowest addresses of the heap, which the allocator prefers, with huge
+// pages. Go has no setting for that. It must run before the process has allocated much.
+//
+// In a virtual machine the first fault on a huge page can take 9 ms. So one goroutine
+// takes these faults ahead of the allocator, until ctx ends.
+func startHugeHeap(ctx context.Context) {
+	reserve := make([]byte, hugeHeapBytes)
+	if unix.Madvise(reserve, unix.MADV_HUGEPAGE) != nil {
+		return // The kernel has no transparent huge pages.
+	}
+	// Go never unmaps its heap, and populating changes no content, so the range may hold other objects.
+	address := uintptr(unsafe.Pointer(&reserve[0]))
+	populatePages := func(size uint64) {
+		// A call holds the lock of the address space, so each takes one page. It fails before Linux 5.14.
+		for offset := uintptr(0); offset < uintptr(min(size, hugeHeapBytes)); offset += hugePageBytes {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address+offset, 1, unix.MADV_POPULATE_WRITE)
+		}
+	}
+	go func() {
+		populatePages(initialHugeHeapBytes)
+		runtime.KeepAlive(reserve)
+		reserve = nil
+		runtime.GC()
+		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes + garbageBytes*5/4) })
+	}()
+}
