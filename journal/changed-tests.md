@@ -69,3 +69,31 @@ The [comparison of states](divergence.md#a-comparison-outside-the-log) replaced 
 | `TestSnapshotOfADivergedLeaderIsNeverReleased` | The same name and steps |
 | `TestSnapshotIsReleasedAfterAConfirmedFullScrub` | `TestComparisonRebuildsTheReplicaThatDiffers`; `TestCompareStateConfirmsOnlyTheStateOfAMajority`, in which an earlier success does not cover a later corruption |
 | `TestSnapshotWithoutAWitnessIsReleasedAfterTheTimeout` | Reversed: `TestSnapshotWaitsForASilentWitnessOrAnOperator` |
+
+## The changes after `4da200c`
+
+A model that wrote none of this code read every edit to an existing test, the simulator and the checker.
+
+| Change | Verdict | Action |
+|---|---|---|
+| The snapshot gate's three tests moved to `replica` | Stricter for snapshots: they run real transfers, and the corrupt row is in the ledger, which the gate skipped. But they were the only tests of the full scrub's log item, which stored logs still contain. | `TestStoredFullScrubStepsKeepTheirDigests` pins the digests that `4da200c` computes |
+| A snapshot without a witness is no longer released after 10 s | Safer, and less available: one absent replica of three now stops a group whose third replica needs a snapshot, until it returns or an operator acts. The new test requires both ways out. | |
+| The fault `divergence` compares all rows, and its injector sees range deletions | Stricter | |
+| The checker reads its sampled roots concurrently | The same comparisons | |
+| `TestStateLargerThanItsBudgets` bounds the cache's bytes instead of its rows | As strict: the same budget. | |
+| Three storage tests use the new write buffer | The same inputs and assertions | |
+| `copyState` builds the key filter during an installation if its chunk size is odd | Both paths run. | |
+| `TestOnlyHotPartitionGetsWorkers` passes apply times | The same 200 entries and assertions; both partitions are above the new utilization limit. | |
+| The partitions' test network recognizes digests by content instead of by lane | The same delays for the same messages | |
+| The control tests' partitions answer a request without an artifact | They model the new request; no assertion changed. | |
+| The executor's commit delay is a field | Still 5 ms in the old tests | |
+| Two tests of held commit notices were deleted | Their feature was removed in the same commit. | |
+| `TestGarbageStaysConstantAsHeapGrows` allowed twice the changes, and an error of 0.30 instead of 0.26 | The count follows from its wider range of heaps. The error needed no change. | 0.26 restored |
+
+Two comparisons with a build of `4da200c` were run once, and are not in the repository:
+
+- The tests of `core`, with one seed, gave the same output digest on both builds after each of about 94,500 entries. Cases that iterate over a Go map were left out.
+- Five nodes under load went from that build to `98eb8e1` and back by rolling restarts, with one node wiped between the two. No command failed.
+  No snapshot was needed while the builds were mixed. By the code, an old leader's snapshot is refused then, since it has no digest, and a new leader's waits for a majority of new replicas.
+
+The review found one bug: the Go client kept every cancelled call of a partition's backlog while a refused call was at its front.

@@ -13,7 +13,7 @@ func TestGarbageStaysConstantAsHeapGrows(t *testing.T) {
 			percent = next
 			changeCount++
 		}
-		require.InEpsilon(t, garbageBytes, liveBytes*uint64(percent)/100, 0.3)
+		require.InEpsilon(t, garbageBytes, liveBytes*uint64(percent)/100, 0.26)
 	}
 	require.Less(t, changeCount, 16)
 	require.Equal(t, minGarbagePercent, getGarbagePercent(100*garbageBytes, 100))

@@ -13,12 +13,12 @@ import (
 const (
 	// stallProbeInterval is the period of the timer. A shorter delay than that is no stall.
 	stallProbeInterval = 25 * time.Millisecond
-	// One stall counts for at most maxCountedStall, so that only repeated ones reach maxStallDebt.
-	maxCountedStall = 100 * time.Millisecond
-	maxStallDebt    = 120 * time.Millisecond
-	// Stalls may take 1/stallShareDivisor of the time without adding to the debt.
+	// One stall counts for at most maxCountedStall, so that only repeated ones reach maxExcessStallTime.
+	maxCountedStall    = 100 * time.Millisecond
+	maxExcessStallTime = 120 * time.Millisecond
+	// Stalls may take 1/stallShareDivisor of the time without adding to excessStallTime.
 	stallShareDivisor = 3
-	// stallingPeriod is how long a process counts as stalling after its debt was above maxStallDebt.
+	// stallingPeriod is how long a process counts as stalling after its excessStallTime was above maxExcessStallTime.
 	stallingPeriod = 5 * time.Second
 	// stallFreePeriod is how long a process must have had no stall to take over from a stalling one.
 	stallFreePeriod = 500 * time.Millisecond
@@ -26,10 +26,10 @@ const (
 
 // stallMeter belongs to the gossiper's loop. Its times are monotonic.
 type stallMeter struct {
-	lastProbeTime time.Duration
-	debt          time.Duration
-	stallingUntil time.Duration
-	lastStallTime time.Duration
+	lastProbeTime   time.Duration
+	excessStallTime time.Duration
+	stallingUntil   time.Duration
+	lastStallTime   time.Duration
 }
 
 // startProbes calls onStalling each time that the process begins to count as stalling.
@@ -48,10 +48,10 @@ func (m *stallMeter) recordProbe(now time.Duration) {
 	interval := min(now-m.lastProbeTime, stallProbeInterval+maxCountedStall)
 	m.lastProbeTime = now
 	if stall := interval - stallProbeInterval; stall > stallProbeInterval {
-		m.debt, m.lastStallTime = m.debt+stall, now
+		m.excessStallTime, m.lastStallTime = m.excessStallTime+stall, now
 	}
-	if m.debt = max(m.debt-interval/stallShareDivisor, 0); m.debt > maxStallDebt {
-		m.debt, m.stallingUntil = maxStallDebt, now+stallingPeriod
+	if m.excessStallTime = max(m.excessStallTime-interval/stallShareDivisor, 0); m.excessStallTime > maxExcessStallTime {
+		m.excessStallTime, m.stallingUntil = maxExcessStallTime, now+stallingPeriod
 	}
 }
 

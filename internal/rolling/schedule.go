@@ -23,7 +23,7 @@ type restart struct {
 	processID string
 	// firstRefusalTime is zero until the node has refused to restart.
 	firstRefusalTime time.Time
-	// refusal is why the last attempt must be repeated, and err why it has failed for good.
+	// refusal is why the last attempt must be repeated, and err why it has failed permanently.
 	refusal, err error
 }
 
