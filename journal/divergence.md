@@ -77,3 +77,35 @@ test counted a second rebuild. It now corrupts one entry.
 Simulator seed 102166 at `81de9e7`, one of 3,066, failed P5: a query over two partitions returned a row with a flipped bit. Its
 home was also its decider, so the result was in no channel message, and a query has no leaf. The digest assumed that the root
 covers every answer that is not a replay. It now includes the results of logged queries.
+
+## A comparison outside the log
+
+The gate left two wrong results. A diverged leader's snapshot spread after 10 s of silent voters, and a backup compared no row.
+Its full scrub also [limited the rebuild](rebuild.md).
+
+| Option | Verdict |
+|---|---|
+| Install without a comparison, but let that replica confirm nothing | No answer could be confirmed either, so the group would still stand still. |
+| A log entry marks the position to hash | It cannot commit when the quorum needs the receiver, which is the case that matters. |
+| Accept two equal digests of five after a timeout | Two replicas with the same fault are within the fault model. |
+| **The leader announces its commit position, and waits without a timeout** | Chosen. It needs no commit, and covers the ledger, the control group and backups. |
+
+The price is that a group with one dead machine of three, and a follower that needs a snapshot, waits for an operator. A second
+restart already had that price.
+
+Without the timeout, three cases would deadlock although every machine runs. Each has a rule and a scripted test:
+
+- After a wipe, the leader can hold the only copy. A voter that needs a snapshot is therefore not waited for. A majority has held every
+  compacted entry, so too few witnesses imply lost disks, and a wrong leader would be one fault too many.
+- A restarted witness needs a commit to rejoin. The leader leaves its epoch, so that a cold start admits it.
+- A witness has applied more than the winner of a cold start knows to be committed, and cannot go back. It takes the leadership.
+
+A backup could have read the leader, which knows the position first. But its seal compares a follower's audit root with the leader's, and
+would then have compared nothing. So a follower owns that comparison, and asks the leader only for the position.
+
+The first version let the receiver take part too. It reached the position by installing the snapshot, and spent a core on hashing it again
+while it caught up. A replaced state now reports that it has missed the position.
+
+A backup now makes every replica read its state. With 64 partitions, 62 MiB and 1,000 operations a second, at a load average of 30 to 50,
+`4da200c` took 1.2, 1.9 and 1.6 s with a p99 of 44, 149 and 108 ms. The comparison took 3.9, 1.4 and 1.5 s with 263, 57 and 82 ms.
+That is too noisy to show the cost.
