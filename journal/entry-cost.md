@@ -46,6 +46,7 @@ Separate machines, 4,000/s, payouts queued, four intervals each:
 
 On the shared machine, with 8 partitions at 20,000/s, both together cut the CPU of a claim from 518, 522 and 513 µs to 490, 490 and 486 µs in
 three pairs of runs. p99 rose from 54, 45 and 100 ms to 60, 53 and 109 ms. With 64 partitions they saved 1%: too few entries fall into 25 ms.
+A follower that trails cannot win an election. By the stagger of campaigns, that can add 50 ms to a failover; it was not measured.
 
 **One worker for a node's Raft loops** (`97016a8`). Shared machine, five or six intervals each. The second run had more waiting for the host's processors.
 
@@ -59,6 +60,17 @@ three pairs of runs. p99 rose from 54, 45 and 100 ms to 60, 53 and 109 ms. With 
 **One packet for a request batch.** Connect wrote its 5-byte prefix separately. The busier leader's segments fell by 3%, the other's not at all.
 
 **Staggered idle ticks** keep a node's leaders from writing their archive segments at one moment. That was not measured by itself.
+
+## Against the baseline
+
+`d52dfab`, which also has changes to storage and to the apply loop, ran alternately with `baseline` on a VM that ran nothing else:
+`taskset -c 12-23 quorate bench --node-cpus 0-11 --duration 5s --warmup 1s --members 50000 --partitions 64 --rate 8000 --payouts pause`.
+Its processors waited for the host throughout, and longer in the baseline's runs, so this does not show that the regression has ended.
+
+| Three runs | p50, ms | p99, ms | CPU a claim, µs | Wait for the host, s |
+|---|---|---|---|---|
+| `baseline` | 102, 35, 78 | 410, 159, 418 | 1,180, 1,171, 1,040 | 110, 45, 112 |
+| `d52dfab` | 7.6, 7.6, 53 | 32, 107, 269 | 1,324, 1,229, 973 | 26, 20, 94 |
 
 ## What failed
 
