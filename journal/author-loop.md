@@ -43,8 +43,8 @@ that it never sent. The log is beside the input and not the results: another `--
   background lets them share a reload, and they take 0.65 s.
 - Of 37 saved forms of a sample file, 27 gave the same result, nine had their bad lines refused, and an empty file
   reported no requests. The refusal of CR line endings did not name the cause, and now does.
-- The default concurrency rose from 256 to 1,024. [The runs](../docs/files.md#measurements) were on an overloaded machine,
-  and too few to rank 1,024 against 4,096. A larger window also leaves more lines `too_old` after a cold start.
+- The default concurrency rose from 256 to 1,024. A million claims took 153 and 239 s with 256, 110 and 113 s with 1,024, and
+  107 s with 4,096. The runs were on an overloaded machine, and too few to rank 1,024 against 4,096. A larger window also leaves more lines `too_old` after a cold start.
 
 ## Following the manual
 
