@@ -7,9 +7,14 @@ import (
 	"time"
 )
 
-// releasesPerAnswer is above 1, so that the attempts in flight grow until the
-// partition refuses one. It then refuses one attempt for every two that it answers.
-const releasesPerAnswer = 1.5
+// An answer releases more than one call, so the attempts in flight grow until the partition refuses some.
+// The number rises with the age of the first call, so the client that has waited longest gains the larger share.
+const (
+	minReleasesPerAnswer = 1.25
+	maxReleasesPerAnswer = 2.25
+	// midpointAge is the age at which the number is halfway between the two.
+	midpointAge = time.Second
+)
 
 var errBacklogged = newError(CodeOverloaded, "the partition is at capacity, and earlier requests wait for it")
 
@@ -65,7 +70,7 @@ func (b *backlog) recordAnswer() {
 		b.probeCount.Store(0)
 	}
 	if b.isActive.Load() {
-		b.releaseCalls(releasesPerAnswer)
+		b.releaseCalls(true)
 	}
 }
 
@@ -79,15 +84,20 @@ func (b *backlog) scheduleProbe() {
 		b.mutex.Lock()
 		b.isProbeScheduled = false
 		b.mutex.Unlock()
-		b.releaseCalls(1)
+		b.releaseCalls(false)
 	})
 }
 
-func (b *backlog) releaseCalls(count float64) {
+func (b *backlog) releaseCalls(isAnswer bool) {
 	var released []*call
 	b.mutex.Lock()
-	b.credit += count
 	queue := b.findFirstQueue()
+	if isAnswer && queue != nil {
+		age := time.Since((*queue)[0].startTime)
+		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*age.Seconds()/(age+midpointAge).Seconds()
+	} else {
+		b.credit++
+	}
 	// After Close, an attempt fails at once and ends its call.
 	for ; queue != nil && (b.credit >= 1 || (*queue)[0].client.getClosedError() != nil); queue = b.findFirstQueue() {
 		b.credit--
@@ -121,7 +131,7 @@ func (b *backlog) findFirstQueue() *[]*call {
 // takeCall removes the first call of queue or, once that has used half of its time, the newest call.
 // In order of arrival, a lasting overload would send every call just before its timeout.
 func (b *backlog) takeCall(queue *[]*call) (next *call) {
-	if last := len(b.unsent) - 1; last >= 0 && time.Now().After((*queue)[0].halfTime) {
+	if last := len(b.unsent) - 1; last >= 0 && time.Since((*queue)[0].startTime) > (*queue)[0].timeLimit/2 {
 		next, b.unsent[last], b.unsent = b.unsent[last], nil, b.unsent[:last]
 	} else {
 		next, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]

@@ -27,9 +27,10 @@ type call struct {
 	session   *Session
 	done      func(*Result, error)
 	// request is copied for each attempt, since a stream may still be encoding an earlier one.
-	request *wire.Request
-	// halfTime is halfway from the start to the timeout.
-	halfTime time.Time
+	request   *wire.Request
+	startTime time.Time
+	// timeLimit is the shorter of RequestTimeout and the context's timeout.
+	timeLimit time.Duration
 
 	// These two belong to the owner of the current attempt.
 	target       *node
@@ -55,7 +56,7 @@ func (c *call) start(ctx context.Context, timeout time.Duration) {
 	if deadline, found := ctx.Deadline(); found {
 		timeout = min(timeout, time.Until(deadline))
 	}
-	c.halfTime = time.Now().Add(timeout / 2)
+	c.startTime, c.timeLimit = time.Now(), timeout
 	if !c.getBacklog().holdNewCall(c) {
 		c.startAttempt(nil)
 	}
