@@ -26,6 +26,31 @@ election. Light load proposes no reservation, because 16 intents past the resolv
 Not built: looking up the whole backlog (two calls per payout, so at most 50%), and stopping after a run of
 "not found" answers (unsound: after an outage, later intents are sent while earlier ones back off).
 
+## The reservation capped the rate
+
+On 300 machines, 197,000 payouts waited on the hot partition. A reservation covered the sends of the last 50 ms. Once a commit
+took longer than that, each reservation was at most as large as the one before, so the rate could fall but not rise. The modelled
+log, with its 5 ms, had hidden it. A reservation now covers three measured commit times.
+
+| Commit time, at 2,500 intents/s for 10 s (`TestDeliveryKeepsUpWhateverTheCommitTime`) | Pending before | After |
+|---|---|---|
+| 60 ms | 8,916 | Under 1,000 |
+| 120 ms | 20,351 | Under 1,000 |
+
+The old cap had also kept results from filling the log, where they precede commands. A bound of 384 uncommitted results does that now.
+
+The outage scenario without dropped replies, with everything on one 8-core machine. Cells are payouts over the gateway's limit.
+
+| Variant | Limit 5,000/s, 304,000 payouts, three machines | Limit 10,000/s, 635,000 payouts, saturated machines |
+|---|---|---|
+| Before | Not run | 83.1% |
+| **Three commit times** | 92.5%, 90.1%, 91.7% | 84.8% |
+| Also a burst of 100 ms instead of 50 | 92.4%, 91.5%, 92.3% | |
+| Also reservations of at least 100 ms | 92.3%, 91.5%, 89.1% | |
+
+The longer burst gains under a point and asks more of a gateway, so it was not kept. Look-ups after leader changes cost 3%,
+and noticing the gateway's return costs up to 2 s.
+
 ## A missed target
 
 With 10% of replies dropped, the drain reaches 83.4%, 85.5% and 83.7% in payouts, and 93.9% to 95.8% in calls. Each

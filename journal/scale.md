@@ -55,9 +55,28 @@ target latency had been lowered from 45 to 30 ms between them.
 Faults still cost seconds, because that leader has no spare CPU. The backlog may be the price of admitting more commands, or of the
 second run's shorter pauses between faults; that was not separated.
 
+## Rolling restarts and returning nodes
+
+Nodes that share no group now restart together. One pair of runs on 20 two-core nodes at 10,000/s, with two nodes at once:
+
+| | Before | After |
+|---|---|---|
+| Restart of all nodes | 40 s | 18 s |
+| Gap when leadership returns to a restarted node | 302 ms | 60 ms |
+| Gap when a zone returns after 10 s | 138 ms | 73 ms |
+
+The second run also had the changes of [client-retries.md](client-retries.md) and these two, which were not measured apart.
+Followers had no connection between them on the lane of appends, so a new leader's first entry waited for two TLS handshakes. And a
+follower that caught up had 8 MiB in flight on its leader's link; it now has 1 MiB.
+
+A handover takes 10 to 40 ms, and most leave no visible gap. The worst gap of a whole restart was still 147 to 212 ms in four runs.
+In the one that was traced, it followed the election of a node that held two replicas and had just restarted.
+
 ## Wrong guesses
 
 - One generator is enough at 25,000/s. Its p50 was 32 ms, against 14 to 25 ms with five, although five cost the leaders more packets.
+- Hot leaders share their nodes with other groups. On 300 nodes every preferred leader was already alone. Spreading the second
+  replicas over more groups changed only followers, and was not kept.
 - More nodes mean more throughput. Ten 8-core nodes sustained as much as 300 two-core ones, on 80 cores instead of 600.
 
 ## Not tried
@@ -65,5 +84,4 @@ second run's shorter pauses between faults; that was not separated.
 - A receipt takes three round trips, and a cross-partition one eight: confirmation adds one to each entry. At 2 ms that is 6 and 16 ms
   of the 10 and 25 ms targets. Digests in the append acknowledgements would need followers to execute before the commit.
 - Peer connections that carry both directions, so that TCP acknowledgements travel with messages.
-- Placement by load, and gateway calls from followers, to relieve the hot leader.
-- Restarting nodes that share no group at the same time.
+- Placement by load, and gateway calls from followers, to relieve the hot leader. Delivery was 14% of its process's CPU time.

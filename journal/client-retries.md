@@ -1,0 +1,31 @@
+# Retries in the Go client
+
+## Problem
+
+On 300 machines a failover left a gap of about 1 s, and a p99 of 3 to 6 s. After a gap a partition is at capacity until its
+backlog is gone. A refused request backed off for up to 1 s while new ones took its turn, so some were refused many times.
+
+## Options
+
+A fake partition serves 3,000 requests/s, admits 120, and stalls for 1 s. Three clients offer 400, 700 and 1,400/s for 8 s. Three runs each.
+
+| Option | p99 of the worst client | Refusals |
+|---|---|---|
+| Backoff and a retry budget | 3.1, 3.1, 3.2 s | 26,000 |
+| A queue for each partition; an answer releases 1.5 calls | 1.8, 2.2, 2.4 s | 6,800 |
+| **The same, with 1.25 to 2.25 calls by the age of the first** | 1.1, 1.2, 1.6 s | 8,000 |
+
+I expected a constant factor to be enough. It keeps each client's share where chance has put it: on real machines, one
+generator had a p99 of 1.6 s and the other 6.9 s. In three overloaded runs with the last option, two generators had
+0.4 and 1.8 s, 2.1 and 2.2 s, and 2.0 and 2.2 s.
+
+Only a refusal with `at_capacity` starts the queue. Requests for a locked entity or a stalled route would block unrelated ones.
+
+## Routing without a leader
+
+Retries rotated over all nodes. On 300, one failover could open a stream from each client to each node, and a connection from
+each node to the new leader. They now go to the partition's replicas first. The gain was not measured by itself.
+
+## TypeScript
+
+That client is unchanged. It uses HTTP, where the node holds a request during an election, and a refusal has a `Retry-After` of 1 s.
