@@ -87,6 +87,8 @@ func (s *simulation) divergeReplica(m *machine) bool {
 		drawElement(s, s.pauseNode, s.splitNetwork, s.cutOneDirection, s.cutRandomLinks, s.slowDownDisk, s.stallApplyLoop)(s.drawTarget())
 	}
 	s.waitForDetection(m, before.Divergence.Count)
+	// If a move took the replica before its next write, the fault must not hit a later replica on m.
+	m.faultStores[partition].CancelCorruption()
 	if after, isHosted := m.findReplica(partition); isHosted && after.Divergence.Count == before.Divergence.Count &&
 		m.faultStores[partition].IsCorruptionDiscarded() {
 		m.hasDiverged = hadDiverged // The snapshot must have left nothing to detect.

@@ -33,6 +33,9 @@ func (s *Store) CorruptNextRows() {
 	s.isArmed.Store(true)
 }
 
+// CancelCorruption reverses a CorruptNextRows that has not changed a row yet. Call it between entries.
+func (s *Store) CancelCorruption() { s.isArmed.Store(false) }
+
 // IsCorruptionDiscarded reports whether every corrupt row has changed other than by a write,
 // as they do when a snapshot replaces the state. It is safe for concurrent use.
 func (s *Store) IsCorruptionDiscarded() bool { return s.isDiscarded.Load() }
