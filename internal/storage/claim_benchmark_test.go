@@ -31,7 +31,6 @@ type claimGenerator struct {
 	providers             *rand.Zipf
 	memberCount, sequence uint64
 	key, value            []byte
-	memberKeys            [claimsPerEntry][]byte
 }
 
 func newClaimGenerator(state *State, memberCount uint64) *claimGenerator {
@@ -81,15 +80,9 @@ func (c *claimGenerator) updateRow(key []byte, size, randomBytes int) {
 }
 
 func (c *claimGenerator) applyEntry() {
-	var members [claimsPerEntry]uint64
-	for index := range members {
-		members[index] = c.random.Uint64N(c.memberCount)
-		c.memberKeys[index] = append(c.memberKeys[index][:0], c.makeRowKey("rmember:r05/M", members[index], "member")...)
-	}
-	c.state.PrefetchKeys(c.memberKeys[:])
-	for _, member := range members {
+	for range claimsPerEntry {
 		c.sequence++
-		provider := c.providers.Uint64()
+		member, provider := c.random.Uint64N(c.memberCount), c.providers.Uint64()
 		c.updateRow(c.makeKey("d", c.sequence, c.random.Uint64(), 0, member, 1), 146, 56)
 		c.updateRow(c.makeRowKey("rmember:r05/M", member, "member"), 45, 8)
 		c.updateRow(c.makeRowKey("rmember:r05/M", member, "claims", 2*c.sequence+1), 32, 16)

@@ -95,18 +95,16 @@ func (c *readCache) prefetchBucket(hash uint64) {
 	prefetch.LoadLine(c.index.findBucket(getCacheTag(hash)))
 }
 
-// prefetchRow waits for the bucket of hash, and reports whether a row has its tag.
-func (c *readCache) prefetchRow(hash uint64) (isFound bool) {
+// prefetchRow waits for the bucket of hash.
+func (c *readCache) prefetchRow(hash uint64) {
 	tag := getCacheTag(hash)
 	if bucket := c.index.findBucket(tag); bucket != nil {
 		for _, slot := range bucket {
 			if slot.getTag() == tag {
 				prefetchBytes(c.getRow(slot))
-				isFound = true
 			}
 		}
 	}
-	return isFound
 }
 
 func (c *readCache) findRow(key []byte, hash uint64) (cachedRow, cacheSlot) {

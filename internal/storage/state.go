@@ -100,36 +100,16 @@ func (s *State) prefetchIndexes(hash uint64) {
 	prefetch.LoadLine(s.dirty.getFirstSlot(hash))
 }
 
-// minConcurrentReads is the number of engine reads that is worth waking other threads for.
-const minConcurrentReads = 8
-
-// PrefetchKeys implements kv.Store. It also caches the rows that only the engine has, if they are many.
+// PrefetchKeys implements kv.Store.
 func (s *State) PrefetchKeys(keys [][]byte) {
 	var hashes [32]uint64
-	var engineKeys [][]byte
 	for batch := range slices.Chunk(keys, len(hashes)) {
 		for index, key := range batch {
 			hashes[index] = hashKey(key)
 			s.prefetchIndexes(hashes[index])
 		}
-		for index, key := range batch {
-			hash := hashes[index]
-			if s.cache.prefetchRow(hash) || isLedgerKey(key) || !s.filter.current.mayContain(hash) {
-				continue
-			}
-			if _, isDecided := s.getBufferedValue(key, hash); !isDecided {
-				engineKeys = append(engineKeys, s.prefix.encodeKey(nil, key))
-			}
-		}
-	}
-	if len(engineKeys) < minConcurrentReads {
-		return
-	}
-	values, err := s.store.engine.GetAll(engineKeys)
-	if s.store.recordFault(err) == nil {
-		for index, engineKey := range engineKeys {
-			key := engineKey[statePrefixBytes:]
-			s.recordEngineRead(key, hashKey(key), values[index])
+		for _, hash := range hashes[:len(batch)] {
+			s.cache.prefetchRow(hash)
 		}
 	}
 }
@@ -166,34 +146,26 @@ func (s *State) copyValue(value []byte) []byte {
 	return value
 }
 
-func (s *State) getBufferedValue(key []byte, hash uint64) (value []byte, isDecided bool) {
-	if value, isDecided = s.dirty.getValue(key, hash); isDecided || s.frozen == nil {
-		return value, isDecided
-	}
-	return s.frozen.getValue(key, hash)
-}
-
 func (s *State) readUncachedValue(key []byte, hash uint64) []byte {
-	if value, isDecided := s.getBufferedValue(key, hash); isDecided {
+	value, isDecided := s.dirty.getValue(key, hash)
+	if !isDecided && s.frozen != nil {
+		value, isDecided = s.frozen.getValue(key, hash)
+	}
+	if isDecided {
 		return s.copyValue(value)
 	}
+	s.store.engineReadCount.Add(1)
 	s.engineKey = s.prefix.encodeKey(s.engineKey, key)
 	value, err := s.store.engine.Get(s.engineKey)
-	if s.store.recordFault(err) == nil {
-		s.recordEngineRead(key, hash, value)
-	}
-	return value
-}
-
-// recordEngineRead takes the value of a key that no buffer decides.
-func (s *State) recordEngineRead(key []byte, hash uint64, value []byte) {
-	s.store.engineReadCount.Add(1)
-	if !isLedgerKey(key) {
+	if err != nil {
+		s.store.reportFault(err)
+	} else if !isLedgerKey(key) {
 		s.cache.writeRow(key, hash, value, true)
 		if value == nil {
 			s.filter.keyCount++
 		}
 	}
+	return value
 }
 
 // Scan implements kv.Store.

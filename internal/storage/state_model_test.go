@@ -48,13 +48,8 @@ func (c *stateChecker) applyEntry(t require.TestingT) {
 		case operation < 100:
 			c.state.Delete(key)
 			c.expected.Delete(key)
-		case operation < 104:
-			keys := [][]byte{key}
-			for range c.random.IntN(80) {
-				keys = append(keys, c.makeKey())
-			}
-			c.state.PrefetchKeys(keys)
 		case operation < 195:
+			c.state.PrefetchKeys([][]byte{key, c.makeKey()})
 			value := c.state.Get(key)
 			require.Equal(t, c.expected.Get(key), value, "key %q", key)
 			c.keptValues = append(c.keptValues, [2][]byte{value, bytes.Clone(value)})

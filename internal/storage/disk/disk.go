@@ -61,8 +61,6 @@ type Engine interface {
 	Scanner
 	// Get returns the value of key, or nil. The value stays valid.
 	Get(key []byte) ([]byte, error)
-	// GetAll is Get for each key. It may read them concurrently.
-	GetAll(keys [][]byte) ([][]byte, error)
 	// EstimateKeyCount returns about the number of keys in [start, end), without reading them.
 	// It may count deleted and overwritten keys, and omit those that are not flushed.
 	EstimateKeyCount(start, end []byte) (int, error)

@@ -205,11 +205,6 @@ func (e engine) Get(key []byte) ([]byte, error) {
 	return e.Engine.Get(key)
 }
 
-func (e engine) GetAll(keys [][]byte) ([][]byte, error) {
-	e.disk.blockDuring(FaultStuck, FaultStuckState)
-	return e.Engine.GetAll(keys)
-}
-
 func (e engine) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	e.disk.blockDuring(FaultStuck, FaultStuckState)
 	return e.Engine.Scan(start, end, visit)

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/internal/storage/disk"
 )
@@ -64,23 +62,6 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 		return nil, classifyError(err)
 	}
 	return bytes.Clone(value), classifyError(closer.Close())
-}
-
-func (e *engine) GetAll(keys [][]byte) ([][]byte, error) {
-	const minKeysPerReader, maxReaderCount = 4, 8
-	values := make([][]byte, len(keys))
-	var takenCount atomic.Int64
-	readValues := func() (err error) {
-		for index := takenCount.Add(1) - 1; index < int64(len(keys)) && err == nil; index = takenCount.Add(1) - 1 {
-			values[index], err = e.Get(keys[index])
-		}
-		return err
-	}
-	var readers errgroup.Group
-	for range min(len(keys)/minKeysPerReader, maxReaderCount, runtime.GOMAXPROCS(0)) - 1 {
-		readers.Go(readValues)
-	}
-	return values, errors.Join(readValues(), readers.Wait())
 }
 
 func (e *engine) EstimateKeyCount(start, end []byte) (int, error) {

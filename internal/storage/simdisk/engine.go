@@ -67,14 +67,6 @@ func (e *engine) Get(key []byte) ([]byte, error) {
 	return found.value, nil
 }
 
-func (e *engine) GetAll(keys [][]byte) (values [][]byte, err error) {
-	values = make([][]byte, len(keys))
-	for index := 0; index < len(keys) && err == nil; index++ {
-		values[index], err = e.Get(keys[index])
-	}
-	return values, err
-}
-
 func (e *engine) NewSnapshot() disk.Snapshot { return snapshot{view{e.disk, e.rows.Clone()}} }
 
 func (e *engine) NewBatch(int) disk.Batch { return &batch{engine: e} }
