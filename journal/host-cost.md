@@ -68,4 +68,4 @@ majority that restarted together could have agreed on the wrong answer. `83b43ac
 At 64 partitions and 8,000/s, p99 is 81 ms against the baseline's 32 ms. Nearly every command has an entry of its own there, and
 output confirmation has added a round of messages to each entry; that cause is a guess. The pacer's slot follows the rate of items,
 and should probably follow that of entries. At 8 partitions, periodic stalls fail trials at 18,000/s although 36,000/s is sustained. All
-replicas of a partition flush at the same entry, and all nodes compact together; staggering them has not been tried.
+replicas of a partition flush at the same entry, and all nodes compact together; [state-memory](state-memory.md#stalls) continues from there.

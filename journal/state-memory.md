@@ -1,0 +1,96 @@
+# The state's memory, stalls and CPU
+
+## Problem
+
+Resident memory rose for as long as a run lasted: to 1,746 MiB with 12 million dedup IDs, and to 2,080 MiB with 3.1 million
+members. Trials failed their p99 at half the sustained rate. A large partition ran at 0.3 to 0.5 times the rate of a small one.
+
+Figures are from 8 cores of a shared 32-core VM at a load average of 20 to 65, and are single runs unless several are
+given. There a dependent load costs 300 ns in 32 MB and 570 ns in 512 MB, so CPU time is mostly cache and TLB misses.
+`BenchmarkClaim` was rewritten with the rows of the claims example, so it does not compare with [storage-layout](storage-layout.md).
+
+## Memory
+
+| Cause | Change |
+|---|---|
+| The filter kept deleted keys, and added layers of four times the size | One layer, which is reloaded from Pebble when full |
+| The collector doubled every cache | `GOGC` follows the live heap, for 256 MiB of garbage |
+| Dirty buffers had only a limit for each group | A limit for the node, and pooled chunks |
+| Each of glibc's arenas kept its own peak of Pebble's cache: 12 arenas held 435 MiB for 192 MiB | One arena |
+
+The last was not among the guesses. It showed in `smaps` once the Go heap was flat and the process was not.
+
+With the first three, 3.1 million members took 1,535 MiB after 5.2 million operations, and 1,561 to 1,566 MiB from 6.2 to 9.0
+million. With all four, the dedup scenario on one node took 883, 947, 913, 938, 998, 1,012, 1,023 and 1,050 MiB. That still
+rises by about 17 MiB for each 3 million commands. The read cache was far from full there, which is the likely cause, but that was not verified.
+
+Not built: a high-water mark for time-ordered keys, because one client with a fast clock would send every other client's dedup
+read to Pebble; and filters for each time bucket, which would not help deleted payouts.
+
+## Stalls
+
+| Cause | Evidence | Change |
+|---|---|---|
+| All nodes compact together, each at a core's full speed | A stall of 10 s after 24 s, when level 0 is 6 deep | A compaction pauses for three times its work, and less as level 0 deepens |
+| Marking | 54 to 162 ms a cycle, with half of the objects in the read cache | No pointers in the cache or the buffer: 23 to 62 ms, on three nodes instead of five |
+| The scrub's scan read every dirty row, with a cache miss for each | 4.7% of a profile | Keys of one class are adjacent: 2.2% |
+| Replicas wrote their batches at the same moment | By construction | A random phase; not measured by itself |
+
+Pacing by itself, on three nodes at 20,000/s for 50 s: p99 1,802 ms without and 93 ms with it. Syncs of tables and page
+faults were suspected too; a profile in steps of 200 ms did not single them out.
+
+On an otherwise idle VM (`e1abc25`), five nodes on 12 cores then took 40,000/s for 34 s at a p99 of 51 and 55 ms, and
+no second had a single-partition p99 above 45 ms. A third run, whose processors waited 21 s for the host, had 506 ms.
+
+## The stale cache entry
+
+A write used to skip the cache if the filter excluded its key, which [once gave a wrong answer](host-cost.md#a-speed-change-that-gave-a-wrong-answer).
+Now every write probes the cache. The probe is one cache line, loaded together with those of the filter and the buffer.
+`Get` returns a copy, so rows are updated in place and 3.1 million members fit into 386 MB.
+
+`TestManyKeysMatchModel` failed for each of five planted bugs: that shortcut, a load that misses concurrent writes, `Get`
+without the copy, no invalidation on a range deletion, and an old slot that survives a row's move.
+
+## CPU
+
+`BenchmarkClaim`, µs a claim. Only the figures of one row ran side by side.
+
+| Change | Before | After |
+|---|---|---|
+| Pointer-free tables, prefetching, radix sort, buffers of 64 MiB (`3328aa3`); 8 groups | 44.3 | 27.8 |
+| Row blocks instead of columnar ones; 8 groups. The second had compacted 15% less by the end. | 27.9 | 21.1 |
+| All changes; 8 groups, three runs | 45.7, 45.7, 45.9 | 21.2, 21.7, 21.3 |
+| All changes; 3.1 million members | 101.3 | 28.8 |
+| Not kept: level 0 compacted at a depth of 10, which partly only defers work | 28.8 | 26.5 |
+| Not kept: tables split at key classes. Each memtable flush would write four files a group. | 39.7 | 38.7 |
+| Not kept: an entry's uncached rows read by up to 8 goroutines (`538e726`), with a tenth of the cache | 43, 47, 49 | 70, 69, 74 |
+
+The concurrent reads were no faster either: 30, 27 and 35 µs of elapsed time against 27, 31 and 32. They may pay once
+tables exceed the page cache. Pacing defers some compaction past the end of a run, which flatters the two rows with all changes.
+
+- Writing tables in aligned 256 KiB instead of single blocks: 0.42 to 0.47 ns a byte against 1.8 to 1.9, in a C program.
+  `O_DIRECT` took 0.33, but would send the first read of each block to the disk.
+- Pebble's second and third compaction rewrote 1.0 GB of level 0 into itself for 2.3 GB ingested. They now start only at a backlog.
+- A nil check of `*[1024]bucket` reads the array's first byte. That cache miss cost 3 µs a claim until the segments became slices.
+- A saturated Bloom filter recognizes no key as new, so the first version never found itself full. False positives now count.
+- Row tables have no footer checksum. Flipping each bit found one, version 4 to 5, on which Pebble panics in a background
+  goroutine. `checkTableVersion` refuses it.
+
+21 µs is seven times the roofline of 3 µs: `Get` and `Set` take 9, sorting and writing 4, and compaction 5. With 9 million
+operations on 3.1 million members, the rate was 1.03, 1.19 and 0.63 times that of a small partition, beside builds on the same
+cores, and the CPU time 1.6 to 1.7 times. Compaction was 32% of that node's profile. Lowering it needs tiered levels, which Pebble lacks.
+
+## Huge pages
+
+An [earlier trial](host-cost.md#what-failed) found no gain, but it ran below saturation, where saved time goes into smaller
+batches. Three nodes on 6 cores, offered 32,000/s, with 512 MiB of heap touched beforehand:
+
+| Pages | CPU µs a claim | Receipts/s |
+|---|---|---|
+| 4 KiB | 211, 194, 209 | 26,996, 30,033, 26,757 |
+| 2 MiB | 183, 174, 189 | 31,197, 32,010, 29,489 |
+
+In the runs at 40,000/s above, the only undisturbed one with small pages had a p99 of 64 ms, at about the same CPU time.
+
+The first fault on a huge page takes 4 to 9 ms on this VM, so a goroutine takes the faults ahead of the allocator. A version
+that switched once the node was busy gained only 1%, 4% and 9%, and took those faults under load. It is a setting instead.
