@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/nivara-health/quorate/internal/daemon"
 )
 
 // Exit codes.
@@ -52,7 +54,12 @@ type exitError struct {
 	code int
 }
 
-func main() { os.Exit(runCommandLine(os.Args[1:])) }
+func main() {
+	if len(os.Args) > 1 && os.Args[1] == "node" {
+		daemon.LimitMallocArenas()
+	}
+	os.Exit(runCommandLine(os.Args[1:]))
+}
 
 func runCommandLine(arguments []string) (exitCode int) {
 	ctx, stop := signal.NotifyContext(context.Background(), getStopSignals()...)
