@@ -89,6 +89,7 @@ A model that wrote none of this code read every edit to an existing test, the si
 | The executor's commit delay is a field | Still 5 ms in the old tests | |
 | Two tests of held commit notices were deleted | Their feature was removed in the same commit. | |
 | `TestGarbageStaysConstantAsHeapGrows` allowed twice the changes, and an error of 0.30 instead of 0.26 | The count follows from its wider range of heaps. The error needed no change. | 0.26 restored |
+| After seed 311902 failed, `divergence` cancels a corruption that is still armed when its wait ends (`857a4fa`) | As strict. A move had taken the replica before any row was corrupted, and the injection then hit a later replica while the fault compared rows. A corruption that has happened has already disarmed the injector, and no assertion or timeout changed. | |
 
 Two comparisons with a build of `4da200c` were run once, and are not in the repository:
 
