@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -41,6 +43,8 @@ type timelineInterval struct {
 	Reads             Latency   `json:"reads"`
 	// LongestGap is the whole length of the longest gap, on any partition, that overlaps the interval.
 	LongestGap float64 `json:"longest_gap_ms"`
+	// LongestStall is the longest part of a gap during which a command waited. It counts in the interval in which it begins.
+	LongestStall float64 `json:"longest_stall_ms"`
 }
 
 // Configure selects the scenario in options.
@@ -101,12 +105,13 @@ func (s Timeline) runRate(ctx context.Context, h *Harness, rate int, summary *ti
 		return nil, err
 	}
 	receiptCounts, longestGaps := events.summarizeIntervals(windowStart.Sub(events.origin), s.Interval, len(recorders))
+	longestStalls := events.findLongestStalls(windowStart.Sub(events.origin), s.Interval, len(recorders))
 	for index, current := range recorders {
 		summary.Intervals = append(summary.Intervals, timelineInterval{
 			StartTime: current.windowStart, OfferedRate: rate, ReceiptsPerSecond: float64(receiptCounts[index]) / s.Interval.Seconds(),
 			Commands: current.commands.summarizeLatency(), Reads: current.reads.summarizeLatency(),
 			SinglePartition: current.singlePartition.summarizeLatency(), CrossPartition: current.crossPartition.summarizeLatency(),
-			LongestGap: convertToMilliseconds(longestGaps[index]),
+			LongestGap: convertToMilliseconds(longestGaps[index]), LongestStall: convertToMilliseconds(longestStalls[index]),
 		})
 	}
 	return trial, nil
@@ -135,10 +140,37 @@ func (t *timeline) summarizeIntervals(start, length time.Duration, count int) (r
 	return receiptCounts, longestGaps
 }
 
+// findLongestStalls returns, for count consecutive intervals, the longest time for which
+// a partition had an unanswered command and returned no receipt. A gap also includes the time between requests.
+func (t *timeline) findLongestStalls(start, length time.Duration, count int) []time.Duration {
+	waits := make([][]interval, t.partitionCount)
+	for event := range t.iterateEvents {
+		if event.hasReceipt {
+			waits[event.homePartition] = append(waits[event.homePartition], interval{event.intendedTime, event.answerTime})
+		}
+	}
+	longestStalls := make([]time.Duration, count)
+	for _, partitionWaits := range waits {
+		slices.SortFunc(partitionWaits, func(a, b interval) int { return cmp.Compare(a.end, b.end) })
+		firstIntendedTime := time.Duration(math.MaxInt64)
+		for position, wait := range slices.Backward(partitionWaits) {
+			firstIntendedTime = min(firstIntendedTime, wait.start)
+			stallStart := max(firstIntendedTime, start)
+			if position > 0 {
+				stallStart = max(stallStart, partitionWaits[position-1].end)
+			}
+			if index := int((stallStart - start) / length); index < count {
+				longestStalls[index] = max(longestStalls[index], wait.end-stallStart)
+			}
+		}
+	}
+	return longestStalls
+}
+
 func (s *timelineSummary) writeRows(writeRow rowWriter) {
-	writeRow("Time (UTC)", "%9s %10s %8s %10s %10s %10s %8s", "offered/s", "receipts/s", "p50 ms", "p99 single", "p99 cross", "p99 reads", "gap ms")
+	writeRow("Time (UTC)", "%9s %10s %8s %10s %10s %10s %8s %8s", "offered/s", "receipts/s", "p50 ms", "p99 single", "p99 cross", "p99 reads", "gap ms", "stall ms")
 	for _, row := range s.Intervals {
-		writeRow(row.StartTime.UTC().Format("15:04:05.0"), "%9d %10.0f %8.1f %10.1f %10.1f %10.1f %8.0f",
-			row.OfferedRate, row.ReceiptsPerSecond, row.Commands.P50, row.SinglePartition.P99, row.CrossPartition.P99, row.Reads.P99, row.LongestGap)
+		writeRow(row.StartTime.UTC().Format("15:04:05.0"), "%9d %10.0f %8.1f %10.1f %10.1f %10.1f %8.0f %8.0f",
+			row.OfferedRate, row.ReceiptsPerSecond, row.Commands.P50, row.SinglePartition.P99, row.CrossPartition.P99, row.Reads.P99, row.LongestGap, row.LongestStall)
 	}
 }
