@@ -54,12 +54,14 @@ type exitError struct {
 	code int
 }
 
-func main() {
+// Only init is sure to run on the main thread, whose parent-death signal must survive the exec.
+func init() {
 	if len(os.Args) > 1 && os.Args[1] == "node" {
 		daemon.LimitMallocArenas()
 	}
-	os.Exit(runCommandLine(os.Args[1:]))
 }
+
+func main() { os.Exit(runCommandLine(os.Args[1:])) }
 
 func runCommandLine(arguments []string) (exitCode int) {
 	ctx, stop := signal.NotifyContext(context.Background(), getStopSignals()...)

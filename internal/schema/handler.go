@@ -50,7 +50,8 @@ type RowKey struct{ Table, Key string }
 // for each entity declaration, in order; two of them may name the same entity.
 // The result does not alias payload.
 func (h *Handler) Resolve(payload []byte) ([]Access, error) {
-	return new(Resolver).Resolve(h, payload)
+	resolver := Resolver{accesses: make([]Access, 0, len(h.entities)), rows: make([]RowKey, 0, h.rowCount)}
+	return resolver.Resolve(h, payload)
 }
 
 // Resolver resolves many requests with few allocations.
@@ -79,7 +80,6 @@ func (r *Resolver) Resolve(h *Handler, payload []byte) ([]Access, error) {
 		r.text.Grow(length)
 	}
 	firstAccess := len(r.accesses)
-	r.accesses, r.rows = slices.Grow(r.accesses, len(h.entities)), slices.Grow(r.rows, h.rowCount)
 	for entityIndex, entity := range h.entities {
 		declaration := h.Entities[entityIndex]
 		name := entity.name.expand(&r.text, &captured)
