@@ -125,7 +125,11 @@ func (m *metrics) collect(emit emitter) {
 	emit("peer_sent_bytes_total", "Bytes written to peers.", float64(traffic.SentBytes))
 	emit("peer_flushes_total", "Batches written to peers.", float64(traffic.FlushCount))
 	emit("peer_refused_messages_total", "Messages refused for lack of a connection or of queue space.", float64(traffic.RefusedMessageCount))
-	emit("log_bytes", "Size of the node's Raft log.", float64(m.store.GetStatistics().LogBytes))
+	stored := m.store.GetStatistics()
+	emit("key_filter_bytes", "Size of the key filters.", float64(stored.FilterBytes))
+	emit("read_cache_allocated_bytes_total", "Bytes added to the read cache.", float64(stored.ReadCacheAllocatedBytes))
+	emit("uncached_reads_total", "Reads that no cache or filter answered.", float64(stored.EngineReadCount))
+	emit("log_bytes", "Size of the node's Raft log.", float64(stored.LogBytes))
 	emit("log_write_delay_seconds", "Age of the oldest unsynced log write.", m.store.GetWriteDelay().Seconds())
 }
 

@@ -43,6 +43,8 @@ type Options struct {
 type Statistics struct {
 	wal.Statistics
 	LogBytes, FilterBytes uint64
+	// ReadCacheAllocatedBytes counts the chunks that the read cache has ever allocated, evicted ones included.
+	ReadCacheAllocatedBytes uint64
 	// EngineReadCount counts the Gets that no cache or filter answered.
 	EngineReadCount uint64
 }
@@ -121,10 +123,11 @@ func (s *Store) GetWriteDelay() time.Duration { return s.wal.GetWriteDelay() }
 func (s *Store) GetStatistics() Statistics {
 	logBytes, _ := s.wal.GetExtent()
 	return Statistics{
-		Statistics:      s.wal.GetStatistics(),
-		LogBytes:        logBytes,
-		FilterBytes:     uint64(s.filterBytes.Load()),
-		EngineReadCount: s.engineReadCount.Load(),
+		Statistics:              s.wal.GetStatistics(),
+		LogBytes:                logBytes,
+		FilterBytes:             uint64(s.filterBytes.Load()),
+		ReadCacheAllocatedBytes: uint64(s.cacheBudget.allocatedBytes.Load()),
+		EngineReadCount:         s.engineReadCount.Load(),
 	}
 }
 
