@@ -182,6 +182,27 @@ func TestDeploymentReachesAConnectedClient(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestManifestIsFetchedAgainWithRetriesDisabled(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	node, previous := cluster.Nodes[0], cluster.Catalog.Load()
+	connection := newClient(t, cluster, client.Config{DisableRetries: true})
+	cluster.Deploy(t, schematest.NewManifest(), schematest.NewManifestWithNote())
+	result := mustSubmit(t, connection, sampleCommand)
+
+	// The first fetch gets the previous catalog.
+	deployed := cluster.Catalog.Swap(previous)
+	node.Catalog.Store(deployed)
+	go func() {
+		for node.Catalog.Load() != previous && t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		cluster.Catalog.Store(deployed)
+	}()
+	_, err := result.GetJSON()
+	require.NoError(t, err)
+	require.EqualValues(t, 1, node.RequestCount.Load())
+}
+
 func TestCommandCarriesItsFieldPresence(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
 	cluster.Deploy(t, schematest.NewManifestWithNote(), schematest.NewManifest())

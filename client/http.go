@@ -32,6 +32,10 @@ type httpCall struct {
 
 // retry repeats attempt until it succeeds or fails for good. id is zero for a read.
 func (c *Client) retry(ctx context.Context, id CommandID, timeout time.Duration, attempt func(context.Context) *Error) error {
+	return c.runAttempts(ctx, id, timeout, !c.config.DisableRetries, attempt)
+}
+
+func (c *Client) runAttempts(ctx context.Context, id CommandID, timeout time.Duration, canRetry bool, attempt func(context.Context) *Error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
@@ -46,7 +50,7 @@ func (c *Client) retry(ctx context.Context, id CommandID, timeout time.Duration,
 		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable {
 			history.recordFailure(failure)
 		}
-		if c.config.DisableRetries || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
+		if !canRetry || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
 			break
 		}
 	}

@@ -54,7 +54,8 @@ func (r *Result) GetJSON() ([]byte, error) {
 		return nil, fmt.Errorf("%s was rejected: %s: %s", r.handler, r.Rejection.Code, r.Rejection.Message)
 	}
 	if !r.hasManifest() {
-		err := r.client.retry(context.Background(), CommandID{}, r.client.config.RequestTimeout, r.loadManifest)
+		// DisableRetries does not apply: the request has its answer, and is not sent again.
+		err := r.client.runAttempts(context.Background(), CommandID{}, r.client.config.RequestTimeout, true, r.loadManifest)
 		if err != nil {
 			//nolint:errorlint // A wrapped code would claim that the command was not executed.
 			return nil, fmt.Errorf("decode the result of %s: %v", r.handler, err)
