@@ -17,6 +17,11 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return fetchDocument[Status](ctx, c, "", "/v1/status")
 }
 
+// GetStatusFromNode is GetStatus through the node at nodeURL, which needs a connection to every leader.
+func (c *Client) GetStatusFromNode(ctx context.Context, nodeURL string) (*Status, error) {
+	return fetchDocument[Status](ctx, c, nodeURL, "/v1/status")
+}
+
 // GetLocalStatus returns the view of the node at nodeURL, with its own replicas' reports.
 func (c *Client) GetLocalStatus(ctx context.Context, nodeURL string) (*Status, error) {
 	return fetchDocument[Status](ctx, c, nodeURL, "/v1/status?local=true")

@@ -21,6 +21,7 @@ const (
 // Client is the part of client.Client that a restart uses.
 type Client interface {
 	GetStatus(ctx context.Context) (*client.Status, error)
+	GetStatusFromNode(ctx context.Context, nodeURL string) (*client.Status, error)
 	GetProcess(ctx context.Context, nodeURL string) (*client.Process, error)
 	CheckRestart(ctx context.Context, nodeURL string) error
 	RestartProcess(ctx context.Context, nodeURL, processID string) error
@@ -79,6 +80,19 @@ func (r *Restarter) restartProcess(ctx context.Context, node client.NodeStatus, 
 		r.ReportProgress(fmt.Sprintf("Restarted %s in %s: build %s.", node.ID, time.Since(start).Round(pollInterval), current.Build))
 		return nil
 	})
+}
+
+// getStatus prefers the node at nodeURL, which may be empty. Each other node would cost every leader two TLS handshakes.
+func (r *Restarter) getStatus(ctx context.Context, nodeURL string) (status *client.Status, usedURL string, err error) {
+	if nodeURL != "" {
+		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		if status, err = r.Client.GetStatusFromNode(probeCtx, nodeURL); err == nil {
+			return status, nodeURL, nil
+		}
+	}
+	status, err = r.Client.GetStatus(ctx)
+	return status, "", err
 }
 
 func getProcess(ctx context.Context, clusterClient Client, node client.NodeStatus) (*client.Process, error) {

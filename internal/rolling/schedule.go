@@ -34,11 +34,12 @@ func (r *Restarter) RestartNodes(ctx context.Context, nodes []client.NodeStatus)
 		pending = append(pending, &restart{node: node})
 	}
 	running, results := map[string]bool{}, make(chan *restart, len(nodes))
+	var statusURL string // A node that has already restarted.
 	for hasRestarted := false; ; {
 		if err == nil && len(pending) > 0 && len(results) == 0 {
 			// Each attempt uses the current placement, since a replica can move while a node waits.
 			var status *client.Status
-			if status, err = r.Client.GetStatus(ctx); err == nil {
+			if status, statusURL, err = r.getStatus(ctx, statusURL); err == nil {
 				concurrency := cmp.Or(r.Concurrency, max(len(status.Nodes)/defaultConcurrencyDivisor, 1))
 				if !hasRestarted {
 					concurrency = 1 // A binary or a config that cannot start then stops only one node.
@@ -62,7 +63,7 @@ func (r *Restarter) RestartNodes(ctx context.Context, nodes []client.NodeStatus)
 		case ended.refusal != nil:
 			pending = slices.Insert(pending, 0, ended)
 		default:
-			hasRestarted = true
+			hasRestarted, statusURL = true, cmp.Or(statusURL, ended.node.URL)
 		}
 	}
 }

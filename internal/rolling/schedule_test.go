@@ -30,10 +30,13 @@ type fakeCluster struct {
 	restartCounts map[string]int
 	readyTimes    map[string]time.Time
 	maxDownCount  int
+	// statusCounts is keyed by URL; the empty one is any node. The node failingStatusURL answers none.
+	statusCounts     map[string]int
+	failingStatusURL string
 }
 
 func newFakeCluster(t *testing.T) *fakeCluster {
-	c := &fakeCluster{t: t, restartCounts: map[string]int{}, readyTimes: map[string]time.Time{}}
+	c := &fakeCluster{t: t, restartCounts: map[string]int{}, statusCounts: map[string]int{}, readyTimes: map[string]time.Time{}}
 	for index := range 300 {
 		id := fmt.Sprintf("n%d", index+1)
 		c.status.Nodes = append(c.status.Nodes, client.NodeStatus{ID: id, URL: id})
@@ -56,7 +59,16 @@ func (c *fakeCluster) restartAll() error {
 
 func (c *fakeCluster) isDown(id string) bool { return time.Now().Before(c.readyTimes[id]) }
 
-func (c *fakeCluster) GetStatus(context.Context) (*client.Status, error) { return &c.status, nil }
+func (c *fakeCluster) GetStatus(ctx context.Context) (*client.Status, error) {
+	return c.GetStatusFromNode(ctx, "")
+}
+
+func (c *fakeCluster) GetStatusFromNode(_ context.Context, id string) (*client.Status, error) {
+	if c.statusCounts[id]++; id != "" && id == c.failingStatusURL {
+		return nil, &client.Error{Code: client.CodeUnavailable}
+	}
+	return &c.status, nil
+}
 
 func (c *fakeCluster) CheckRestart(_ context.Context, id string) error { return c.refusals[id] }
 
@@ -101,6 +113,17 @@ func TestNodesThatShareNoGroupRestartConcurrently(t *testing.T) {
 		}
 		require.Equal(t, 300/defaultConcurrencyDivisor, c.maxDownCount)
 		require.Less(t, time.Since(start), 15*restartDuration)
+	})
+}
+
+func TestStatusComesFromOneRestartedNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFakeCluster(t)
+		c.failingStatusURL = "n4" // The first node to restart.
+		require.NoError(t, c.restartAll())
+		require.Len(t, c.statusCounts, 3)
+		require.Equal(t, 2, c.statusCounts[""])
+		require.Equal(t, 1, c.statusCounts["n4"])
 	})
 }
 
