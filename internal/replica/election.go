@@ -4,6 +4,7 @@ package replica
 // unrepeatable. Only a leader's RawNode is ticked; this file times elections.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	suspicionTicks      = 4
 	// unfitDelayTicks postpones the campaign of a replica that should lead only if no other can.
 	unfitDelayTicks = 10
+	// stalePreVoteDelayTicks ends that delay after the pre-vote of a shorter log: the others have then failed to win.
+	stalePreVoteDelayTicks = 3
 	// campaignRetryTicks is the least interval between campaigns; it grows to maxCampaignRetryTicks.
 	campaignRetryTicks    = 2
 	maxCampaignRetryTicks = 10
@@ -41,6 +44,8 @@ type election struct {
 	// retryTicks counts down to the next permitted campaign.
 	retryTicks    int
 	campaignCount int
+	// unfitDeadlineTick ends unfitDelayTicks early. It is 0 until a pre-vote has a shorter log than this replica.
+	unfitDeadlineTick int
 	// generation changes with each event that cancels a scheduled campaign.
 	generation uint64
 	// lastLeader is left out when campaigns are staggered.
@@ -50,7 +55,7 @@ type election struct {
 // recordContact notes a message from a leader, which counts only if its term is current.
 func (e *election) recordContact(isCurrent bool) {
 	if isCurrent {
-		e.silentTicks, e.retryTicks, e.campaignCount = 0, 0, 0
+		e.silentTicks, e.retryTicks, e.campaignCount, e.unfitDeadlineTick = 0, 0, 0, 0
 		e.generation++
 	}
 }
@@ -60,6 +65,14 @@ func (e *election) recordVoteRequest(isNewTerm bool) {
 	if isNewTerm {
 		e.retryTicks = max(e.retryTicks, campaignRetryTicks+1)
 		e.generation++
+	}
+}
+
+// recordPreVote notes a candidate and the end of its log. Without a spare voter, only the longest log can win.
+func (r *Replica) recordPreVote(m *member, lastTerm, lastIndex uint64) {
+	own := r.config.Log.GetLastPosition()
+	if m.leaderID == 0 && m.election.unfitDeadlineTick == 0 && cmp.Or(cmp.Compare(lastTerm, own.Term), cmp.Compare(lastIndex, own.Index)) < 0 {
+		m.election.unfitDeadlineTick = r.tickCount + stalePreVoteDelayTicks
 	}
 }
 
@@ -89,7 +102,7 @@ func (r *Replica) tickFollower(m *member) {
 	if e.silentTicks >= leaseTicks {
 		r.forgetLeader(m)
 	}
-	if !r.isFitToLead() {
+	if !r.isFitToLead() && (e.unfitDeadlineTick == 0 || r.tickCount < e.unfitDeadlineTick) {
 		leaseTicks += unfitDelayTicks
 	}
 	if e.silentTicks > leaseTicks && e.retryTicks <= 0 {

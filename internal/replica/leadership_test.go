@@ -131,6 +131,22 @@ func TestHandOverWithoutSuccessorFinishes(t *testing.T) {
 	}
 }
 
+func TestUnfitReplicaWithTheLongestLogCampaignsEarly(t *testing.T) {
+	c := startCluster(t, 5)
+	c.RunFor(time.Second)
+	leader, other, unfit := c.machines[0], c.machines[1], c.machines[2]
+	require.Same(t, leader, c.getLeader())
+	unfit.replica.SetLeaderEligible(false)
+	c.dropMessage = func(_, to group.NodeID, envelope *replicapb.Envelope) bool {
+		return to > unfit.id && envelope.Raft.GetType() == int32(raftpb.MsgApp)
+	}
+	c.waitForCommit()
+	c.dropMessage = nil
+	c.isolateMachines(leader, other)
+	require.Less(t, c.waitForCommit(), (leaderLeaseTicks+unfitDelayTicks)*tickPeriod)
+	c.waitUntil("a fit leader", func() bool { return c.getLeader() != nil && c.getLeader().id > unfit.id })
+}
+
 func TestProposalsSurviveFailedTransfer(t *testing.T) {
 	c := startCluster(t, 3)
 	c.RunFor(time.Second)

@@ -142,6 +142,8 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 	case raftpb.MsgHeartbeat:
 		m.lastAckIndex = 0
 		r.recordLeaderContact(m, isCurrent)
+	case raftpb.MsgPreVote:
+		r.recordPreVote(m, message.GetLogTerm(), message.GetIndex())
 	case raftpb.MsgVote:
 		m.election.recordVoteRequest(message.GetTerm() > m.term)
 	case raftpb.MsgTimeoutNow:
