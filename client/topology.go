@@ -122,7 +122,7 @@ func (c *Client) loadTopology() (failure *Error) {
 	candidates, first := c.getRoutableNodes(), int(c.rotation.Add(describeFanout)%math.MaxInt16)
 	replies := make(chan describeReply, min(len(candidates), describeFanout))
 	for index := range cap(replies) {
-		go func() { replies <- c.fetchDescription(ctx, candidates[(first+index)%len(candidates)]) }()
+		go func() { replies <- c.fetchDescription(ctx, candidates[getRotationIndex(first+index, len(candidates))]) }()
 	}
 	var description *wire.ClusterDescription
 	for range cap(replies) {
@@ -276,7 +276,7 @@ func (c *Client) selectCandidate(candidates []*node, avoided *node) *node {
 	first := int(c.rotation.Add(1) % math.MaxInt16)
 	var fallback *node
 	for index := range candidates {
-		candidate := candidates[(first+index)%len(candidates)]
+		candidate := candidates[getRotationIndex(first+index, len(candidates))]
 		if candidate.isDown() {
 			continue
 		}
