@@ -44,7 +44,7 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id), Target: entry.getTarget(), Create: isFounder,
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		DigestLoop: n.digestLoop, ReadTrustedClock: n.guard.ReadTrustedClock,
+		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
 	})}

@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -76,16 +77,17 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
-	pacer      partition.Pacer
-	config     Config
-	directory  directory
-	router     *router
-	gossiper   *gossiper
-	catalogs   *catalogKeeper
-	guard      *clockguard.Guard
-	dispatcher *executor.Dispatcher
-	exports    *export.Service
-	digestLoop loop.Loop
+	pacer       partition.Pacer
+	config      Config
+	directory   directory
+	router      *router
+	gossiper    *gossiper
+	catalogs    *catalogKeeper
+	guard       *clockguard.Guard
+	dispatcher  *executor.Dispatcher
+	exports     *export.Service
+	digestLoop  loop.Loop
+	uploadLimit replica.UploadLimit
 	// newRaftLoop returns the loop of a group, by its name.
 	newRaftLoop func(name string) loop.Loop
 	// topology is the catalog's, or else that of the config.

@@ -282,6 +282,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a position. The resulting MsgSnap starts an upload.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if !s.replica.canStartUpload(s.replica.member.leadership) {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	position := s.replica.dispatched
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term}}, nil
 }

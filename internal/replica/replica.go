@@ -56,6 +56,8 @@ type Config struct {
 	Logger     *slog.Logger
 	// SnapshotChunkBytes is the size of a snapshot message; 0 selects the default.
 	SnapshotChunkBytes int
+	// UploadLimit is shared by the replicas of a node; nil is no limit.
+	UploadLimit *UploadLimit
 
 	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
 	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.

@@ -66,6 +66,9 @@ type upload struct {
 	probeID     uint64
 	silentTicks int
 	hasProgress bool
+	// limit is nil once the upload is inactive. idleTicks counts the ticks since a chunk was acknowledged.
+	limit     *UploadLimit
+	idleTicks int
 }
 
 func (r *Replica) startUpload(m *member, to uint64) {
@@ -82,6 +85,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 	l.lastTransferID++
 	u := &upload{id: l.lastTransferID, term: m.term, raftID: to, readLoop: r.config.SnapshotLoop, probeID: 1, comparison: r.addOwnComparison()}
 	peer.upload, peer.retainedIndex = u, r.applied.Index
+	u.markActive(r.config.UploadLimit)
 	u.comparison.onChange = func() { r.sendHeldChunk(l, u) }
 	u.comparison.onPosition = func() {
 		snapshot := r.applier.openSnapshot()
@@ -103,6 +107,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 func (p *peer) closeUpload() {
 	if u := p.upload; u != nil {
 		u.isClosed = true
+		u.markInactive()
 		u.comparison.releaseOwnership()
 		if u.snapshot != nil {
 			u.readLoop.Post(u.snapshot.Close)
@@ -143,6 +148,9 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 	}
 	if u == nil {
 		return
+	}
+	if u.idleTicks++; u.idleTicks > activeUploadTicks {
+		u.markInactive()
 	}
 	u.isForced = u.isForced || r.tickCount < r.poll.forcedUntilTick
 	switch outcome := r.evaluateComparison(u.comparison, m.leadership.needsSnapshot); {
@@ -189,7 +197,7 @@ func (r *Replica) advanceUpload(u *upload, ack *replicapb.SnapshotAck) {
 	u.silentTicks = 0
 	for len(u.window) > 0 && u.ackedCount < ack.ReceivedCount {
 		u.window[0] = nil
-		u.window, u.hasProgress = u.window[1:], true
+		u.window, u.hasProgress, u.idleTicks = u.window[1:], true, 0
 		u.ackedCount++
 	}
 	if ack.ProbeId == u.probeID {
@@ -240,6 +248,7 @@ func (u *upload) readChunk(maxBytes int) (chunk *replicapb.SnapshotChunk, err er
 func (r *Replica) addChunk(u *upload, chunk *replicapb.SnapshotChunk) {
 	if u.readingCount--; chunk.IsLast {
 		u.heldChunk, u.hasReadAll = chunk, true
+		u.markInactive()
 		r.setOwnReport(u.comparison, statusHashed, chunk.StateDigest)
 		return
 	}
