@@ -62,3 +62,13 @@ rows together, or a larger level 0, are the candidates. Neither was tried.
 At the same point the live heap was 527 MiB: the read cache 229, the untouched ballast 128 and the key filter 86. The collector
 doubles that, and Pebble has 320 MiB more. The filter's next layer is 256 MiB, so a state of 10 million claims will
 probably need more than was measured. A lower `GOGC` for a large heap was not tried.
+
+## At full size, and at ten times
+
+After the changes in [state-memory](state-memory.md) and the comparison off the apply loop, both sizes ran to their checks
+([figures](../docs/storage.md#a-large-partition)). With 3.1 million members, memory stayed between 1,391 and 1,400 MiB from the sixth
+to the tenth million operations. With 31 million it stayed near 1,635 MiB, apart from one sample of 1,781, while the dedup records fell from 33 to 11 million.
+
+The rate is the remaining miss. CPU an operation rose from 245 to 356 µs while the first state was loaded, although its members were
+cached throughout; an earlier profile gave a third to compaction. The second state took about 740 µs from its first claim on, so
+uncached members, not claim rows, presumably set that cost. It was not profiled.
