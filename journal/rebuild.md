@@ -32,7 +32,7 @@ Each change alone, on a copy between two stores in one process, with 740 to 810 
 
 I built the readers first, because both ends had looked equally busy. The writer was the limit.
 
-On an idle machine, alternating with `4da200c` on [a state of 126 MB](../docs/storage.md#rebuild-and-start), the rebuild went from 10.2, 10.9
+On an idle machine, alternating with `4da200c` on a state of 126 MB (700,000 members, at 3,000 operations a second), the rebuild went from 10.2, 10.9
 and 10.4 s to 2.2, 1.7 and 1.6 s at `e1abc25`. The p99 during it went from 16, 21 and 17 ms to 11, 13 and 8 ms.
 
 ## Roofline
