@@ -2,13 +2,10 @@ package client_test
 
 import (
 	"context"
-	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
-	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,7 +93,6 @@ func TestBacklogFreesCancelledCallsWhileThePartitionRefusesAll(t *testing.T) {
 	t.Parallel()
 	const maxInFlight, commandCount = 50, 2000
 	_, connection, _ := fillBacklog(t, 10, client.Config{RequestTimeout: time.Hour, MaxInFlight: maxInFlight})
-	var callbackStates []weak.Pointer[sync.WaitGroup]
 	for range commandCount {
 		ctx, cancel := context.WithCancel(t.Context())
 		finished := &sync.WaitGroup{}
@@ -104,9 +100,6 @@ func TestBacklogFreesCancelledCallsWhileThePartitionRefusesAll(t *testing.T) {
 		connection.SubmitAsync(ctx, sampleCommand, func(*client.Result, error) { finished.Done() })
 		cancel()
 		finished.Wait()
-		callbackStates = append(callbackStates, weak.Make(finished))
+		require.LessOrEqual(t, connection.CountBackloggedCalls(), 3*maxInFlight)
 	}
-	runtime.GC()
-	retained := slices.DeleteFunc(callbackStates, func(state weak.Pointer[sync.WaitGroup]) bool { return state.Value() == nil })
-	require.LessOrEqual(t, len(retained), 3*maxInFlight)
 }

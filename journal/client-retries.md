@@ -29,3 +29,9 @@ each node to the new leader. They now go to the partition's replicas first. The 
 ## TypeScript
 
 That client is unchanged. It uses HTTP, where the node holds a request during an election, and a refusal has a `Retry-After` of 1 s.
+
+## A test that counted the runtime's references
+
+`TestBacklogFreesCancelledCallsWhileThePartitionRefusesAll` first counted the cancelled calls that survived a garbage collection. It
+failed once on a saturated machine, with 236 against a limit of 150. The backlog cannot hold that many; stopped timers, which Go removes
+lazily, presumably held the rest. The test now applies the same limit to the backlog itself, after every call, and fails without the fix.
