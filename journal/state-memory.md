@@ -94,3 +94,16 @@ In the runs at 40,000/s above, the only undisturbed one with small pages had a p
 
 The first fault on a huge page takes 4 to 9 ms on this VM, so a goroutine takes the faults ahead of the allocator. A version
 that switched once the node was busy gained only 1%, 4% and 9%, and took those faults under load. It is a setting instead.
+
+## The dedup scenario
+
+The [first run with five replicas and the standard workload](../docs/benchmarks.md#dedup) sampled `n1` each minute. Its filters reached their
+budget of 160 MiB after 8 minutes. The read cache grew by 4 MiB a minute throughout, to 107 of its 448 MiB. That is a third of the
+115 MiB that the node gained in the second half; the rest was not attributed, and the overload may account for some.
+
+That run collapsed in its second half, and its cause was not separated. Collection began then, the filters were full and being reloaded,
+the state passed 12 million claims, and the machine's load average rose from 40 to 70. I started a simulator run on the other cores in the seventh
+period, but the sixth already had a p99 of 2 s. It needs a repeat on an idle machine, with a profile.
+
+A third run (one node, 4 million members to fill the cache, 98% reversals) was meant to show the level. Other work took its cores, and it was
+stopped after six periods, at 1,420, 1,427, 1,441, 1,531, 1,504 and 1,553 MiB.
