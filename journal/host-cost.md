@@ -65,7 +65,11 @@ majority that restarted together could have agreed on the wrong answer. `83b43ac
 
 ## What remains
 
-At 64 partitions and 8,000/s, p99 is 81 ms against the baseline's 32 ms. Nearly every command has an entry of its own there, and
-output confirmation has added a round of messages to each entry; that cause is a guess. The pacer's slot follows the rate of items,
-and should probably follow that of entries. At 8 partitions, periodic stalls fail trials at 18,000/s although 36,000/s is sustained. All
-replicas of a partition flush at the same entry, and all nodes compact together; [state-memory](state-memory.md#stalls) continues from there.
+This work left two problems. At 64 partitions and 8,000/s, p99 was 81 ms against the baseline's 32 ms (`a32e4e7`). At 8 partitions,
+periodic stalls failed trials at 18,000/s although 36,000/s was sustained. After [entry-cost](entry-cost.md),
+[state-memory](state-memory.md#stalls) and [apply-cost](apply-cost.md), `832aaa0` has 22 to 25 ms against the baseline's 57 to 61 ms, and its
+search reaches 38,860 claims/s. The baseline's own p99 differs between the two comparisons; the second has four times the members and longer trials.
+
+A claim still costs 275 µs, as much as in PostgreSQL with batches and three times the target. No stage dominates: the
+[roofline](../docs/performance.md#roofline-of-a-claim) has the handler at 1.9 times its minimum and storage at 4.2 times. With 64 partitions
+on five nodes the rate is a third of that with 8.

@@ -33,3 +33,13 @@ The batch size, etcd's and Restate's concurrency, and Restate's partition count 
   the first and fifth or sixth trial, which suggests periodic work such as a flush on all replicas at once. The cause was not isolated.
 - 64 partitions gave 5,525 claims/s, against 10,225 once measured at tag `baseline` with 5 s trials and the machine to itself.
   The two were not run alternately, so a regression is possible but not established.
+
+## The second comparison
+
+At `832aaa0` the trials last 5 s instead of 3 s, with the standard 200,000 members and memory that had been written once. The unchanged
+`postgres-batched` rose from 31,162 to 37,781 claims/s; its first rate also differed, and the causes were not separated. Quorate rose from 15,810 to 38,860.
+Against the peer's earlier figure that would have looked like 1.25 times; run alternately, it is 1.03.
+
+The search's second trial offers twice the first rate, which overloads every system. With payouts delivered, PostgreSQL's p99 stayed
+above 60 ms afterwards in two of three searches, although it had been 22 and 28 ms at nearly the same rate before. A search that rises in small steps
+would avoid that; it was not built.
