@@ -108,3 +108,74 @@ attempts as `overloaded`, so the offered rate was probably above it.
 The limits in [docs/guarantees.md](../docs/guarantees.md) apply. This check also left out the speed of refusals under overload, a rollback of a majority
 under load, clock steps and restores on separate machines, the TypeScript client, and the performance figures. Most node faults ran once
 for each seed.
+
+## Independent check at `73d5dfb`
+
+Its product code is that of `95ed96b`. Another model that wrote none of the product made this check. No run gave a wrong answer.
+One run failed `recovery` on starved cores.
+
+| Promise | What had changed since `4da200c` | Exercised by |
+|---|---|---|
+| P1, P2: a receipt survives, and a retry returns it | The state store, the key filter, reused dedup records | Power loss, kills, wipes and rollbacks; every command is sent again |
+| P3, P4: one payout; all or nothing | Effect reservations, refusals on a stalled route | The gateway's log; both halves of claims |
+| P5: strong and session reads | Followers outside the fastest majority get entries late | Reads at every node, under pauses and partitions |
+| P6: proofs and equal roots | States are compared before snapshots and backups; one snapshot at a time | `snapshot`, `wipe`, `restore`, a disk replacement |
+| P7: a refused attempt never runs; a minority refuses | Admission | `not-executed`, `minority` |
+| A deployment or a rolling restart fails no command | Compilation in a child process; the order of restarts | `deploy`; the plain HTTP history |
+
+### Every fault, on one machine
+
+`quorate check --rate R --duration D --seed S`, with five replicas and two restores in each run. The simulator and the tests ran on
+the same cores, at a load average of 30 to 67 on 32. Seed 830802 also had `--dedup-retention 8s`. `check` has no flag for the
+partition count, so those runs used a build with `PartitionCount: 64` in `startCluster`; their restores still had 8.
+
+| Seed | Partitions | Cores | Rate | Duration | Faults | Acknowledged | Refused commands | Strong reads | Session reads | Gateway calls | Result |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 830801 | 8 | 6 | 6,000/s | 180 s | 49 | 662,783 | 384,877 | 48,462 | 31,968 | 586,089 | All 14 checks passed |
+| 830802 | 8 | 3 | 1,500/s | 180 s | 39 | 207,274 | 92,545 | 43,152 | 20,575 | 185,983 | All 14 passed |
+| 830864 | 64 | 8 | 1,500/s | 150 s | 14 | 111,713 | 354,340 | 42,097 | 10,095 | 88,860 | `recovery` failed |
+
+Capacity was not measured. Seed 830801 had 2.7 million `overloaded` attempts, so its rate was probably above it.
+
+In the failed run, `slow-disk` did not see a commit for each of the 4,096 pairs of partitions within 2 minutes. The run ended without
+its final reads, so `atomicity`, `proofs`, `sends`, `restore` and the model were not checked. The cause was overload:
+
+- Between two node faults, at 100 to 120 s, the cluster acknowledged 660 to 940 attempts a second, at a p50 of 290 to 460 ms.
+- Healthy nodes logged stalls of their apply loops, `n2` 603 times.
+- The checker sends its 4,096 probes at once, and repeats each under a new ID. They added about 2,000 attempts a second. Receipts fell to
+  230 to 520 a second, and about 700 attempts a second ended as `outcome_unknown`.
+
+So on starved cores, admission does not keep the latency of 64 partitions below the 1.4 s timeout; its least limits are for each
+partition. On 14 cores, with the same probes and rate and five kinds of fault, `slow-disk` took 2.3 s.
+
+### Plain HTTP
+
+A Python client without retry library or checker code sent claims for 16 pairs of member and provider, 12 of them across partitions, to random
+nodes of `quorate dev`. Under that load: a wiped node, `cluster restart`, a deployment, a backup, three paused nodes, two wiped nodes, and a kill of all.
+
+| Promise | Evidence; all passed |
+|---|---|
+| P1, P2 | 13,214 acknowledged claims were found, and each retry returned the same receipt and result. None was `too_old` before the kill of all nodes. |
+| P3, P4 | Each claim that exists was paid once under one key, and no other. Both halves of each pair equal its count of claims. |
+| P5 | 9,716 strong reads saw every earlier receipt and read, of either half; 9,518 session reads never decreased. |
+| P6 | 413 inclusion paths, by its own RFC 6962 code, with the command ID and code hash in the leaf; 2,065 replica roots |
+| P7 | 16 writes to the two running nodes got 503 within 2 s, and never ran. |
+
+This is the second run. In the first, two writes to the minority failed within 0.5 ms, because the script reused connections from before the
+rolling restart. Its other checks passed, over 12,811 claims.
+
+### Five machines
+
+Seed 830810 [passed](../docs/scale.md#power-loss-and-network-faults), with the nodes' CPUs about 90% busy near its end. It also had 532,671 repeated receipts, 20,150 refused
+commands, 25,878 claims read on both halves, 40,131 session reads, 776 proofs and 4,441 roots. A separate script selected the attempts at minority
+nodes during the two two-way partitions. None of 6,399 writes got a receipt, and none of 2,433 strong reads a result. In the first 2 s, 600 writes got
+`outcome_unknown`, within 1.19 s, and 13 met the client's 300 ms timeout. Later, all were refused within 17 ms.
+
+### Not checked
+
+The limits in [docs/guarantees.md](../docs/guarantees.md) apply. This check also left out:
+
+- concurrent rolling restarts, since all five nodes share every group;
+- the Go client's backlog, which the checker's `DisableRetries` turns off, and the TypeScript client;
+- a state comparison that finds a difference, a state larger than its memory budget, and `audit replay`;
+- the speed of refusals under overload, a rollback of a majority, and the performance figures.
