@@ -134,6 +134,7 @@ partition count, so those runs used a build with `PartitionCount: 64` in `startC
 | 830801 | 8 | 6 | 6,000/s | 180 s | 49 | 662,783 | 384,877 | 48,462 | 31,968 | 586,089 | All 14 checks passed |
 | 830802 | 8 | 3 | 1,500/s | 180 s | 39 | 207,274 | 92,545 | 43,152 | 20,575 | 185,983 | All 14 passed |
 | 830864 | 64 | 8 | 1,500/s | 150 s | 14 | 111,713 | 354,340 | 42,097 | 10,095 | 88,860 | `recovery` failed |
+| 830864 | 64 | 14 | 1,500/s | 150 s | 43 | 343,876 | 181,279 | 89,142 | 41,993 | 292,656 | All 14 passed |
 
 Capacity was not measured. Seed 830801 had 2.7 million `overloaded` attempts, so its rate was probably above it.
 
@@ -145,8 +146,9 @@ its final reads, so `atomicity`, `proofs`, `sends`, `restore` and the model were
 - The checker sends its 4,096 probes at once, and repeats each under a new ID. They added about 2,000 attempts a second. Receipts fell to
   230 to 520 a second, and about 700 attempts a second ended as `outcome_unknown`.
 
-So on starved cores, admission does not keep the latency of 64 partitions below the 1.4 s timeout; its least limits are for each
-partition. On 14 cores, with the same probes and rate and five kinds of fault, `slow-disk` took 2.3 s.
+So on starved cores, admission does not keep the latency of 64 partitions below the 1.4 s timeout, probably because its least limits are for each
+partition. That is not fixed. Two runs on 14 cores tested this diagnosis, and both passed: one of five faults, and the full one in the table.
+`slow-disk` took 2.3 and 3.2 s in them.
 
 ### Plain HTTP
 
