@@ -103,7 +103,10 @@ budget of 160 MiB after 8 minutes. The read cache grew by 4 MiB a minute through
 
 That run collapsed in its second half, and its cause was not separated. Collection began then, the filters were full and being reloaded,
 the state passed 12 million claims, and the machine's load average rose from 40 to 70. I started a simulator run on the other cores in the seventh
-period, but the sixth already had a p99 of 2 s. It needs a repeat on an idle machine, with a profile.
+period, but the sixth already had a p99 of 2 s.
+
+A repeat on 26 cores collected at a p99 of 38 ms, so collection does not collapse a node that has spare CPU. In its eighth period, `n1` used 3.6 cores:
+applying 28%, compaction 16%, filter reloads 8%, and collection 1%. I started it beside the long tests, which spoiled its first three periods.
 
 A third run (one node, 4 million members to fill the cache, 98% reversals) was meant to show the level. Other work took its cores, and it was
 stopped after six periods, at 1,420, 1,427, 1,441, 1,531, 1,504 and 1,553 MiB.
