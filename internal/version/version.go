@@ -13,11 +13,15 @@ import (
 	"strings"
 )
 
-// First is the protocol version of a cluster whose config names none.
-const First = 1
+// The protocol versions. docs/upgrades.md lists what each one changes.
+const (
+	// First is also the version of a cluster whose config names none.
+	First  = 1
+	Second = 2
+)
 
 // supportedText is a string so that the upgrade test can link a build with another range.
-var supportedText = "1-1"
+var supportedText = "1-2"
 
 // Supported is the range of protocol versions that this build implements.
 var Supported = mustParseRange(supportedText)
