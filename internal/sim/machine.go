@@ -69,7 +69,7 @@ type machine struct {
 }
 
 // createCluster draws a topology, and returns once all nodes are ready.
-func (s *simulation) createCluster() {
+func (s *simulation) createCluster(protocolVersion uint32) {
 	topology := drawElement(s, [2]int{3, 3}, [2]int{5, 3}, [2]int{5, 3}, [2]int{5, 5})
 	nodeCount, replicaCount := topology[0], topology[1]
 	gateway := config.Gateway{
@@ -79,7 +79,8 @@ func (s *simulation) createCluster() {
 	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
 	s.cluster = &config.Cluster{
-		ID: "simulated", DisableBalancing: true, DedupRetention: config.Duration(dedupRetention), Gateways: []config.Gateway{gateway},
+		ProtocolVersion: protocolVersion,
+		ID:              "simulated", DisableBalancing: true, DedupRetention: config.Duration(dedupRetention), Gateways: []config.Gateway{gateway},
 		Placement: placement.Table{PartitionCount: drawElement(s, 3, 3, 4), NamedGroups: map[string]group.ID{}},
 	}
 	drawReplicas := func() (replicas []group.NodeID) {

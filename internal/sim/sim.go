@@ -107,10 +107,11 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 			result.Err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	s.createCluster()
+	s.createCluster(getInitialProtocolVersion(seed))
 	s.createEntities()
 	s.startTransfers()
 	s.startClients()
+	s.finalizeUpgrade()
 	s.injectFaults()
 	s.workload.isStopped = true
 	s.runFor(maxMessageDelay + clientTimeout)

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// upgradeSeedInterval selects the seeds whose cluster is created at the oldest protocol version.
+const upgradeSeedInterval = 7
+
+func getInitialProtocolVersion(seed uint64) uint32 {
+	if seed%upgradeSeedInterval == upgradeSeedInterval-1 {
+		return version.Supported.Oldest
+	}
+	return version.Supported.Newest
+}
+
+// finalizeUpgrade raises the protocol version under load, so that the faults meet state and history of both versions.
+func (s *simulation) finalizeUpgrade() {
+	newest := version.Supported.Newest
+	if s.cluster.ProtocolVersion == newest {
+		return
+	}
+	s.runFor(s.drawDuration(2 * time.Second))
+	raise := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: newest}}
+	s.waitForSuccess(&wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: raise}})
+	s.waitUntil("the upgrade of every node", func() bool {
+		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.node.GetProtocolVersion() != newest })
+	})
+}
