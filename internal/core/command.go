@@ -99,12 +99,13 @@ func (m *Machine) resolveQuery(query *wire.Query) (call, Result) {
 	return m.resolveActiveCall(&schema.Resolver{}, command)
 }
 
-func (m *Machine) applyQuery(query *wire.Query) Result {
+func (m *Machine) applyQuery(query *wire.Query) (result Result) {
 	resolved, refusal := m.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	return m.runCall(&resolved, requestIdentity{})
+	m.addChecksumsAfter(func() { result = m.runCall(&resolved, requestIdentity{}) })
+	return result
 }
 
 // runCall runs resolved here if it needs no other partition, and otherwise begins an attempt.
@@ -145,17 +146,21 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 
 // RunQuery runs query on this replica's state and changes nothing. Of the
 // Result's receipt, only the code hash is set. It returns false if the query
-// needs another partition, and so must be proposed. Check Err afterwards.
+// must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
 func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (Result, bool) {
 	resolved, refusal := m.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal, true
 	}
-	if !resolved.isAllLocal {
+	// A command may have computed other rows from a corrupt one.
+	if !resolved.isAllLocal || m.checksums.corruptCount > 0 {
 		return Result{}, false
 	}
-	outcome := m.execute(&resolved, nil, max(unixNanos, m.metadata.LogUnixNanos), seed)
-	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
+	var outcome *corepb.Outcome
+	uncheckedKeys := m.checksums.listUncheckedKeys(func() {
+		outcome = m.execute(&resolved, nil, max(unixNanos, m.metadata.LogUnixNanos), seed)
+	})
+	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ || len(uncheckedKeys) > 0 {
 		return Result{}, false
 	}
 	return m.finishCall(&resolved, requestIdentity{}, outcome, seed, m.workspace.lockedEntity), true

@@ -81,7 +81,7 @@ func (m *Machine) findEarlierResult(identity requestIdentity) (Result, bool) {
 			return refuseBeforeFence(), true
 		}
 		stepReplay.Record()
-		return Result{Record: record, Replayed: true}, true
+		return Result{Record: record, RequestID: [commandIDBytes]byte(id), Replayed: true}, true
 	}
 	if m.isBeforeFence(id) {
 		return refuseBeforeFence(), true

@@ -98,5 +98,5 @@ func (m *Machine) commitRequest(identity requestIdentity, input *leafInput) Resu
 	added := m.addDedupRecord(identity)
 	added.receipt = wire.Receipt{Partition: uint32(m.config.Partition), Epoch: m.GetEpoch(), LogIndex: m.appliedIndex, LeafIndex: leafIndex, CodeHash: input.codeHash}
 	added.Result, added.Rejection, added.Receipt = input.outcome.GetResult(), input.outcome.GetRejection(), &added.receipt
-	return Result{Record: &added.DedupRecord}
+	return Result{Record: &added.DedupRecord, RequestID: [commandIDBytes]byte(identity.id)}
 }

@@ -38,8 +38,10 @@ type Result struct {
 	Code    wire.Code
 	Message string
 	// Record is the answer. Its receipt is complete once Apply has returned.
-	Record   *corepb.DedupRecord
-	Replayed bool
+	Record *corepb.DedupRecord
+	// RequestID is the ID of the command or operation that Record answers. A query has none.
+	RequestID [commandIDBytes]byte
+	Replayed  bool
 	// PendingAttempt is the number under which a later Completion reports the result.
 	PendingAttempt uint64
 	// Conflict means that nothing was executed and that another try may succeed.
@@ -65,8 +67,10 @@ type Applied struct {
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
 type Machine struct {
-	config       Config
+	config Config
+	// store is checksums, except in a worker's Machine.
 	store        kv.Store
+	checksums    checksumStore
 	appliedIndex uint64
 	metadata     *corepb.Metadata
 	// epochs is the lineage, oldest first.
@@ -114,19 +118,21 @@ type entryState struct {
 func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m := &Machine{
 		config:       config,
-		store:        config.Store,
+		checksums:    checksumStore{Store: config.Store},
 		appliedIndex: appliedIndex,
 		metadata:     &corepb.Metadata{Archive: &wire.ArchiveState{}},
 		channels:     map[group.ID]*corepb.Channel{},
 		entry:        entryState{recordsByKey: map[string]*corepb.DedupRecord{}},
 	}
+	m.store = &m.checksums
 	m.readRecord([]byte{metadataKey}, m.metadata)
+	m.checksums.isEnabled = m.metadata.Version >= version.Second
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
 	var positionsErr, treeErr error
 	m.positions, positionsErr = session.Decode(m.store.Get([]byte{positionsKey}))
-	m.tree, treeErr = audit.OpenTree(m.store, m.metadata.TreeSize)
+	m.tree, treeErr = audit.OpenTree(config.Store, m.metadata.TreeSize)
 	m.epochs = readAll[corepb.Epoch](m, epochPrefix)
 	m.outboxes = readAll[wire.OutboxState](m, outboxPrefix)
 	m.loadModules()
@@ -139,6 +145,9 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 func (m *Machine) Err() error {
 	if err := m.store.Err(); err != nil {
 		return err
+	}
+	if m.checksums.corruptCount != m.checksums.digestedCount {
+		return ErrCorruptValue
 	}
 	return m.fault
 }
@@ -184,6 +193,7 @@ func (m *Machine) applyItems(data []byte) {
 		m.recordFault(fmt.Errorf("entry %d: %w", m.appliedIndex, err))
 		return
 	}
+	m.checksums.isEnabled = m.metadata.Version >= version.Second
 	m.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
@@ -260,6 +270,7 @@ func (m *Machine) finishEntry() {
 		m.store.Set([]byte{positionsKey}, m.positions.Encode())
 	}
 	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
+	m.digestCorruptReads()
 	m.advanceOutputDigest()
 	m.metadata.TreeSize = m.tree.GetSize()
 	m.writeRecord([]byte{metadataKey}, m.metadata)

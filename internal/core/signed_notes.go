@@ -35,7 +35,7 @@ func (m *Machine) storeSignedNote(signed *corepb.SignedNote) {
 		m.metadata.MembershipCount++
 	} else {
 		m.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
-		m.scrubState()
+		m.addChecksumsAfter(m.scrubState)
 	}
 }
 

@@ -236,13 +236,17 @@ func (p *Partition) HandleDivergence(index uint64, agreeingNodes []group.NodeID)
 	if p.machine == nil {
 		return
 	}
+	slices.Sort(agreeingNodes)
+	p.rebuildReplica(index, fmt.Sprintf("diverged from nodes %v", agreeingNodes))
+}
+
+func (p *Partition) rebuildReplica(index uint64, cause string) {
 	stepFindDivergence.Record()
 	divergence := &Divergence{Epoch: p.machine.GetEpoch(), LogIndex: index, Count: p.GetDivergence().Count + 1}
 	p.divergence.Store(divergence)
 	p.dropMachine()
-	slices.Sort(agreeingNodes)
-	p.config.Replica.Rebuild(fmt.Sprintf("partition %d diverged from nodes %v at log index %d of epoch %d",
-		p.config.ID, agreeingNodes, divergence.LogIndex, divergence.Epoch))
+	p.config.Replica.Rebuild(fmt.Sprintf("partition %d %s at log index %d of epoch %d",
+		p.config.ID, cause, divergence.LogIndex, divergence.Epoch))
 }
 
 // tickAgreement reports whether there is work for another tick.

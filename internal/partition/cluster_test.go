@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -41,6 +42,7 @@ type testCluster struct {
 	faults           []error
 	keys             *audittest.Keys
 	lastSerial       uint64
+	protocolVersion  uint32
 }
 
 // testGroup stands in for Raft.
@@ -100,8 +102,12 @@ func getDefaultDelays(group.NodeID, group.ID) []time.Duration { return []time.Du
 
 // newTestCluster returns a cluster in which node 1 leads every partition and the module is active.
 func newTestCluster(t *testing.T, seed uint64, partitionCount, nodeCount int) *testCluster {
+	return newTestClusterAtVersion(t, seed, partitionCount, nodeCount, version.Supported.Newest)
+}
+
+func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCount int, protocolVersion uint32) *testCluster {
 	c := &testCluster{Scheduler: simloop.NewScheduler(seed), t: t, getDelays: getDefaultDelays, getReplicaDelays: getDefaultDelays}
-	c.gateway = simgateway.New(c.Scheduler)
+	c.gateway, c.protocolVersion = simgateway.New(c.Scheduler), protocolVersion
 	c.config = &config.Cluster{
 		Placement:      coretest.NewPlacement(partitionCount, []group.ID{0, 1, 2}[:partitionCount]...),
 		DedupRetention: config.Duration(time.Minute),
@@ -146,9 +152,10 @@ func (c *testCluster) startNode(node group.NodeID) {
 			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, Replica: replica,
 			Signer:  c.keys.GetSigner(node),
 			Network: testNetwork{c, node}, Loader: coretest.Loader{}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
-			ReadTrustedClock: func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },
-			GetLeader:        func(id group.ID) group.NodeID { return c.groups[id].status.Leader },
-			OnFault:          func(err error) { c.faults = append(c.faults, err) },
+			ReadTrustedClock:   func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },
+			GetProtocolVersion: func() uint32 { return c.protocolVersion },
+			GetLeader:          func(id group.ID) group.NodeID { return c.groups[id].status.Leader },
+			OnFault:            func(err error) { c.faults = append(c.faults, err) },
 		})
 		require.NoError(c.t, replica.Restore(0))
 		g.replicas = append(g.replicas, replica)

@@ -179,8 +179,9 @@ func (l *leader) proposeEntry() bool {
 	if len(l.internalItems) == 0 && l.admission.isEmpty() {
 		l.lastStampUnixNanos = unixNanos
 	}
+	proposed.data = wire.Marshal(entry)
 	l.proposals = append(l.proposals, proposed)
-	l.config.Replica.Propose(l.term, wire.Marshal(entry))
+	l.config.Replica.Propose(l.term, proposed.data)
 	l.detectLateEntry()
 	return true
 }

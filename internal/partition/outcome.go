@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -32,6 +34,7 @@ var (
 type proposal struct {
 	term        uint64
 	proposeTime time.Duration
+	data        []byte
 	// requests belong to the entry's last items, in order.
 	requests []*request
 }
@@ -95,6 +98,10 @@ func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
 		}
 	}
 	if len(p.proposals) > 0 && p.proposals[0].term == entry.Term && len(entry.Data) > 0 {
+		if !bytes.Equal(entry.Data, p.proposals[0].data) {
+			p.checkRead(fmt.Errorf("entry %d of term %d is not the oldest proposal of that term", entry.Index, entry.Term))
+			return
+		}
 		now := p.loop.GetElapsed()
 		p.limits.recordCommit(now-p.proposals[0].proposeTime, now)
 		requests := p.popProposal().requests

@@ -7,6 +7,7 @@ package partition
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -137,14 +138,26 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 		Loader:    p.config.Loader,
 		Workers:   cmp.Or[core.Workers](p.config.Workers, &p.workers),
 	}, appliedIndex)
-	if err != nil {
+	if err != nil && !errors.Is(err, core.ErrCorruptValue) {
 		return err
 	}
 	p.machine, p.lastEntryTime = machine, p.loop.GetElapsed()
 	p.agreement.own.extend(retainedDigestCount, appliedIndex, machine.GetOutputDigest())
 	machine.PreloadActiveVersions()
 	p.armBusyTick()
-	return machine.Err()
+	return p.dropMachineOnError(machine.Err())
+}
+
+// dropMachineOnError rebuilds the replica after a corrupt value, and returns any other fault of the host.
+func (p *Partition) dropMachineOnError(err error) error {
+	switch {
+	case errors.Is(err, core.ErrCorruptValue):
+		p.rebuildReplica(p.machine.GetStatus().AppliedIndex, "diverged from its checksums")
+		return nil
+	case err != nil:
+		p.dropMachine()
+	}
+	return err
 }
 
 // dropMachine forgets the state, and with it the fate of everything proposed.
@@ -170,9 +183,8 @@ func (p *Partition) checkRead(readErr error) bool {
 		return false
 	}
 	err := cmp.Or(p.machine.Err(), readErr)
-	if err != nil {
-		p.dropMachine()
-		p.config.OnFault(err)
+	if fault := p.dropMachineOnError(err); fault != nil {
+		p.config.OnFault(fault)
 	}
 	return err == nil
 }
@@ -185,8 +197,7 @@ func (p *Partition) Apply(entry group.Entry) error {
 	wasHalted, startTime := p.machine.IsHalted(), p.loop.GetElapsed()
 	applied, err := p.machine.Apply(entry)
 	if err != nil {
-		p.dropMachine()
-		return err
+		return p.dropMachineOnError(err)
 	}
 	p.sessionToken = nil
 	if len(entry.Data) > 0 {

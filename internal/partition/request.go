@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -205,6 +207,10 @@ func (p *Partition) answerResult(r *request, result core.Result) {
 			stored, commandID := record.Receipt, command.GetId()
 			if command == nil {
 				commandID = r.GetEffectOperation().OperationId
+			}
+			if !bytes.Equal(commandID, result.RequestID[:]) {
+				p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
+				return
 			}
 			response.Receipt = &wire.Receipt{
 				CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,

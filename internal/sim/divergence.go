@@ -41,13 +41,6 @@ func (s *simulation) getDivergingPartition() group.ID {
 	return s.cluster.Placement.NamedGroups[member(0).getID()]
 }
 
-// mayReadDivergedReplica reports whether one replica of a partition that has
-// a corrupt one answers r alone. A query over several partitions is logged and confirmed.
-func (s *simulation) mayReadDivergedReplica(r *read) bool {
-	return s.nemesis.divergedMachine != nil && s.cluster.Placement.NamedGroups[r.member.getFamilyID()] == s.getDivergingPartition() &&
-		(!r.isSummary || !s.isCrossPartition(r.member))
-}
-
 // divergeReplica corrupts the rows of one entry on one replica, and waits for its
 // rebuild. Meanwhile a follower may need a snapshot, and one other fault may occur.
 // No process ends, because that could discard the corruption before it is detected.
@@ -81,7 +74,7 @@ func (s *simulation) divergeReplica(m *machine) bool {
 		s.counts[counterDivergedLeader]++
 	}
 	hadDiverged := m.hasDiverged
-	s.nemesis.divergedMachine, m.hasDiverged = m, true
+	m.hasDiverged = true
 	m.faultStores[partition].CorruptNextRows()
 	if s.drawChance(0.5) {
 		drawElement(s, s.pauseNode, s.splitNetwork, s.cutOneDirection, s.cutRandomLinks, s.slowDownDisk, s.stallApplyLoop)(s.drawTarget())
@@ -98,7 +91,6 @@ func (s *simulation) divergeReplica(m *machine) bool {
 	s.runFor(clientTimeout)
 	s.verifyEqualRows(m)
 	s.verifyNoDivergence()
-	s.nemesis.divergedMachine = nil
 	return true
 }
 

@@ -30,8 +30,6 @@ type nemesis struct {
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
 	onReceipt func()
 	rollback  rollback
-	// divergedMachine, if set, has a corrupt replica of getDivergingPartition.
-	divergedMachine *machine
 	// nondeterministicDeployment is repeated before each call of that module.
 	nondeterministicDeployment *wire.Request
 }

@@ -275,9 +275,6 @@ func (s *simulation) sendRead(c *client, done func(*wire.Response)) {
 	s.sendRequest(target, request, func(response *wire.Response) {
 		switch response.Code {
 		case wire.Code_CODE_OK:
-			if s.mayReadDivergedReplica(r) {
-				break
-			}
 			s.decodeResult(handlerName, response, destination)
 			r.endTime = s.GetElapsed()
 			s.workload.reads, c.reads = append(s.workload.reads, r), append(c.reads, r)
