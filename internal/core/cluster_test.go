@@ -28,6 +28,8 @@ type testCluster struct {
 	partitions []*testPartition
 	unixNanos  int64
 	lastSerial uint64
+	// protocolVersion is written into each entry.
+	protocolVersion uint32
 }
 
 type testPartition struct {
@@ -41,7 +43,12 @@ type testPartition struct {
 
 // newTestCluster puts the entities "a/...", "b/..." and so on, on partitions, and deploys version v1.
 func newTestCluster(t require.TestingT, partitions ...group.ID) *testCluster {
+	return newTestClusterAtVersion(t, version.Supported.Newest, partitions...)
+}
+
+func newTestClusterAtVersion(t require.TestingT, protocolVersion uint32, partitions ...group.ID) *testCluster {
 	c := &testCluster{t: t, placement: coretest.NewPlacement(len(partitions), partitions...), unixNanos: startUnixNanos}
+	c.protocolVersion = protocolVersion
 	for index := range partitions {
 		c.partitions = append(c.partitions, &testPartition{store: kvtest.NewStore(), completions: map[uint64]Result{}})
 		c.reopen(group.ID(index))
@@ -108,7 +115,7 @@ func (c *testCluster) applyItems(id group.ID, items ...*corepb.Item) []Result {
 	c.advanceTime(time.Microsecond)
 	partition := c.partitions[id]
 	entry := &corepb.Entry{
-		Version: version.Supported.Newest, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
+		Version: c.protocolVersion, UnixNanos: c.unixNanos, ElapsedNanos: int64(partition.elapsed), DedupRetentionNanos: int64(retention),
 		Seed: binary.BigEndian.AppendUint64(nil, uint64(c.unixNanos)), Items: items,
 	}
 	partition.elapsed = 0

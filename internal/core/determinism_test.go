@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -144,7 +145,7 @@ func sendRandomBatches(t *rapid.T, c *testCluster) (sendBatches []func()) {
 // TestFormatIsPinned fails if the same log gives another root or stored state.
 // After a release, such a change needs a new Version that still replays old entries.
 func TestFormatIsPinned(t *testing.T) {
-	c := newTestCluster(t, 0, 1, 2)
+	c := newTestClusterAtVersion(t, version.First, 0, 1, 2)
 	c.run("put:a/1:family:c/1 add:a/1:a", "a/1")
 	c.run("follow:a/1:family add:b/1:a delete:a/1:a emit:b/1:claim", "a/1", "b/1")
 	c.run("add:a/1:a fail:a/1", "a/1")

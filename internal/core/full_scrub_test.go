@@ -7,11 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 // The digests are those of the last build that proposed these items. Three steps make a pass, and the fourth begins the next.
 func TestStoredFullScrubStepsKeepTheirDigests(t *testing.T) {
-	c := newTestCluster(t, 0)
+	c := newTestClusterAtVersion(t, version.First, 0)
 	partition := c.partitions[0]
 	// The size of the ledger depends on the compressor's version.
 	partition.metadata.Archive.BacklogBytes = 0
