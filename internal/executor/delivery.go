@@ -106,6 +106,9 @@ func (w *window) startCall(d *delivery, reconcileSinceUnixNanos int64) {
 		} else {
 			result = classifySendReply(&reply)
 		}
+		if result.signal != signalSuccess && !result.isAbsent {
+			result.failure = describeFailure(&reply, isLookup)
+		}
 		w.limiter.releasePermit(result.signal, &reply)
 		e.postCompletion(completion{w, d, result})
 	})
@@ -117,6 +120,9 @@ func (w *window) cancelCall(d *delivery, reason string) {
 }
 
 func (w *window) handleVerdict(d *delivery, result verdict) {
+	if result.failure != "" {
+		w.lastError = CallError{UnixNanos: w.executor.now.unixNanos, Text: result.failure}
+	}
 	switch {
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		w.resolveDelivery(d, result.outcome, result.detail)

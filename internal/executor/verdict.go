@@ -26,6 +26,8 @@ type verdict struct {
 	isReplayed  bool
 	retryAfter  time.Duration
 	signal      healthSignal
+	// failure is the Text of a CallError, or empty if the reply was definite.
+	failure string
 }
 
 var (

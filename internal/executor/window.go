@@ -39,6 +39,7 @@ type window struct {
 	consumer consumer
 	// hasBacklog is true while consumer is registered with a backlog.
 	hasBacklog bool
+	lastError  CallError
 
 	// unsent is in sequence order, and this executor has made no call for them.
 	unsent []*delivery

@@ -147,7 +147,7 @@ func (w *worker) readReply(keepBody bool) (executor.Reply, error) {
 		response, err = http.ReadResponse(w.reader, nil) //nolint:bodyclose // An interim response has no body.
 	}
 	if err != nil {
-		return executor.Reply{}, fmt.Errorf("read response: %w", err)
+		return executor.Reply{}, redactReadError(err)
 	}
 	reply := executor.Reply{
 		Status:     response.StatusCode,
@@ -159,11 +159,22 @@ func (w *worker) readReply(keepBody bool) (executor.Reply, error) {
 	} else {
 		_, err = io.Copy(io.Discard, response.Body)
 	}
+	if err != nil {
+		return executor.Reply{}, redactReadError(err)
+	}
 	// Unsolicited bytes would be read as the answer to the next call.
 	if response.Close || w.reader.Buffered() > 0 {
 		w.closeConnection()
 	}
-	return reply, err
+	return reply, nil
+}
+
+// redactReadError replaces an error of the HTTP parser, which quotes the response.
+func redactReadError(err error) error {
+	if networkError := net.Error(nil); errors.As(err, &networkError) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("read response: %w", err)
+	}
+	return errors.New("read response: not valid HTTP/1.1")
 }
 
 func parseRetryAfter(value string) time.Duration {
