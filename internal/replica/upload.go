@@ -264,10 +264,20 @@ func (l *leadership) needsSnapshot(node group.NodeID) bool {
 
 // sendHeldChunk sends the last chunk if the snapshot is confirmed, or if an operator has forced a recovery.
 func (r *Replica) sendHeldChunk(l *leadership, u *upload) {
-	if chunk := u.heldChunk; chunk != nil && (u.isForced || r.evaluateComparison(u.comparison, l.needsSnapshot) == outcomeConfirmed) {
+	chunk := u.heldChunk
+	switch {
+	case chunk == nil:
+		return
+	case u.isForced || r.evaluateComparison(u.comparison, l.needsSnapshot) == outcomeConfirmed:
 		stepConfirmSnapshot.Record()
-		u.comparison.releaseOwnership()
-		u.window, u.heldChunk = append(u.window, chunk), nil
-		r.sendChunk(u, chunk)
+	case r.isConfirmedWithAbsentWitnesses(l, u.comparison):
+		stepConfirmWithAbsentWitness.Record()
+		r.logger.Warn("snapshot is confirmed without the silent replicas",
+			"receiver", getNodeID(u.raftID).String(), "index", u.comparison.position.Index)
+	default:
+		return
 	}
+	u.comparison.releaseOwnership()
+	u.window, u.heldChunk = append(u.window, chunk), nil
+	r.sendChunk(u, chunk)
 }

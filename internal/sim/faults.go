@@ -32,6 +32,7 @@ var faults = []fault{
 	{"wipe", (*simulation).wipeDisk},
 	{"old_disk", (*simulation).rollBackDisk},
 	{"old_disk_with_lagging_peers", (*simulation).rollBackDiskWithLaggingPeers},
+	{"dead_voter_with_lagging_peers", (*simulation).killVoterWhileTwoLag},
 	{"corruption_at_rest", (*simulation).corruptStoppedDisk},
 	{"corruption_at_run_time", (*simulation).corruptRunningDisk},
 	{"divergence", (*simulation).divergeReplica},
