@@ -17,6 +17,15 @@ const (
 	RejectionHandlerError = "handler_error"
 )
 
+// IsRuntimeRejection reports whether code is one of the runtime's, which a handler did not choose.
+func IsRuntimeRejection(code string) bool {
+	switch code {
+	case RejectionPanic, RejectionFuelExhausted, RejectionMemoryExhausted, RejectionHandlerError:
+		return true
+	}
+	return false
+}
+
 // MaxResultBytes bounds a handler's result.
 const MaxResultBytes = limits.MaxResultBytes
 
@@ -34,6 +43,8 @@ type Invocation struct {
 type Outcome struct {
 	Result    []byte
 	Rejection *wire.Rejection
+	// ConsumedFuel is the same on every replica. It is also set beside an error of the Host.
+	ConsumedFuel uint64
 }
 
 // Row is one result of Host.Scan.

@@ -20,8 +20,7 @@ func (in *instance) handleLog(stack []uint64) {
 
 // logRuntimeRejection reports a rejection that the handler did not choose: no client sees that of a callback or a timer.
 func (in *instance) logRuntimeRejection(rejection *wire.Rejection) {
-	switch rejection.Code {
-	case execution.RejectionPanic, execution.RejectionHandlerError, execution.RejectionFuelExhausted, execution.RejectionMemoryExhausted:
+	if execution.IsRuntimeRejection(rejection.Code) {
 		in.writeHandlerLog(rejection.Code + ": " + rejection.Message)
 	}
 }

@@ -64,6 +64,7 @@ func (p *program) Invoke(invocation *execution.Invocation, host execution.Host) 
 	}
 	in := s.instance
 	outcome, err := in.call(in.invokeExport, invocation, host, p.pool.module.fuelLimit)
+	outcome.ConsumedFuel = p.pool.module.fuelLimit - uint64(max(in.fuelReserve+int64(in.fuel.Get()), 0))
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
 	}

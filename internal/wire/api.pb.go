@@ -129,6 +129,7 @@ type Request struct {
 	//	*Request_Deploy
 	//	*Request_FindReceipt
 	//	*Request_TraceEffects
+	//	*Request_ListFailedSends
 	//	*Request_Administration
 	//	*Request_ChangeNode
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
@@ -309,6 +310,15 @@ func (x *Request) GetTraceEffects() *TraceEffectsRequest {
 	return nil
 }
 
+func (x *Request) GetListFailedSends() *ListFailedSendsRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_ListFailedSends); ok {
+			return x.ListFailedSends
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAdministration() *AdministrationRequest {
 	if x != nil {
 		if x, ok := x.Operation.(*Request_Administration); ok {
@@ -382,6 +392,10 @@ type Request_TraceEffects struct {
 	TraceEffects *TraceEffectsRequest `protobuf:"bytes,26,opt,name=trace_effects,json=traceEffects,proto3,oneof"`
 }
 
+type Request_ListFailedSends struct {
+	ListFailedSends *ListFailedSendsRequest `protobuf:"bytes,50,opt,name=list_failed_sends,json=listFailedSends,proto3,oneof"`
+}
+
 type Request_Administration struct {
 	Administration *AdministrationRequest `protobuf:"bytes,40,opt,name=administration,proto3,oneof"`
 }
@@ -413,6 +427,8 @@ func (*Request_Deploy) isRequest_Operation() {}
 func (*Request_FindReceipt) isRequest_Operation() {}
 
 func (*Request_TraceEffects) isRequest_Operation() {}
+
+func (*Request_ListFailedSends) isRequest_Operation() {}
 
 func (*Request_Administration) isRequest_Operation() {}
 
@@ -1001,6 +1017,7 @@ type Response struct {
 	//	*Response_PartitionStatus
 	//	*Response_Effects
 	//	*Response_EffectTrace
+	//	*Response_FailedSends
 	//	*Response_OperatorActions
 	Detail        isResponse_Detail `protobuf_oneof:"detail"`
 	unknownFields protoimpl.UnknownFields
@@ -1166,6 +1183,15 @@ func (x *Response) GetEffectTrace() *EffectTrace {
 	return nil
 }
 
+func (x *Response) GetFailedSends() *FailedSendList {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_FailedSends); ok {
+			return x.FailedSends
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetOperatorActions() *OperatorActionList {
 	if x != nil {
 		if x, ok := x.Detail.(*Response_OperatorActions); ok {
@@ -1199,6 +1225,10 @@ type Response_EffectTrace struct {
 	EffectTrace *EffectTrace `protobuf:"bytes,24,opt,name=effect_trace,json=effectTrace,proto3,oneof"`
 }
 
+type Response_FailedSends struct {
+	FailedSends *FailedSendList `protobuf:"bytes,50,opt,name=failed_sends,json=failedSends,proto3,oneof"`
+}
+
 type Response_OperatorActions struct {
 	OperatorActions *OperatorActionList `protobuf:"bytes,40,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
 }
@@ -1212,6 +1242,8 @@ func (*Response_PartitionStatus) isResponse_Detail() {}
 func (*Response_Effects) isResponse_Detail() {}
 
 func (*Response_EffectTrace) isResponse_Detail() {}
+
+func (*Response_FailedSends) isResponse_Detail() {}
 
 func (*Response_OperatorActions) isResponse_Detail() {}
 
@@ -1807,13 +1839,18 @@ type SendQueueState struct {
 	// Sent commands that have run with their home on this partition, and those that their handler rejected.
 	ExecutedCount uint64 `protobuf:"varint,4,opt,name=executed_count,json=executedCount,proto3" json:"executed_count,omitempty"`
 	RejectedCount uint64 `protobuf:"varint,5,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
-	// No queued send is due earlier.
+	// No send in the shared queue of protocol version 1 is due earlier.
 	NextDueUnixNanos int64  `protobuf:"varint,6,opt,name=next_due_unix_nanos,json=nextDueUnixNanos,proto3" json:"next_due_unix_nanos,omitempty"`
 	QueuedBytes      uint64 `protobuf:"varint,7,opt,name=queued_bytes,json=queuedBytes,proto3" json:"queued_bytes,omitempty"`
-	// Blocked sends that an operator has discarded.
+	// Blocked and failed sends that an operator has discarded.
 	DiscardedCount uint64 `protobuf:"varint,8,opt,name=discarded_count,json=discardedCount,proto3" json:"discarded_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Queued sends whose last run ended in a panic, an error or an exhausted limit.
+	FailedCount uint64 `protobuf:"varint,9,opt,name=failed_count,json=failedCount,proto3" json:"failed_count,omitempty"`
+	// The subqueues that are not empty, least recently served first.
+	Subqueues     []*Subqueue       `protobuf:"bytes,10,rep,name=subqueues,proto3" json:"subqueues,omitempty"`
+	Throttles     []*ModuleThrottle `protobuf:"bytes,11,rep,name=throttles,proto3" json:"throttles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SendQueueState) Reset() {
@@ -1900,6 +1937,27 @@ func (x *SendQueueState) GetDiscardedCount() uint64 {
 		return x.DiscardedCount
 	}
 	return 0
+}
+
+func (x *SendQueueState) GetFailedCount() uint64 {
+	if x != nil {
+		return x.FailedCount
+	}
+	return 0
+}
+
+func (x *SendQueueState) GetSubqueues() []*Subqueue {
+	if x != nil {
+		return x.Subqueues
+	}
+	return nil
+}
+
+func (x *SendQueueState) GetThrottles() []*ModuleThrottle {
+	if x != nil {
+		return x.Throttles
+	}
+	return nil
 }
 
 type RequestBatch struct {
@@ -2328,7 +2386,7 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x1cinternal/wire/topology.proto\"\xf2\a\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\xc4\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -2346,7 +2404,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x0factivate_module\x18\x12 \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x123\n" +
 	"\x06deploy\x18\x13 \x01(\v2\x19.quorate.v1.DeployRequestH\x00R\x06deploy\x12?\n" +
 	"\ffind_receipt\x18\x19 \x01(\v2\x1a.quorate.v1.ReceiptRequestH\x00R\vfindReceipt\x12F\n" +
-	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12K\n" +
+	"\rtrace_effects\x18\x1a \x01(\v2\x1f.quorate.v1.TraceEffectsRequestH\x00R\ftraceEffects\x12P\n" +
+	"\x11list_failed_sends\x182 \x01(\v2\".quorate.v1.ListFailedSendsRequestH\x00R\x0flistFailedSends\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
 	"changeNodeB\v\n" +
@@ -2388,7 +2447,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xde\x05\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\x9f\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2408,7 +2467,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +
 	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffects\x12<\n" +
-	"\feffect_trace\x18\x18 \x01(\v2\x17.quorate.v1.EffectTraceH\x00R\veffectTrace\x12K\n" +
+	"\feffect_trace\x18\x18 \x01(\v2\x17.quorate.v1.EffectTraceH\x00R\veffectTrace\x12?\n" +
+	"\ffailed_sends\x182 \x01(\v2\x1a.quorate.v1.FailedSendListH\x00R\vfailedSends\x12K\n" +
 	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActionsB\b\n" +
 	"\x06detail\"9\n" +
 	"\tRejection\x12\x12\n" +
@@ -2476,7 +2536,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x05sends\x182 \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xc8\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +
 	"\x0eSendQueueState\x12!\n" +
 	"\fqueued_count\x18\x01 \x01(\x04R\vqueuedCount\x12#\n" +
 	"\rblocked_count\x18\x02 \x01(\x04R\fblockedCount\x12%\n" +
@@ -2485,7 +2545,11 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x0erejected_count\x18\x05 \x01(\x04R\rrejectedCount\x12-\n" +
 	"\x13next_due_unix_nanos\x18\x06 \x01(\x03R\x10nextDueUnixNanos\x12!\n" +
 	"\fqueued_bytes\x18\a \x01(\x04R\vqueuedBytes\x12'\n" +
-	"\x0fdiscarded_count\x18\b \x01(\x04R\x0ediscardedCount\"?\n" +
+	"\x0fdiscarded_count\x18\b \x01(\x04R\x0ediscardedCount\x12!\n" +
+	"\ffailed_count\x18\t \x01(\x04R\vfailedCount\x122\n" +
+	"\tsubqueues\x18\n" +
+	" \x03(\v2\x14.quorate.v1.SubqueueR\tsubqueues\x128\n" +
+	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"?\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\xb0\x01\n" +
 	"\rResponseBatch\x122\n" +
@@ -2587,14 +2651,18 @@ var file_internal_wire_api_proto_goTypes = []any{
 	(*ListEffectsRequest)(nil),     // 28: quorate.v1.ListEffectsRequest
 	(*EffectOperation)(nil),        // 29: quorate.v1.EffectOperation
 	(*TraceEffectsRequest)(nil),    // 30: quorate.v1.TraceEffectsRequest
-	(*AdministrationRequest)(nil),  // 31: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 32: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 33: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 34: quorate.v1.EffectTrace
-	(*OperatorActionList)(nil),     // 35: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 36: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 37: quorate.v1.PartitionActivity
-	(*Catalog)(nil),                // 38: quorate.v1.Catalog
+	(*ListFailedSendsRequest)(nil), // 31: quorate.v1.ListFailedSendsRequest
+	(*AdministrationRequest)(nil),  // 32: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 33: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 34: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 35: quorate.v1.EffectTrace
+	(*FailedSendList)(nil),         // 36: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 37: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 38: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 39: quorate.v1.PartitionActivity
+	(*Subqueue)(nil),               // 40: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 41: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 42: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2609,39 +2677,43 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
 	30, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
-	31, // 12: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	32, // 13: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	0,  // 14: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 15: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 16: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 17: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	16, // 18: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	17, // 19: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	33, // 20: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	34, // 21: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	35, // 22: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	15, // 23: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	36, // 24: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	26, // 25: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	37, // 26: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	18, // 27: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	1,  // 28: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 29: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	21, // 30: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	38, // 31: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	27, // 32: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	24, // 33: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	25, // 34: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	25, // 35: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	22, // 36: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	19, // 37: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	23, // 38: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	20, // 39: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	38, // [38:40] is the sub-list for method output_type
-	36, // [36:38] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	31, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
+	32, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	33, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	0,  // 15: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 16: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 17: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 18: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	16, // 19: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	17, // 20: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	34, // 21: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	35, // 22: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	36, // 23: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	37, // 24: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	15, // 25: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	38, // 26: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	26, // 27: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	39, // 28: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	18, // 29: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	40, // 30: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	41, // 31: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 32: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 33: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	21, // 34: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	42, // 35: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	27, // 36: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	24, // 37: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	25, // 38: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	25, // 39: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	22, // 40: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	19, // 41: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	23, // 42: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	20, // 43: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	42, // [42:44] is the sub-list for method output_type
+	40, // [40:42] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2653,6 +2725,7 @@ func file_internal_wire_api_proto_init() {
 	file_internal_wire_effect_proto_init()
 	file_internal_wire_inspection_proto_init()
 	file_internal_wire_module_proto_init()
+	file_internal_wire_send_proto_init()
 	file_internal_wire_topology_proto_init()
 	file_internal_wire_api_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Command)(nil),
@@ -2667,6 +2740,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_Deploy)(nil),
 		(*Request_FindReceipt)(nil),
 		(*Request_TraceEffects)(nil),
+		(*Request_ListFailedSends)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
 	}
@@ -2676,6 +2750,7 @@ func file_internal_wire_api_proto_init() {
 		(*Response_PartitionStatus)(nil),
 		(*Response_Effects)(nil),
 		(*Response_EffectTrace)(nil),
+		(*Response_FailedSends)(nil),
 		(*Response_OperatorActions)(nil),
 	}
 	type x struct{}

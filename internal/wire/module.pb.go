@@ -367,8 +367,10 @@ type Handler struct {
 	Entities []*EntityDeclaration `protobuf:"bytes,5,rep,name=entities,proto3" json:"entities,omitempty"`
 	// Whether only a module's send may run this command.
 	HiddenFromClients bool `protobuf:"varint,6,opt,name=hidden_from_clients,json=hiddenFromClients,proto3" json:"hidden_from_clients,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The target, "module/handler", whose rejections of this module's sends the command receives.
+	RejectedTarget string `protobuf:"bytes,20,opt,name=rejected_target,json=rejectedTarget,proto3" json:"rejected_target,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Handler) Reset() {
@@ -441,6 +443,13 @@ func (x *Handler) GetHiddenFromClients() bool {
 		return x.HiddenFromClients
 	}
 	return false
+}
+
+func (x *Handler) GetRejectedTarget() string {
+	if x != nil {
+		return x.RejectedTarget
+	}
+	return ""
 }
 
 // EntityDeclaration names an entity and the rows that a handler expects to read.
@@ -1148,14 +1157,15 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\x06Target\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12+\n" +
-	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\"\x8d\x02\n" +
+	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\"\xb6\x02\n" +
 	"\aHandler\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.quorate.v1.HandlerKindR\x04kind\x12+\n" +
 	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\x12)\n" +
 	"\x06result\x18\x04 \x03(\v2\x11.quorate.v1.FieldR\x06result\x129\n" +
 	"\bentities\x18\x05 \x03(\v2\x1d.quorate.v1.EntityDeclarationR\bentities\x12.\n" +
-	"\x13hidden_from_clients\x18\x06 \x01(\bR\x11hiddenFromClients\"\x85\x01\n" +
+	"\x13hidden_from_clients\x18\x06 \x01(\bR\x11hiddenFromClients\x12'\n" +
+	"\x0frejected_target\x18\x14 \x01(\tR\x0erejectedTarget\"\x85\x01\n" +
 	"\x11EntityDeclaration\x12\x1f\n" +
 	"\ventity_type\x18\x01 \x01(\tR\n" +
 	"entityType\x12\x1f\n" +

@@ -36,17 +36,23 @@ const (
 	OutcomeStatus_OUTCOME_STATUS_TOO_OLD OutcomeStatus = 4
 	// The handler has sent a command or set a timer on a partition whose send queue is full.
 	OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL OutcomeStatus = 5
+	// A sent command ended in a panic, an error or an exhausted limit, which rejection describes. Nothing is committed.
+	OutcomeStatus_OUTCOME_STATUS_SEND_FAILED OutcomeStatus = 20
+	// The decider did not run a sent command, because its module is throttled there.
+	OutcomeStatus_OUTCOME_STATUS_THROTTLED OutcomeStatus = 21
 )
 
 // Enum value maps for OutcomeStatus.
 var (
 	OutcomeStatus_name = map[int32]string{
-		0: "OUTCOME_STATUS_UNSPECIFIED",
-		1: "OUTCOME_STATUS_COMMITTED",
-		2: "OUTCOME_STATUS_CONFLICT",
-		3: "OUTCOME_STATUS_MISSING_READ",
-		4: "OUTCOME_STATUS_TOO_OLD",
-		5: "OUTCOME_STATUS_SEND_QUEUE_FULL",
+		0:  "OUTCOME_STATUS_UNSPECIFIED",
+		1:  "OUTCOME_STATUS_COMMITTED",
+		2:  "OUTCOME_STATUS_CONFLICT",
+		3:  "OUTCOME_STATUS_MISSING_READ",
+		4:  "OUTCOME_STATUS_TOO_OLD",
+		5:  "OUTCOME_STATUS_SEND_QUEUE_FULL",
+		20: "OUTCOME_STATUS_SEND_FAILED",
+		21: "OUTCOME_STATUS_THROTTLED",
 	}
 	OutcomeStatus_value = map[string]int32{
 		"OUTCOME_STATUS_UNSPECIFIED":     0,
@@ -55,6 +61,8 @@ var (
 		"OUTCOME_STATUS_MISSING_READ":    3,
 		"OUTCOME_STATUS_TOO_OLD":         4,
 		"OUTCOME_STATUS_SEND_QUEUE_FULL": 5,
+		"OUTCOME_STATUS_SEND_FAILED":     20,
+		"OUTCOME_STATUS_THROTTLED":       21,
 	}
 )
 
@@ -967,9 +975,22 @@ type Send struct {
 	Entity      string `protobuf:"bytes,4,opt,name=entity,proto3" json:"entity,omitempty"`
 	TimerRowKey []byte `protobuf:"bytes,5,opt,name=timer_row_key,json=timerRowKey,proto3" json:"timer_row_key,omitempty"`
 	// Whether the last try found no version that can run the command.
-	Blocked       bool `protobuf:"varint,6,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Blocked bool `protobuf:"varint,6,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	// The remaining fields exist from protocol version 2.
+	SenderModule string `protobuf:"bytes,7,opt,name=sender_module,json=senderModule,proto3" json:"sender_module,omitempty"`
+	// Set in a reference, whose command names no module.
+	ReceiverModule string            `protobuf:"bytes,8,opt,name=receiver_module,json=receiverModule,proto3" json:"receiver_module,omitempty"`
+	Failure        *wire.SendFailure `protobuf:"bytes,9,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The send, without ID and payload, that reports a rejection to the sender.
+	RejectionNotice *Send `protobuf:"bytes,10,opt,name=rejection_notice,json=rejectionNotice,proto3" json:"rejection_notice,omitempty"`
+	// If set, this is a reference to the intent under that key, whose callback has yet to commit.
+	IntentKey []byte `protobuf:"bytes,11,opt,name=intent_key,json=intentKey,proto3" json:"intent_key,omitempty"`
+	// What a throttled attempt had discovered. The next try continues from it.
+	ThrottledAttempt *Attempt `protobuf:"bytes,12,opt,name=throttled_attempt,json=throttledAttempt,proto3" json:"throttled_attempt,omitempty"`
+	// The receiver's active version when the current try began.
+	ActiveCodeHash []byte `protobuf:"bytes,13,opt,name=active_code_hash,json=activeCodeHash,proto3" json:"active_code_hash,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Send) Reset() {
@@ -1044,6 +1065,55 @@ func (x *Send) GetBlocked() bool {
 	return false
 }
 
+func (x *Send) GetSenderModule() string {
+	if x != nil {
+		return x.SenderModule
+	}
+	return ""
+}
+
+func (x *Send) GetReceiverModule() string {
+	if x != nil {
+		return x.ReceiverModule
+	}
+	return ""
+}
+
+func (x *Send) GetFailure() *wire.SendFailure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *Send) GetRejectionNotice() *Send {
+	if x != nil {
+		return x.RejectionNotice
+	}
+	return nil
+}
+
+func (x *Send) GetIntentKey() []byte {
+	if x != nil {
+		return x.IntentKey
+	}
+	return nil
+}
+
+func (x *Send) GetThrottledAttempt() *Attempt {
+	if x != nil {
+		return x.ThrottledAttempt
+	}
+	return nil
+}
+
+func (x *Send) GetActiveCodeHash() []byte {
+	if x != nil {
+		return x.ActiveCodeHash
+	}
+	return nil
+}
+
 // Attempt is one try at a command or query over several partitions.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1065,8 +1135,10 @@ type Attempt struct {
 	FirstRun *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
 	// The partitions along the route whose send queue is full.
 	FullPartitions []uint32 `protobuf:"varint,10,rep,packed,name=full_partitions,json=fullPartitions,proto3" json:"full_partitions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol version 2: the Send, without its command, that command came from.
+	Send          *Send `protobuf:"bytes,20,opt,name=send,proto3" json:"send,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1165,6 +1237,13 @@ func (x *Attempt) GetFirstRun() *RunInputs {
 func (x *Attempt) GetFullPartitions() []uint32 {
 	if x != nil {
 		return x.FullPartitions
+	}
+	return nil
+}
+
+func (x *Attempt) GetSend() *Send {
+	if x != nil {
+		return x.Send
 	}
 	return nil
 }
@@ -2472,7 +2551,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\"\xda\x01\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xda\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -2535,14 +2614,23 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
 	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04sendB\x06\n" +
-	"\x04body\"\xe1\x01\n" +
+	"\x04body\"\xb4\x04\n" +
 	"\x04Send\x12$\n" +
 	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.quorate.v1.CommandR\acommand\x12.\n" +
 	"\x13accepting_code_hash\x18\x03 \x01(\fR\x11acceptingCodeHash\x12\x16\n" +
 	"\x06entity\x18\x04 \x01(\tR\x06entity\x12\"\n" +
 	"\rtimer_row_key\x18\x05 \x01(\fR\vtimerRowKey\x12\x18\n" +
-	"\ablocked\x18\x06 \x01(\bR\ablocked\"\x91\x03\n" +
+	"\ablocked\x18\x06 \x01(\bR\ablocked\x12#\n" +
+	"\rsender_module\x18\a \x01(\tR\fsenderModule\x12'\n" +
+	"\x0freceiver_module\x18\b \x01(\tR\x0ereceiverModule\x121\n" +
+	"\afailure\x18\t \x01(\v2\x17.quorate.v1.SendFailureR\afailure\x12@\n" +
+	"\x10rejection_notice\x18\n" +
+	" \x01(\v2\x15.quorate.core.v1.SendR\x0frejectionNotice\x12\x1d\n" +
+	"\n" +
+	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
+	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
+	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\xbc\x03\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -2557,7 +2645,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rrestart_count\x18\b \x01(\rR\frestartCount\x127\n" +
 	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\x12'\n" +
 	"\x0ffull_partitions\x18\n" +
-	" \x03(\rR\x0efullPartitions\">\n" +
+	" \x03(\rR\x0efullPartitions\x12)\n" +
+	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -2669,14 +2758,16 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigests*\xcb\x01\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests*\x89\x02\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
 	"\x17OUTCOME_STATUS_CONFLICT\x10\x02\x12\x1f\n" +
 	"\x1bOUTCOME_STATUS_MISSING_READ\x10\x03\x12\x1a\n" +
 	"\x16OUTCOME_STATUS_TOO_OLD\x10\x04\x12\"\n" +
-	"\x1eOUTCOME_STATUS_SEND_QUEUE_FULL\x10\x05*t\n" +
+	"\x1eOUTCOME_STATUS_SEND_QUEUE_FULL\x10\x05\x12\x1e\n" +
+	"\x1aOUTCOME_STATUS_SEND_FAILED\x10\x14\x12\x1c\n" +
+	"\x18OUTCOME_STATUS_THROTTLED\x10\x15*t\n" +
 	"\x03Hop\x12\x13\n" +
 	"\x0fHOP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fHOP_TO_RELAY\x10\x01\x12\x12\n" +
@@ -2734,11 +2825,12 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*wire.EffectOperation)(nil), // 32: quorate.v1.EffectOperation
 	(*wire.StageModule)(nil),     // 33: quorate.v1.StageModule
 	(*wire.ActivateModule)(nil),  // 34: quorate.v1.ActivateModule
-	(*wire.Rejection)(nil),       // 35: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 36: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 37: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 38: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 39: quorate.v1.Receipt
+	(*wire.SendFailure)(nil),     // 35: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 36: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 37: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 38: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 39: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 40: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -2759,36 +2851,40 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	15, // 15: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
 	10, // 16: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
 	29, // 17: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	29, // 18: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	13, // 19: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	13, // 20: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	12, // 21: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	14, // 22: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 23: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	13, // 24: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	35, // 25: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	14, // 26: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	36, // 27: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	12, // 28: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	10, // 29: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	37, // 30: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	38, // 31: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	39, // 32: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	35, // 33: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	11, // 34: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	7,  // 35: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 36: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 37: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 38: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 39: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	28, // 40: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	26, // 41: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	27, // 42: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	35, // 18: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	10, // 19: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	11, // 20: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	29, // 21: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	13, // 22: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	13, // 23: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	12, // 24: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	10, // 25: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 26: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 27: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	13, // 28: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	36, // 29: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	14, // 30: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	37, // 31: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	12, // 32: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	10, // 33: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	38, // 34: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	39, // 35: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	40, // 36: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	36, // 37: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 38: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 39: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 40: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 41: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 42: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 43: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	28, // 44: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	26, // 45: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	27, // 46: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
