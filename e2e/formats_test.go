@@ -85,6 +85,38 @@ func (f fixtureCluster) replayArchive(expectedRoots []client.Hash) error {
 	return nil
 }
 
+// waitForArchive returns the roots of an idle cluster, once the replay of its archive ends with them.
+func (f fixtureCluster) waitForArchive(connection *client.Client) (roots []client.Hash) {
+	// The leaves of operator actions can follow the last receipt.
+	waitUntil(f.T, func() error {
+		status, err := connection.GetStatus(f.Context())
+		require.NoError(f, err)
+		roots = nil
+		for _, partition := range status.Partitions {
+			roots = append(roots, partition.AuditRoot)
+		}
+		return f.replayArchive(roots)
+	})
+	return roots
+}
+
+// startDevBinary runs the dev command of the binary at binaryPath, and connects to its cluster.
+func startDevBinary(t *testing.T, binaryPath, directory string, flags ...string) (*devCluster, *client.Client) {
+	printLogsOnFailure(t, directory)
+	command := newCommand(t, append([]string{"dev", "--data-dir", directory}, flags...)...)
+	command.Path = binaryPath
+	cluster := &devCluster{directory: directory, clusterFilePath: filepath.Join(directory, "cluster.json")}
+	cluster.backgroundProcess = startInBackground(t, command)
+	cluster.waitForOutput(t, "Press Ctrl-C")
+	var err error
+	cluster.ClusterFile, err = client.LoadClusterFile(cluster.clusterFilePath)
+	require.NoError(t, err)
+	connection, err := client.New(cluster.GetConfig())
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	return cluster, connection
+}
+
 func reserveAddress(t *testing.T) string { return fmt.Sprintf("127.0.0.1:%d", reserveBasePort(t)) }
 
 func writeFormatFixture(t *testing.T, path string) {
@@ -114,14 +146,7 @@ func writeFormatFixture(t *testing.T, path string) {
 	require.Zero(t, process.stopWithSignal(syscall.SIGTERM))
 	process, connection = f.startNode(address, map[string]any{})
 	submit("r00/A", "transfer", `"transfer_id": "in the archive", `+payments)
-	// The leaves of operator actions can follow the last receipt.
-	var roots []client.Hash
-	waitUntil(t, func() error {
-		status, err := connection.GetStatus(t.Context())
-		require.NoError(t, err)
-		roots = []client.Hash{status.Partitions[0].AuditRoot, status.Partitions[1].AuditRoot}
-		return f.replayArchive(roots)
-	})
+	roots := f.waitForArchive(connection)
 	process.stopWithSignal(syscall.SIGKILL)
 	require.NoError(t, errors.Join(os.Remove(f.getPath("offset")), os.RemoveAll(f.getPath("n1.json.clock")),
 		config.WriteJSONFile(f.getPath("receipts.json"), receipts), config.WriteJSONFile(f.getPath("roots.json"), roots)))

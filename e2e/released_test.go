@@ -1,0 +1,117 @@
+//go:build long
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/workload"
+)
+
+// releasedCommit implements only protocol version 1.
+const releasedCommit = "10794c2"
+
+// buildReleasedCommit requires a clone with full history.
+func buildReleasedCommit(t *testing.T) string {
+	directory := t.TempDir()
+	for _, arguments := range [][]string{
+		{"git", "-C", "..", "archive", "--output", filepath.Join(directory, "source.tar"), releasedCommit},
+		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
+		{"go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "-o", "released", "./cmd/quorate"},
+	} {
+		output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
+		require.NoError(t, err, "%v: %s", arguments, output)
+	}
+	return filepath.Join(directory, "released")
+}
+
+// installBinary replaces installedPath by a rename, as docs/upgrades.md describes.
+func installBinary(t *testing.T, sourcePath, installedPath string) {
+	content, err := os.ReadFile(sourcePath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(installedPath+".new", content, 0o700))
+	require.NoError(t, os.Rename(installedPath+".new", installedPath))
+}
+
+// The released binary writes the configs, builds the claims module and runs the gateway stub.
+func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
+	const operationsPerPhase = 1000
+	released, installedPath, directory := buildReleasedCommit(t), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
+	installBinary(t, released, installedPath)
+	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)))
+
+	run := setUpWorkload(t, connection, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.1})
+	var isFinished atomic.Bool
+	var completionCount, failureCount atomic.Int64
+	loadContext, cancelLoad := context.WithTimeout(t.Context(), 5*waitTimeout)
+	defer cancelLoad()
+	loadErr := make(chan error, 1)
+	go func() {
+		loadErr <- run.SendClosedLoop(loadContext, 8, func(int) bool { return !isFinished.Load() }, func(completion workload.Completion) {
+			completionCount.Add(1)
+			if completion.Err != nil {
+				failureCount.Add(1)
+			}
+		})
+	}()
+	// runPhase requires the newest protocol version of each node's build, and then waits for more load.
+	runPhase := func(expectedVersions ...uint32) {
+		t.Helper()
+		for index, node := range cluster.Nodes {
+			process, err := connection.GetProcess(t.Context(), node.URL)
+			require.NoError(t, err)
+			require.Equal(t, expectedVersions[index], process.NewestProtocolVersion, node.ID)
+		}
+		expectedCount := completionCount.Load() + operationsPerPhase
+		waitUntil(t, func() error {
+			if count := completionCount.Load(); count < expectedCount {
+				return fmt.Errorf("%d operations are complete, expected %d", count, expectedCount)
+			}
+			return nil
+		})
+	}
+	restartNodes := func(binaryPath string, names ...string) {
+		installBinary(t, binaryPath, installedPath)
+		for _, name := range names {
+			cluster.runClientCommand(t, 0, "cluster", "restart", "--node", name)
+		}
+	}
+
+	runPhase(1, 1, 1, 1, 1)
+	restartNodes(executable, "n1", "n2")
+	runPhase(2, 2, 1, 1, 1)
+	restartNodes(executable, "n3", "n4")
+	runPhase(2, 2, 2, 2, 1)
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, "stays at protocol version 1")
+	restartNodes(executable, "n5")
+	runPhase(2, 2, 2, 2, 2)
+	restartNodes(released, "n1")
+	runPhase(1, 2, 2, 2, 2)
+	installBinary(t, executable, installedPath)
+	cluster.runClientCommand(t, 0, "cluster", "restart")
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, "from 1 to 2")
+	runPhase(2, 2, 2, 2, 2)
+	cluster.runClientCommand(t, 0, "module", "deploy", "../examples/claims")
+	runPhase(2, 2, 2, 2, 2)
+
+	isFinished.Store(true)
+	require.NoError(t, <-loadErr)
+	require.Zero(t, failureCount.Load())
+	report, err := run.Verify(loadContext, workload.VerifyOptions{CallLogPath: cluster.Gateway.CallLog})
+	require.NoError(t, err)
+	t.Logf("%+v", report)
+	require.Positive(t, report.AppliedPayoutCount)
+	require.Positive(t, report.CrossPartitionClaimCount)
+	require.Equal(t, localcluster.DefaultPartitionCount*len(cluster.Nodes), report.ReplicaCount)
+	fixtureCluster{t, directory}.waitForArchive(connection)
+}
