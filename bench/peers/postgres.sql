@@ -1,6 +1,7 @@
 -- The claims module for PostgreSQL. A command is one function call.
 -- This file is a Go template: .Fees is the fee schedule as JSON, and .HasLedgerRow selects the ledger's form.
 -- The append-only form takes no lock on a provider, and so cannot net an overpayment against the next payout.
+-- Like rules.go, it omits the validation of IDs and dates, and the case folding of claim IDs.
 
 CREATE TYPE answer AS (
   sequence int, rejection text,
@@ -62,6 +63,9 @@ DECLARE
   result answer;
   account text;
   year_index int;
+  fee bigint;
+  allowed_total bigint := 0;
+  billed_total bigint := 0;
   remaining bigint;
   recovered bigint := 0;
   is_posted boolean;
@@ -77,17 +81,24 @@ BEGIN
 
   result := (member.sequence + 1, '', 0, 0, 0, 0, 0)::answer;
   SELECT bank_account INTO account FROM providers WHERE provider_id = the_provider_id;
-  IF NOT FOUND THEN
+  FOR line IN 1 .. cardinality(codes) LOOP
+    fee := ('{{.Fees}}'::jsonb -> codes[line])::bigint;
+    IF fee IS NULL THEN
+      fee := ('{{.Fees}}'::jsonb -> regexp_replace(codes[line], '(-[^-][^-])+$', ''))::bigint;
+      EXIT WHEN fee IS NULL;
+    END IF;
+    allowed_total := allowed_total + least(billed[line], fee);
+    billed_total := billed_total + billed[line];
+  END LOOP;
+  IF fee IS NULL THEN
+    result.rejection := 'unknown_procedure';
+  ELSIF account IS NULL THEN
     result.rejection := 'unknown_provider';
   ELSIF service_date NOT BETWEEN member.coverage_start AND member.coverage_end THEN
     result.rejection := 'not_covered';
   ELSE
-    FOR line IN 1 .. cardinality(codes) LOOP
-      -- least() ignores the null of an unlisted code.
-      result.allowed := result.allowed + least(billed[line], ('{{.Fees}}'::jsonb -> codes[line])::bigint);
-      result.contractual := result.contractual + billed[line];
-    END LOOP;
-    result.contractual := result.contractual - result.allowed;
+    result.allowed := allowed_total;
+    result.contractual := billed_total - allowed_total;
     year_index := date_part('year', service_date) - date_part('year', member.coverage_start) + 1;
     remaining := greatest(0, member.out_of_pocket_max - member.out_of_pocket[year_index]);
     result.deductible := least(result.allowed, greatest(0, member.deductible - member.deductible_met[year_index]));

@@ -2,11 +2,13 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/workload/model"
 )
 
-// The rules of the claims module for the peers that run them in Go.
+// The rules of the claims module for the peers that run them in Go. They omit the validation of
+// IDs and dates, and the case folding of claim IDs, which the workload never needs; that favors the peers.
 
 type member struct {
 	Plan         model.Enrollment
@@ -36,7 +38,7 @@ func (m *member) checkEligibility(serviceDate string) response {
 func (m *member) executeCommand(fees model.FeeSchedule, r *request, claim *storedClaim) (result response, updated *storedClaim, entry model.Ledger) {
 	m.Sequence++
 	result.Sequence = m.Sequence
-	if result.Rejection = m.findRejection(r, claim); result.Rejection != "" {
+	if result.Rejection = m.findRejection(fees, r, claim); result.Rejection != "" {
 		return result, nil, entry
 	}
 	if claim == nil {
@@ -54,9 +56,15 @@ func (m *member) executeCommand(fees model.FeeSchedule, r *request, claim *store
 	return result, claim, entry
 }
 
-func (m *member) findRejection(r *request, claim *storedClaim) model.Rejection {
+func (m *member) findRejection(fees model.FeeSchedule, r *request, claim *storedClaim) model.Rejection {
 	isReversal := r.Handler == "reverse_claim"
+	isUnlisted := func(line model.Line) bool {
+		_, isListed := fees.GetFee(line.ProcedureCode)
+		return !isListed
+	}
 	switch {
+	case slices.ContainsFunc(r.Lines, isUnlisted):
+		return model.UnknownProcedure
 	case isReversal && (claim == nil || claim.ProviderID != r.ProviderID):
 		return model.UnknownClaim
 	case isReversal && claim.IsReversed:
@@ -71,10 +79,8 @@ func (m *member) findRejection(r *request, claim *storedClaim) model.Rejection {
 
 func (m *member) adjudicateClaim(fees model.FeeSchedule, r *request) (amounts model.Amounts) {
 	for _, line := range r.Lines {
-		allowedCents := line.BilledCents
-		if feeCents, isListed := fees[line.ProcedureCode]; isListed {
-			allowedCents = min(allowedCents, feeCents)
-		}
+		feeCents, _ := fees.GetFee(line.ProcedureCode)
+		allowedCents := min(line.BilledCents, feeCents)
 		amounts.AllowedCents += allowedCents
 		amounts.ContractualCents += line.BilledCents - allowedCents
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/examples/claims/payout"
 	"github.com/nivara-health/quorate/sdk"
 )
@@ -23,10 +24,11 @@ type SubmitClaimRequest struct {
 
 // SubmitClaim adjudicates a claim, charges the member's share and pays the provider.
 func SubmitClaim(ctx *sdk.Context, request SubmitClaimRequest) (result adjudication.Result, err error) {
-	if err := validateClaimID(request.ClaimID); err != nil {
+	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
+	if err := validateNewClaim(reference); err != nil {
 		return result, err
 	}
-	year, err := eligibility.ParseYear("service_date", request.ServiceDate)
+	year, err := eligibility.ParseServiceYear(request.ServiceDate, ctx.Now())
 	if err != nil {
 		return result, err
 	}
@@ -34,19 +36,19 @@ func SubmitClaim(ctx *sdk.Context, request SubmitClaimRequest) (result adjudicat
 	if err != nil {
 		return result, err
 	}
-	member, found := eligibility.Members.Get(ctx, request.MemberID)
-	if !found {
-		return result, eligibility.ErrUnknownMember
+	member, err := eligibility.LoadMember(ctx, request.MemberID)
+	if err != nil {
+		return result, err
 	}
-	provider, found := payout.Providers.Get(ctx, request.ProviderID)
-	if !found {
-		return result, payout.ErrUnknownProvider
+	provider, err := payout.LoadProvider(ctx, request.ProviderID)
+	if err != nil {
+		return result, err
 	}
 	if !member.IsCovered(request.ServiceDate) {
 		return result, sdk.Reject("not_covered", "service_date is outside the member's coverage")
 	}
-	if _, found := adjudication.Claims.Get(ctx, request.MemberID, request.ClaimID); found {
-		return result, sdk.Reject("duplicate_claim", "the member has or had a claim with this claim_id")
+	if !adjudication.ReserveClaimID(ctx, request.MemberID, &member, request.ClaimID) {
+		return result, sdk.Reject("duplicate_claim", "the member has or had a claim with this claim_id, in some letter case")
 	}
 
 	amounts.ShareCost(member.GetRemainingBenefits(year))
@@ -54,7 +56,6 @@ func SubmitClaim(ctx *sdk.Context, request SubmitClaimRequest) (result adjudicat
 	eligibility.Members.Put(ctx, request.MemberID, member)
 	adjudication.Claims.Put(ctx, request.MemberID, request.ClaimID,
 		adjudication.Claim{Amounts: amounts, ProviderID: request.ProviderID, Year: year})
-	reference := payout.ClaimReference{ClaimID: request.ClaimID, MemberID: request.MemberID, ProviderID: request.ProviderID}
 	if err := payout.PayClaim(ctx, provider, reference, amounts.GetPlanPaidCents()); err != nil {
 		return result, err // A rejection discards the writes above.
 	}
@@ -68,7 +69,7 @@ func ReverseClaim(ctx *sdk.Context, request payout.ClaimReference) (result adjud
 		return result, err
 	}
 	if claim.ProviderID != request.ProviderID {
-		return result, errUnknownClaim
+		return result, identifier.RejectMissing("provider_id", request.ProviderID, errUnknownClaim)
 	}
 	if claim.IsReversed {
 		return result, sdk.Reject("already_reversed", "the claim is already reversed")
@@ -104,20 +105,33 @@ func GetClaim(ctx *sdk.Context, request GetClaimRequest) (GetClaimResult, error)
 }
 
 func loadClaim(ctx *sdk.Context, memberID, claimID string) (member eligibility.Member, claim adjudication.Claim, err error) {
-	if err := validateClaimID(claimID); err != nil {
+	if err := validateClaimIDLength(claimID); err != nil {
 		return member, claim, err
 	}
-	member, found := eligibility.Members.Get(ctx, memberID)
-	if !found {
-		return member, claim, eligibility.ErrUnknownMember
+	if member, err = eligibility.LoadMember(ctx, memberID); err != nil {
+		return member, claim, identifier.RejectMissing("claim_id", claimID, err)
 	}
-	if claim, found = adjudication.Claims.Get(ctx, memberID, claimID); !found {
-		return member, claim, errUnknownClaim
+	claim, found := adjudication.Claims.Get(ctx, memberID, claimID)
+	if !found {
+		return member, claim, identifier.RejectMissing("claim_id", claimID, errUnknownClaim)
 	}
 	return member, claim, nil
 }
 
-func validateClaimID(claimID string) error {
+func validateNewClaim(claim payout.ClaimReference) error {
+	if err := validateClaimIDLength(claim.ClaimID); err != nil {
+		return err
+	}
+	if err := identifier.Validate("claim_id", claim.ClaimID); err != nil {
+		return err
+	}
+	if err := identifier.Validate("member_id", claim.MemberID); err != nil {
+		return err
+	}
+	return identifier.Validate("provider_id", claim.ProviderID)
+}
+
+func validateClaimIDLength(claimID string) error {
 	if claimID == "" || len(claimID) > maxClaimIDBytes {
 		return sdk.Reject("invalid_claim", "claim_id must have 1 to 200 bytes")
 	}

@@ -56,7 +56,7 @@ func requireRejection[Result, Request any](f *fixture, expectedCode, name string
 	require.Equal(f.t, intents, f.GetPendingIntents())
 }
 
-// newClaim returns a claim with one line per amount, for a code that has no scheduled fee.
+// newClaim returns a claim with one line per amount, for the code with the fee of 10,000,000 cents.
 func newClaim(claimID string, billedCents ...int64) SubmitClaimRequest {
 	claim := SubmitClaimRequest{ClaimID: claimID, MemberID: memberID, ProviderID: providerID, ServiceDate: "2027-06-15"}
 	for _, amount := range billedCents {

@@ -23,6 +23,7 @@ var module = &sdk.Module{
 	EntityTypes: []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
 	Handlers: []sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
+		sdk.Command("update_member", eligibility.UpdateMember, member),
 		sdk.Query("check_eligibility", eligibility.CheckEligibility, member),
 
 		// The provider is the contended entity, so it comes last and is never locked across a network hop.

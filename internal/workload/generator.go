@@ -40,10 +40,12 @@ const (
 	// maxFeeCents keeps the amounts of a claim of 999 lines within the 32 bits of a record.
 	maxFeeCents = 2_000_000
 
-	unlistedProcedureCode = "TEST"
-	unlistedFeeCents      = 10_000
-	coverageStart         = "2026-10-01"
-	serviceDayCount       = 457 // until 2027-12-31, so that claims fall in two calendar years
+	// The fee of testProcedureCode exceeds maxFeeCents, so it is billed as if it were testPriceCents.
+	testProcedureCode = "TEST"
+	testPriceCents    = 10_000
+	// Service dates are in the past, and in two calendar years.
+	coverageStart   = "2024-10-01"
+	serviceDayCount = 457
 )
 
 // Operation is one request of a workload.
@@ -108,7 +110,7 @@ func NewGenerator(parameters Parameters, runID string, placement Placement, fees
 		fees:                 fees,
 		partitionGroups:      partitionGroups,
 		providerDistribution: newZipfDistribution(parameters.ProviderCount, parameters.ProviderSkew),
-		procedures:           []procedure{{unlistedProcedureCode, unlistedFeeCents}},
+		procedures:           []procedure{{testProcedureCode, testPriceCents}},
 	}
 	g.memberDistribution = newZipfDistribution(g.countMembers(0), parameters.MemberSkew)
 	for _, code := range slices.Sorted(maps.Keys(fees)) {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/sdk"
 )
 
@@ -53,33 +54,40 @@ type Adjustment struct {
 	AmountCents int64  `quorate:"2,amount_cents"`
 }
 
-// PriceLines returns the billed and allowed amounts. A line is allowed up to
-// its scheduled fee, or as billed if its code has none.
+// PriceLines returns the billed and allowed amounts. A line is allowed up to the fee of its base code.
+// An invalid line takes precedence over an unknown procedure.
 func PriceLines(lines []Line) (amounts Amounts, err error) {
 	if len(lines) == 0 || len(lines) > MaxLineCount {
 		return amounts, sdk.Reject("invalid_claim", "lines has "+strconv.Itoa(len(lines))+" elements, expected 1 to 999")
 	}
 	for index, line := range lines {
+		feeCents, found := feeCentsByCode[trimModifiers(line.ProcedureCode)]
 		switch {
-		case line.ProcedureCode == "":
-			return amounts, rejectLine(index, "procedure_code is empty")
+		case !identifier.IsValid(line.ProcedureCode):
+			return amounts, rejectLine("invalid_claim", index, "procedure_code must be printable ASCII without spaces")
 		case line.BilledCents < 0:
-			return amounts, rejectLine(index, "billed_cents is negative")
+			return amounts, rejectLine("invalid_claim", index, "billed_cents is negative")
 		case line.BilledCents > math.MaxInt64-amounts.BilledCents:
-			return amounts, rejectLine(index, "billed_cents overflows the claim's total")
-		}
-		allowedCents := line.BilledCents
-		if feeCents, found := feeCentsByCode[line.ProcedureCode]; found {
-			allowedCents = min(allowedCents, feeCents)
+			return amounts, rejectLine("invalid_claim", index, "billed_cents overflows the claim's total")
+		case !found && err == nil:
+			err = rejectLine("unknown_procedure", index, "procedure_code has no fee")
 		}
 		amounts.BilledCents += line.BilledCents
-		amounts.AllowedCents += allowedCents
+		amounts.AllowedCents += min(line.BilledCents, feeCents)
 	}
-	return amounts, nil
+	return amounts, err
 }
 
-func rejectLine(index int, fault string) error {
-	return sdk.Reject("invalid_claim", "lines["+strconv.Itoa(index)+"]."+fault)
+// trimModifiers removes each trailing hyphen that two characters follow. A malformed modifier stays, and has no fee.
+func trimModifiers(code string) string {
+	for end := len(code); end > 3 && code[end-3] == '-' && code[end-2] != '-' && code[end-1] != '-'; end = len(code) {
+		code = code[:end-3]
+	}
+	return code
+}
+
+func rejectLine(code string, index int, fault string) error {
+	return sdk.Reject(code, "lines["+strconv.Itoa(index)+"]."+fault)
 }
 
 // ShareCost sets the member's share: the deductible, then coinsurance on the

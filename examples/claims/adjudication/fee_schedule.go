@@ -4,7 +4,12 @@ import (
 	_ "embed"
 	"strconv"
 	"strings"
+
+	"github.com/nivara-health/quorate/examples/claims/identifier"
 )
+
+// maxFeeCents bounds a claim's payment to 10^12 cents, so that no claim can fill a provider's ledger.
+const maxFeeCents = 1_000_000_000
 
 // feeScheduleCSV has sample fees. It is deployed with the code, so the code hash covers it.
 //
@@ -25,9 +30,10 @@ func parseFeeSchedule(text string) map[string]int64 {
 		}
 		code, feeText, _ := strings.Cut(line, ",")
 		feeCents, err := strconv.ParseInt(feeText, 10, 64)
-		if _, isDuplicate := fees[code]; err != nil || feeCents < 0 || code == "" || strings.ContainsAny(code, `" `) || isDuplicate {
+		isValidCode := identifier.IsValid(code) && !strings.ContainsAny(code, `"-`)
+		if _, isDuplicate := fees[code]; err != nil || feeCents < 0 || feeCents > maxFeeCents || !isValidCode || isDuplicate {
 			panic("fee_schedule.csv line " + strconv.Itoa(index+1) +
-				": expected a unique, unquoted procedure_code and a non-negative integer fee_cents")
+				": expected a unique, unquoted procedure_code without a hyphen, and fee_cents from 0 to 1000000000")
 		}
 		fees[code] = feeCents
 	}

@@ -11,9 +11,9 @@ func TestFeeScheduleAcceptsSpreadsheetExport(t *testing.T) {
 }
 
 func TestFeeScheduleReportsInvalidLine(t *testing.T) {
-	for _, line := range []string{"A,5", "B,-1", "B,1.50", "B", ",1", `"B",1`, "B ,1", "B,1,2"} {
+	for _, line := range []string{"A,5", "B,-1", "B,1.50", "B", ",1", `"B",1`, "B ,1", "B,1,2", "B-25,1", "B,1000000001"} {
 		require.PanicsWithValue(t,
-			"fee_schedule.csv line 2: expected a unique, unquoted procedure_code and a non-negative integer fee_cents",
+			"fee_schedule.csv line 2: expected a unique, unquoted procedure_code without a hyphen, and fee_cents from 0 to 1000000000",
 			func() { parseFeeSchedule("A,100\n" + line) }, line)
 	}
 }

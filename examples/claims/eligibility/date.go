@@ -1,6 +1,10 @@
 package eligibility
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/sdk"
+)
 
 // ParseYear validates a YYYY-MM-DD date and returns its year. Valid dates
 // compare correctly as strings. It avoids time.Parse, which is large and slow in Wasm.
@@ -12,6 +16,20 @@ func ParseYear(fieldName, date string) (int, error) {
 		}
 	}
 	return 0, sdk.Reject("invalid_claim", fieldName+" is not a valid YYYY-MM-DD date")
+}
+
+// ParseServiceYear is ParseYear for the date of a claim, which is at most one day after the UTC date of now.
+// That day covers the time zones ahead of UTC.
+func ParseServiceYear(date string, now time.Time) (int, error) {
+	year, err := ParseYear("service_date", date)
+	if err != nil {
+		return 0, err
+	}
+	lastYear, lastMonth, lastDay := now.Add(24 * time.Hour).Date()
+	if year*10000+parseDigits(date[5:7])*100+parseDigits(date[8:]) > lastYear*10000+int(lastMonth)*100+lastDay {
+		return 0, sdk.Reject("invalid_claim", "service_date is more than one day in the future")
+	}
+	return year, nil
 }
 
 // parseDigits returns -1 if text contains anything but decimal digits.

@@ -1,8 +1,11 @@
 package eligibility
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"github.com/nivara-health/quorate/examples/claims/identifier"
+	"github.com/nivara-health/quorate/sdk"
+)
 
-// EnrollMemberRequest is the request of enroll_member.
+// EnrollMemberRequest is the request of enroll_member and update_member.
 type EnrollMemberRequest struct {
 	MemberID string `quorate:"1,member_id"`
 	Plan
@@ -10,13 +13,31 @@ type EnrollMemberRequest struct {
 
 // EnrollMember creates a member.
 func EnrollMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, error) {
+	if err := identifier.Validate("member_id", request.MemberID); err != nil {
+		return sdk.Empty{}, err
+	}
 	if err := validatePlan(request.Plan); err != nil {
 		return sdk.Empty{}, err
 	}
 	if _, found := Members.Get(ctx, request.MemberID); found {
 		return sdk.Empty{}, sdk.Reject("already_exists", "a member has this member_id")
 	}
-	Members.Put(ctx, request.MemberID, Member{Plan: request.Plan})
+	member := Member{Plan: request.Plan, ClaimIDCases: ClaimIDCases{Generation: ClaimIDCasesGeneration}}
+	Members.Put(ctx, request.MemberID, member)
+	return sdk.Empty{}, nil
+}
+
+// UpdateMember replaces the plan and coverage for later claims, and keeps each year's spending.
+func UpdateMember(ctx *sdk.Context, request EnrollMemberRequest) (sdk.Empty, error) {
+	if err := validatePlan(request.Plan); err != nil {
+		return sdk.Empty{}, err
+	}
+	member, err := LoadMember(ctx, request.MemberID)
+	if err != nil {
+		return sdk.Empty{}, err
+	}
+	member.Plan = request.Plan
+	Members.Put(ctx, request.MemberID, member)
 	return sdk.Empty{}, nil
 }
 
@@ -59,9 +80,9 @@ func CheckEligibility(ctx *sdk.Context, request CheckEligibilityRequest) (CheckE
 	if err != nil {
 		return CheckEligibilityResult{}, err
 	}
-	member, found := Members.Get(ctx, request.MemberID)
-	if !found {
-		return CheckEligibilityResult{}, ErrUnknownMember
+	member, err := LoadMember(ctx, request.MemberID)
+	if err != nil {
+		return CheckEligibilityResult{}, err
 	}
 	spent := member.getAccumulator(year)
 	return CheckEligibilityResult{

@@ -1,7 +1,10 @@
 // Package eligibility owns members: their plan, their coverage and their yearly spending.
 package eligibility
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"github.com/nivara-health/quorate/examples/claims/identifier"
+	"github.com/nivara-health/quorate/sdk"
+)
 
 // The member entity and its rows.
 var (
@@ -9,8 +12,16 @@ var (
 	Members      = sdk.NewRecord[Member](MemberEntity, "member")
 )
 
-// ErrUnknownMember rejects a request for a member who is not enrolled.
-var ErrUnknownMember = sdk.Reject("unknown_member", "no member has this member_id")
+var errUnknownMember = sdk.Reject("unknown_member", "no member has this member_id")
+
+// LoadMember returns the row of an enrolled member.
+func LoadMember(ctx *sdk.Context, memberID string) (Member, error) {
+	member, found := Members.Get(ctx, memberID)
+	if !found {
+		return member, identifier.RejectMissing("member_id", memberID, errUnknownMember)
+	}
+	return member, nil
+}
 
 // Plan is a member's cost sharing and coverage. Both dates are inclusive.
 type Plan struct {
@@ -28,9 +39,21 @@ type Member struct {
 	// Accumulators has one element per year with spending. They are not a table
 	// keyed by year, because reverse_claim has no date from which to declare that row.
 	Accumulators []Accumulator `quorate:"7,accumulators"`
+	ClaimIDCases
 }
 
-// Accumulator is a member's spending in one calendar year. It never exceeds the Plan's limits.
+// ClaimIDCasesGeneration is the Generation of a complete ClaimIDCases. Raise it to have every member's rebuilt,
+// as is needed after a rollback to a version of this module that stores claims without updating them.
+const ClaimIDCasesGeneration = 1
+
+// ClaimIDCases summarizes a member's claim IDs. If one has a letter at index i, bit i%64 is set in the mask of its case.
+type ClaimIDCases struct {
+	Generation int    `quorate:"8,claim_id_cases_generation"`
+	UpperMask  uint64 `quorate:"9,claim_id_upper_mask"`
+	LowerMask  uint64 `quorate:"10,claim_id_lower_mask"`
+}
+
+// Accumulator is a member's spending in one calendar year. It exceeds the Plan's limits only if update_member lowers them.
 type Accumulator struct {
 	sdk.UnknownFields
 	Year               int   `quorate:"1,year"`
@@ -52,8 +75,8 @@ func (p *Plan) IsCovered(serviceDate string) bool {
 func (m *Member) GetRemainingBenefits(year int) RemainingBenefits {
 	spent := m.getAccumulator(year)
 	return RemainingBenefits{
-		DeductibleCents:    m.DeductibleCents - spent.DeductibleMetCents,
-		OutOfPocketCents:   m.OutOfPocketMaxCents - spent.OutOfPocketCents,
+		DeductibleCents:    max(m.DeductibleCents-spent.DeductibleMetCents, 0),
+		OutOfPocketCents:   max(m.OutOfPocketMaxCents-spent.OutOfPocketCents, 0),
 		CoinsurancePercent: m.CoinsurancePercent,
 	}
 }

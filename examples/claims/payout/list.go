@@ -55,9 +55,9 @@ func ListClaims(ctx *sdk.Context, request ListClaimsRequest) (ClaimPage, error) 
 	if len(request.Cursor) > sdk.MaxKeyBytes {
 		return ClaimPage{}, sdk.Reject("invalid_claim", "cursor is not the next_cursor of a page")
 	}
-	provider, found := Providers.Get(ctx, request.ProviderID)
-	if !found {
-		return ClaimPage{}, ErrUnknownProvider
+	provider, err := LoadProvider(ctx, request.ProviderID)
+	if err != nil {
+		return ClaimPage{}, err
 	}
 	page := providerClaims.Scan(ctx, request.ProviderID, sdk.Range{Start: request.Cursor, Limit: request.Limit})
 	claims := make([]ClaimSummary, len(page.Entries))

@@ -99,9 +99,9 @@ type ReissueResult struct {
 // which then blocks further reissues until an operator resolves it. A key made
 // from the command ID, the time or the set of failed payouts would pay twice.
 func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, error) {
-	provider, found := Providers.Get(ctx, request.ProviderID)
-	if !found {
-		return ReissueResult{}, ErrUnknownProvider
+	provider, err := LoadProvider(ctx, request.ProviderID)
+	if err != nil {
+		return ReissueResult{}, err
 	}
 	if provider.PayoutFailedCents == 0 {
 		return ReissueResult{}, nil

@@ -1,7 +1,10 @@
 // Package payout owns providers: their bank account, their ledger and the payouts that settle it.
 package payout
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"github.com/nivara-health/quorate/examples/claims/identifier"
+	"github.com/nivara-health/quorate/sdk"
+)
 
 const maxBankAccountBytes = 256
 
@@ -14,8 +17,16 @@ var (
 	Payouts        = sdk.NewEffect[Payout](ProviderEntity, "payout", "bank")
 )
 
-// ErrUnknownProvider rejects a request for a provider that is not registered.
-var ErrUnknownProvider = sdk.Reject("unknown_provider", "no provider has this provider_id")
+var errUnknownProvider = sdk.Reject("unknown_provider", "no provider has this provider_id")
+
+// LoadProvider returns the row of a registered provider.
+func LoadProvider(ctx *sdk.Context, providerID string) (Provider, error) {
+	provider, found := Providers.Get(ctx, providerID)
+	if !found {
+		return provider, identifier.RejectMissing("provider_id", providerID, errUnknownProvider)
+	}
+	return provider, nil
+}
 
 // Ledger is a provider's totals. No total is negative, and always:
 //
@@ -58,6 +69,9 @@ type AccountRequest struct {
 
 // RegisterProvider creates a provider with an empty ledger.
 func RegisterProvider(ctx *sdk.Context, request AccountRequest) (sdk.Empty, error) {
+	if err := identifier.Validate("provider_id", request.ProviderID); err != nil {
+		return sdk.Empty{}, err
+	}
 	if err := validateBankAccount(request.BankAccount); err != nil {
 		return sdk.Empty{}, err
 	}
@@ -73,9 +87,9 @@ func UpdateProvider(ctx *sdk.Context, request AccountRequest) (sdk.Empty, error)
 	if err := validateBankAccount(request.BankAccount); err != nil {
 		return sdk.Empty{}, err
 	}
-	provider, found := Providers.Get(ctx, request.ProviderID)
-	if !found {
-		return sdk.Empty{}, ErrUnknownProvider
+	provider, err := LoadProvider(ctx, request.ProviderID)
+	if err != nil {
+		return sdk.Empty{}, err
 	}
 	provider.BankAccount = request.BankAccount
 	Providers.Put(ctx, request.ProviderID, provider)
@@ -84,9 +98,9 @@ func UpdateProvider(ctx *sdk.Context, request AccountRequest) (sdk.Empty, error)
 
 // GetLedger returns a provider's totals.
 func GetLedger(ctx *sdk.Context, request ProviderRequest) (Ledger, error) {
-	provider, found := Providers.Get(ctx, request.ProviderID)
-	if !found {
-		return Ledger{}, ErrUnknownProvider
+	provider, err := LoadProvider(ctx, request.ProviderID)
+	if err != nil {
+		return Ledger{}, err
 	}
 	return provider.Ledger, nil
 }

@@ -6,6 +6,8 @@ package model
 import (
 	"math"
 	"math/bits"
+	"regexp"
+	"strings"
 	"time"
 )
 
@@ -14,14 +16,15 @@ type Rejection string
 
 // The rejection codes of the claims module.
 const (
-	InvalidClaim    Rejection = "invalid_claim"
-	UnknownMember   Rejection = "unknown_member"
-	UnknownProvider Rejection = "unknown_provider"
-	NotCovered      Rejection = "not_covered"
-	DuplicateClaim  Rejection = "duplicate_claim"
-	UnknownClaim    Rejection = "unknown_claim"
-	AlreadyReversed Rejection = "already_reversed"
-	AlreadyExists   Rejection = "already_exists"
+	InvalidClaim     Rejection = "invalid_claim"
+	UnknownProcedure Rejection = "unknown_procedure"
+	UnknownMember    Rejection = "unknown_member"
+	UnknownProvider  Rejection = "unknown_provider"
+	NotCovered       Rejection = "not_covered"
+	DuplicateClaim   Rejection = "duplicate_claim"
+	UnknownClaim     Rejection = "unknown_claim"
+	AlreadyReversed  Rejection = "already_reversed"
+	AlreadyExists    Rejection = "already_exists"
 )
 
 // MaxLineCount is the greatest number of lines in a claim.
@@ -30,7 +33,24 @@ const MaxLineCount = 999
 // FeeSchedule gives the fee in cents of each listed procedure code.
 type FeeSchedule map[string]int64
 
-// Enrollment is the request of enroll_member.
+var modifiedCodePattern = regexp.MustCompile(`^([^-]+)(-[^-]{2})+$`)
+
+// GetFee returns the fee of a procedure code, which may have modifiers.
+func (f FeeSchedule) GetFee(code string) (feeCents int64, isListed bool) {
+	if feeCents, isListed = f[code]; isListed {
+		return feeCents, true
+	}
+	if match := modifiedCodePattern.FindStringSubmatch(code); match != nil {
+		feeCents, isListed = f[match[1]]
+	}
+	return feeCents, isListed
+}
+
+func isValidID(id string) bool {
+	return id != "" && !strings.ContainsFunc(id, func(character rune) bool { return character < '!' || character > '~' })
+}
+
+// Enrollment is the request of enroll_member and update_member.
 type Enrollment struct {
 	MemberID            string `json:"member_id"`
 	DeductibleCents     int64  `json:"deductible_cents"`
@@ -82,6 +102,7 @@ type Ledger struct {
 }
 
 type claimState struct {
+	claimID    string
 	providerID string
 	year       string
 	amounts    Amounts
@@ -90,10 +111,17 @@ type claimState struct {
 
 type memberYear struct{ memberID, year string }
 
-type memberClaim struct{ memberID, claimID string }
+type memberClaim struct{ memberID, upperCaseClaimID string }
+
+func newMemberClaim(memberID, claimID string) memberClaim {
+	return memberClaim{memberID, strings.ToUpper(claimID)}
+}
 
 // Model is the state of all members and providers.
 type Model struct {
+	// LogTime is the time at which claims are submitted. New sets the present, which no earlier claim exceeds.
+	LogTime time.Time
+
 	fees    FeeSchedule
 	members map[string]Enrollment
 	totals  map[memberYear]Totals
@@ -104,6 +132,7 @@ type Model struct {
 // New returns a Model without members or providers.
 func New(fees FeeSchedule) *Model {
 	return &Model{
+		LogTime: time.Now(),
 		fees:    fees,
 		members: map[string]Enrollment{},
 		totals:  map[memberYear]Totals{},
@@ -114,6 +143,9 @@ func New(fees FeeSchedule) *Model {
 
 // EnrollMember models enroll_member.
 func (m *Model) EnrollMember(enrollment Enrollment) Rejection {
+	if !isValidID(enrollment.MemberID) {
+		return InvalidClaim
+	}
 	if _, found := m.members[enrollment.MemberID]; found {
 		return AlreadyExists
 	}
@@ -121,8 +153,23 @@ func (m *Model) EnrollMember(enrollment Enrollment) Rejection {
 	return ""
 }
 
+// UpdateMember models update_member.
+func (m *Model) UpdateMember(enrollment Enrollment) Rejection {
+	if !isValidID(enrollment.MemberID) {
+		return InvalidClaim
+	}
+	if _, found := m.members[enrollment.MemberID]; !found {
+		return UnknownMember
+	}
+	m.members[enrollment.MemberID] = enrollment
+	return ""
+}
+
 // RegisterProvider models register_provider.
 func (m *Model) RegisterProvider(providerID string) Rejection {
+	if !isValidID(providerID) {
+		return InvalidClaim
+	}
 	if m.ledgers[providerID] != nil {
 		return AlreadyExists
 	}
@@ -132,20 +179,20 @@ func (m *Model) RegisterProvider(providerID string) Rejection {
 
 // AdjudicateClaim returns the result that submit_claim must give now. It changes nothing.
 func (m *Model) AdjudicateClaim(claim *Claim) (Amounts, Rejection) {
-	amounts, valid := m.priceClaim(claim)
+	amounts, rejection := m.priceClaim(claim)
 	member, enrolled := m.members[claim.MemberID]
-	_, duplicate := m.claims[memberClaim{claim.MemberID, claim.ClaimID}]
+	_, duplicate := m.claims[newMemberClaim(claim.MemberID, claim.ClaimID)]
 	switch {
-	case !valid:
-		return Amounts{}, InvalidClaim
+	case rejection != "":
+		return Amounts{}, rejection
 	case !enrolled:
 		return Amounts{}, UnknownMember
 	case m.ledgers[claim.ProviderID] == nil:
 		return Amounts{}, UnknownProvider
-	case duplicate:
-		return Amounts{}, DuplicateClaim
 	case claim.ServiceDate < member.CoverageStart || claim.ServiceDate > member.CoverageEnd:
 		return Amounts{}, NotCovered
+	case duplicate:
+		return Amounts{}, DuplicateClaim
 	}
 	totals := m.GetTotals(claim.MemberID, claim.ServiceDate)
 	deductible := min(amounts.AllowedCents, max(0, member.DeductibleCents-totals.DeductibleMetCents))
@@ -160,31 +207,32 @@ func (m *Model) AdjudicateClaim(claim *Claim) (Amounts, Rejection) {
 }
 
 // priceClaim validates claim and applies the fee schedule.
-func (m *Model) priceClaim(claim *Claim) (amounts Amounts, valid bool) {
-	_, err := time.Parse(time.DateOnly, claim.ServiceDate)
-	if err != nil || len(claim.Lines) == 0 || len(claim.Lines) > MaxLineCount {
-		return Amounts{}, false
+func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) {
+	serviceDate, err := time.Parse(time.DateOnly, claim.ServiceDate)
+	if err != nil || serviceDate.Sub(m.LogTime) > 24*time.Hour || len(claim.Lines) == 0 || len(claim.Lines) > MaxLineCount ||
+		!isValidID(claim.ClaimID) || !isValidID(claim.MemberID) || !isValidID(claim.ProviderID) {
+		return Amounts{}, InvalidClaim
 	}
 	var billedCents int64
 	for _, line := range claim.Lines {
-		if line.BilledCents < 0 || line.BilledCents > math.MaxInt64-billedCents {
-			return Amounts{}, false
+		if line.BilledCents < 0 || line.BilledCents > math.MaxInt64-billedCents || !isValidID(line.ProcedureCode) {
+			return Amounts{}, InvalidClaim
 		}
 		billedCents += line.BilledCents
-		fee, listed := m.fees[line.ProcedureCode]
-		if !listed {
-			fee = line.BilledCents
+		feeCents, isListed := m.fees.GetFee(line.ProcedureCode)
+		if !isListed {
+			rejection = UnknownProcedure
 		}
-		amounts.AllowedCents += min(fee, line.BilledCents)
+		amounts.AllowedCents += min(feeCents, line.BilledCents)
 	}
 	amounts.ContractualCents = billedCents - amounts.AllowedCents
-	return amounts, true
+	return amounts, rejection
 }
 
 // CommitClaim records an accepted claim with amounts, and returns the amount of its payout; 0 if it emits none.
 func (m *Model) CommitClaim(claim *Claim, amounts Amounts) (payoutCents int64) {
-	state := claimState{providerID: claim.ProviderID, year: getYear(claim.ServiceDate), amounts: amounts}
-	m.claims[memberClaim{claim.MemberID, claim.ClaimID}] = state
+	state := claimState{claimID: claim.ClaimID, providerID: claim.ProviderID, year: getYear(claim.ServiceDate), amounts: amounts}
+	m.claims[newMemberClaim(claim.MemberID, claim.ClaimID)] = state
 	m.addTotals(claim.MemberID, state, 1)
 
 	ledger := m.ledgers[claim.ProviderID]
@@ -199,9 +247,12 @@ func (m *Model) CommitClaim(claim *Claim, amounts Amounts) (payoutCents int64) {
 
 // ReverseClaim models reverse_claim.
 func (m *Model) ReverseClaim(claimID, memberID, providerID string) (Amounts, Rejection) {
-	key := memberClaim{memberID, claimID}
+	if !isValidID(claimID) || !isValidID(memberID) || !isValidID(providerID) {
+		return Amounts{}, InvalidClaim
+	}
+	key := newMemberClaim(memberID, claimID)
 	state, found := m.claims[key]
-	if !found || state.providerID != providerID {
+	if !found || state.claimID != claimID || state.providerID != providerID {
 		return Amounts{}, UnknownClaim
 	}
 	if state.reversed {
@@ -237,7 +288,7 @@ func (m *Model) RecordPayoutResult(providerID string, amountCents int64, applied
 
 // ForgetClaim frees the memory of a claim that no later command names.
 func (m *Model) ForgetClaim(claimID, memberID string) {
-	delete(m.claims, memberClaim{memberID, claimID})
+	delete(m.claims, newMemberClaim(memberID, claimID))
 }
 
 // GetTotals returns a member's totals for the calendar year of date.

@@ -3,6 +3,7 @@ package model_test
 import (
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,7 +11,8 @@ import (
 )
 
 func newModel() *model.Model {
-	m := model.New(model.FeeSchedule{"99213": 9_000})
+	m := model.New(model.FeeSchedule{"99213": 9_000, "TEST": 10_000_000})
+	m.LogTime = time.Date(2027, time.December, 31, 0, 0, 0, 0, time.UTC)
 	m.RegisterProvider("P")
 	m.EnrollMember(model.Enrollment{
 		MemberID: "M", DeductibleCents: 10_000, CoinsurancePercent: 20, OutOfPocketMaxCents: 15_000,
@@ -83,6 +85,10 @@ func TestRejections(t *testing.T) {
 		{model.UnknownProvider, func(claim *model.Claim) { claim.ProviderID = "other" }},
 		{model.NotCovered, func(claim *model.Claim) { claim.ServiceDate = "2028-01-01" }},
 		{model.DuplicateClaim, func(claim *model.Claim) { claim.ClaimID = "used" }},
+		{model.DuplicateClaim, func(claim *model.Claim) { claim.ClaimID = "Used" }},
+		{model.InvalidClaim, func(claim *model.Claim) { claim.ClaimID = "used " }},
+		{model.InvalidClaim, func(claim *model.Claim) { claim.ServiceDate = "2028-01-02" }},
+		{model.UnknownProcedure, func(claim *model.Claim) { claim.Lines[0].ProcedureCode = "99213-2" }},
 	} {
 		claim := newClaim("new", "TEST", 100)
 		testCase.edit(claim)

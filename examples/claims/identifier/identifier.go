@@ -1,0 +1,31 @@
+// Package identifier validates IDs and codes.
+package identifier
+
+import "github.com/nivara-health/quorate/sdk"
+
+// IsValid reports whether text is not empty, and is printable ASCII without spaces.
+func IsValid(text string) bool {
+	for index := range len(text) {
+		if text[index] <= ' ' || text[index] > '~' {
+			return false
+		}
+	}
+	return text != ""
+}
+
+// Validate rejects an invalid ID. It precedes the creation of every member, provider and claim.
+func Validate(fieldName, id string) error {
+	if IsValid(id) {
+		return nil
+	}
+	return sdk.Reject("invalid_claim", fieldName+" must be printable ASCII without spaces")
+}
+
+// RejectMissing returns the rejection for an ID that names no row: missingErr, unless the ID is invalid.
+// A handler that looks up first and validates here still reaches rows that were stored under an invalid ID.
+func RejectMissing(fieldName, id string, missingErr error) error {
+	if err := Validate(fieldName, id); err != nil {
+		return err
+	}
+	return missingErr
+}
