@@ -128,8 +128,8 @@ func (f *archiveFixture) requireProofsFromRebuiltNode() {
 	require.Positive(f.t, f.countStep(node, "partition.read_archive"))
 }
 
-// copyClaimsModule returns the claims example as a Go module of its own, with feeLines added to its schedule.
-func copyClaimsModule(t *testing.T, feeLines string) string {
+// copyClaimsModule returns the claims example as a Go module of its own, with feeCents as the fee of 99213.
+func copyClaimsModule(t *testing.T, feeCents int) string {
 	repository, err := filepath.Abs("..")
 	require.NoError(t, err)
 	directory := t.TempDir()
@@ -140,17 +140,18 @@ func copyClaimsModule(t *testing.T, feeLines string) string {
 	schedulePath := filepath.Join(directory, "examples/claims/adjudication/fee_schedule.csv")
 	schedule, err := os.ReadFile(schedulePath)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(schedulePath, append(schedule, feeLines...), 0o600))
+	schedule = bytes.Replace(schedule, []byte("99213,9200"), fmt.Appendf(nil, "99213,%d", feeCents), 1)
+	require.NoError(t, os.WriteFile(schedulePath, schedule, 0o600))
 	return filepath.Join(directory, "examples/claims")
 }
 
 // requireCandidateChanges expects that a fee changes exactly the claims of receipts.
-func (f *archiveFixture) requireCandidateChanges(feeLine string, receipts []client.Receipt) {
+func (f *archiveFixture) requireCandidateChanges(feeCents int, receipts []client.Receipt) {
 	var expectedIDs, changedIDs []string
 	for _, receipt := range receipts {
 		expectedIDs = append(expectedIDs, receipt.CommandID.String())
 	}
-	for line := range strings.Lines(f.replayArchive(0, "--module", copyClaimsModule(f.t, feeLine)).stdout) {
+	for line := range strings.Lines(f.replayArchive(0, "--module", copyClaimsModule(f.t, feeCents)).stdout) {
 		var change replay.Change
 		require.NoError(f.t, json.Unmarshal([]byte(line), &change))
 		require.Contains(f.t, string(change.Recorded.Result), `"allowed_cents":1900`)
@@ -163,7 +164,7 @@ func (f *archiveFixture) requireCandidateChanges(feeLine string, receipts []clie
 func TestArchiveKeepsProofsAndReplays(t *testing.T) {
 	blobtest.ForEachBackend(t, func(t *testing.T, location blobstore.Config) {
 		f := newArchiveFixture(t, location)
-		f.submitClaims(3, "Z9999")
+		f.submitClaims(3, "99213")
 		f.submitClaims(100, "TEST")
 		f.requireRefusalDuringOutage()
 		f.rotateKey()
@@ -181,7 +182,7 @@ func TestArchiveKeepsProofsAndReplays(t *testing.T) {
 		otherDirectory := t.TempDir()
 		runCommand(t, 0, "cluster", "create", otherDirectory, "--node-url", f.cluster.Nodes[0].URL)
 		require.Contains(t, f.replayArchive(1, "--trust-root", filepath.Join(otherDirectory, "trust-root")).stderr, "verify the last checkpoint")
-		f.requireCandidateChanges("Z9999,500\n", f.receipts[:3])
+		f.requireCandidateChanges(500, f.receipts[:3])
 
 		store := blobtest.Open(t, location)
 		names, err := store.List(t.Context(), "ledger/00001/")
@@ -199,6 +200,6 @@ func TestModuleBuildIsReproducible(t *testing.T) {
 	}
 	expected := build("../examples/claims")
 	require.Contains(t, expected, "code hash")
-	require.Equal(t, expected, build(copyClaimsModule(t, "")))
-	require.NotEqual(t, expected, runCommand(t, 0, "module", "build", copyClaimsModule(t, "Z9999,500\n")).stdout)
+	require.Equal(t, expected, build(copyClaimsModule(t, 9200)))
+	require.NotEqual(t, expected, runCommand(t, 0, "module", "build", copyClaimsModule(t, 500)).stdout)
 }

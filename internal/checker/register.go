@@ -81,8 +81,10 @@ func (l *lane) buildWrite(id client.CommandID) (Attempt, bool) {
 	}
 	bit := uint64(1) << target.writeCount
 	target.writeCount++
-	request := fmt.Appendf(nil, `{"claim_id":"B%d","member_id":%q,"provider_id":%q,"service_date":%q,"lines":[{"procedure_code":"TEST","billed_cents":%d}]}`,
-		bit, target.memberID, target.providerID, serviceDate, 2*bit)
+	// The greatest bit is below the fee of TEST, but its double is not, so the claim has two lines.
+	request := fmt.Appendf(nil, `{"claim_id":"B%d","member_id":%q,"provider_id":%q,"service_date":%q,"lines":[`+
+		`{"procedure_code":"TEST","billed_cents":%[1]d},{"procedure_code":"TEST","billed_cents":%[1]d}]}`,
+		bit, target.memberID, target.providerID, serviceDate)
 	return Attempt{CommandID: id, Handler: handlerSubmitClaim, Request: request, Register: target.number, Bit: bit}, true
 }
 

@@ -98,7 +98,7 @@ func (f *claimsFixture) buildInvocation(name, request string) *execution.Invocat
 	handler := f.module.GetHandler(name)
 	encoded, err := schema.EncodeJSON(handler.Request, []byte(request))
 	require.NoError(f.t, err)
-	return &execution.Invocation{HandlerIndex: handler.Index, Request: encoded}
+	return &execution.Invocation{HandlerIndex: handler.Index, Request: encoded, UnixNanos: 1_850_000_000e9}
 }
 
 func (f *claimsFixture) buildCallback(payload []byte) *execution.Invocation {
@@ -142,6 +142,7 @@ func TestClaimsInSandbox(t *testing.T) {
 		"adjustments": [{"code": "CO-45", "amount_cents": 5600}, {"code": "PR-1", "amount_cents": 5000}, {"code": "PR-2", "amount_cents": 2680}]`
 	require.JSONEq(t, "{"+amounts+"}", fixture.callJSON("submit_claim", formatClaim("C1", 2)))
 	require.Equal(t, "duplicate_claim", fixture.callJSON("submit_claim", formatClaim("C1", 2)))
+	require.Equal(t, "duplicate_claim", fixture.callJSON("submit_claim", formatClaim("c1", 2)))
 	require.Equal(t, "invalid_claim", fixture.callJSON("submit_claim", formatClaim("", 2)))
 	require.Equal(t, "invalid_claim", fixture.callJSON("submit_claim", formatClaim("C2", 0)))
 	require.Equal(t, "invalid_claim", fixture.callJSON("submit_claim", formatClaim("C2", 15000)))
@@ -184,11 +185,13 @@ func TestUnusualRowsInSandbox(t *testing.T) {
 
 	// These accumulators of the year 1 exceed their pool.
 	accumulators := bytes.Repeat([]byte("\x3a\x02\x08\x02"), 50)
-	fixture.rows[memberAddress] = append(fixture.rows[memberAddress], accumulators...)
+	// Fields 8 and 9, the generation and the upper-case mask, follow the accumulators.
+	laterFields := []byte("\x40\x02\x48\x01")
+	fixture.rows[memberAddress] = slices.Concat(bytes.TrimSuffix(fixture.rows[memberAddress], laterFields), accumulators, laterFields)
 	require.Contains(t, fixture.callJSON("submit_claim", formatClaim("C2", 1)), `"deductible_cents":0`)
-	require.True(t, bytes.HasSuffix(fixture.rows[memberAddress], accumulators))
+	require.True(t, bytes.HasSuffix(fixture.rows[memberAddress], slices.Concat(accumulators, laterFields)))
 
-	fixture.rows[memberAddress] = append(fixture.rows[memberAddress], "\x3a\x05"...)
+	fixture.rows[memberAddress] = append(bytes.TrimSuffix(fixture.rows[memberAddress], laterFields), "\x3a\x05"...)
 	require.Equal(t, execution.RejectionHandlerError, fixture.callJSON("submit_claim", formatClaim("C3", 1)))
 }
 

@@ -37,10 +37,10 @@ func TestLargestClaimsFitDefaultLimits(t *testing.T) {
 	module := loadModule(t, sharedLoader, buildClaims)
 	host, in := setUpClaims(t, module), module.newInstance(t)
 	defer in.Close()
-	for _, procedureCode := range []string{"99213", strings.Repeat("9", 1000)} {
+	for procedureCode, expectedCode := range map[string]string{"99213": "", strings.Repeat("9", 1000): "invalid_claim"} {
 		result, err := in.Run(newClaim(t, module, 999, procedureCode), host)
 		require.NoError(t, err)
-		require.Contains(t, []string{"", "invalid_claim"}, result.Outcome.Rejection.GetCode())
+		require.Equal(t, expectedCode, result.Outcome.Rejection.GetCode())
 		require.Less(t, result.ConsumedFuel, int64(sandbox.DefaultFuelLimit/100))
 		require.Less(t, len(in.GetMemory()), int(sandbox.DefaultMemoryLimitPages)<<16/4)
 		require.True(t, in.Reset())

@@ -56,12 +56,12 @@ test("every operation of claims answers as its document says", async () => {
   const api = await loadAPI("claims");
   const provider = { provider_id: "r01/P" };
   const claim = { claim_id: "C1", member_id: "r00/M" };
+  const plan = { member_id: "r00/M", deductible_cents: 100, coinsurance_percent: 20, out_of_pocket_max_cents: 9000 };
   const requests = {
     register_provider: { ...provider, bank_account: "021000021-1234" },
     update_provider: { ...provider, bank_account: "021000021-5678" },
-    enroll_member: {
-      member_id: "r00/M", deductible_cents: 100, coinsurance_percent: 20, out_of_pocket_max_cents: 9000, coverage_start: "2020-01-01", coverage_end: "2099-12-31",
-    },
+    enroll_member: { ...plan, coverage_start: "2020-01-01", coverage_end: "2020-12-31" },
+    update_member: { ...plan, coverage_start: "2020-01-01", coverage_end: "2099-12-31" },
     submit_claim: { ...claim, ...provider, service_date: "2026-03-01", lines: [{ procedure_code: "TEST", billed_cents: 5000 }] },
     check_eligibility: { member_id: "r00/M", service_date: "2026-03-01" },
     get_claim: claim,

@@ -13,6 +13,9 @@ import (
 // MaxLineCount bounds the lines of a claim.
 const MaxLineCount = 999
 
+// maxCodeBytes bounds a procedure code with its modifiers.
+const maxCodeBytes = 64
+
 // Claims holds a member's claims by claim ID. Rows are never deleted, so a claim ID is never accepted twice.
 var Claims = sdk.NewTable[Claim](eligibility.MemberEntity, "claims")
 
@@ -61,6 +64,9 @@ func PriceLines(lines []Line) (amounts Amounts, err error) {
 		return amounts, sdk.Reject("invalid_claim", "lines has "+strconv.Itoa(len(lines))+" elements, expected 1 to 999")
 	}
 	for index, line := range lines {
+		if len(line.ProcedureCode) > maxCodeBytes {
+			return amounts, rejectLine("invalid_claim", index, "procedure_code has more than 64 bytes")
+		}
 		feeCents, found := feeCentsByCode[trimModifiers(line.ProcedureCode)]
 		switch {
 		case !identifier.IsValid(line.ProcedureCode):

@@ -30,6 +30,8 @@ const (
 // MaxLineCount is the greatest number of lines in a claim.
 const MaxLineCount = 999
 
+const maxCodeBytes = 64
+
 // FeeSchedule gives the fee in cents of each listed procedure code.
 type FeeSchedule map[string]int64
 
@@ -215,7 +217,8 @@ func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) 
 	}
 	var billedCents int64
 	for _, line := range claim.Lines {
-		if line.BilledCents < 0 || line.BilledCents > math.MaxInt64-billedCents || !isValidID(line.ProcedureCode) {
+		if line.BilledCents < 0 || line.BilledCents > math.MaxInt64-billedCents ||
+			!isValidID(line.ProcedureCode) || len(line.ProcedureCode) > maxCodeBytes {
 			return Amounts{}, InvalidClaim
 		}
 		billedCents += line.BilledCents
