@@ -55,19 +55,3 @@ type Peer struct {
 	// Zone names the machines that can fail together. All nodes have one, or none has.
 	Zone string `json:"zone,omitempty"`
 }
-
-// Gateway configures the delivery of effects to one external service.
-type Gateway struct {
-	Name string `json:"name"`
-	// URL receives each intent as a POST.
-	URL string `json:"url"`
-	// LookupURL finds an intent by its idempotency_key parameter; empty if the gateway has no look-up.
-	LookupURL string `json:"lookup_url,omitempty"`
-	// KeyRetention is how long the gateway remembers an idempotency key.
-	KeyRetention Duration `json:"key_retention"`
-	// RequestTimeout bounds one call, and sets its Not-After header.
-	RequestTimeout Duration `json:"request_timeout"`
-	// RequestsPerSecond and MaxConcurrency are limits for the whole cluster.
-	RequestsPerSecond int `json:"requests_per_second"`
-	MaxConcurrency    int `json:"max_concurrency"`
-}

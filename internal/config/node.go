@@ -91,7 +91,10 @@ func LoadNode(path string) (*Node, error) {
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("node config %s: %w", path, err)
 	}
-	for _, field := range []*string{&node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile, &node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile} {
+	pathFields := node.Cluster.listGatewayPaths()
+	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,
+		&node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile)
+	for _, field := range pathFields {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(filepath.Dir(path), *field)
 		}

@@ -127,27 +127,6 @@ func (c *Cluster) validateReplicas(replicas []group.NodeID) error {
 	return nil
 }
 
-func (c *Cluster) validateGateways() error {
-	for index, gateway := range c.Gateways {
-		isDuplicate := func(other Gateway) bool { return other.Name == gateway.Name }
-		switch {
-		case gateway.Name == "" || slices.ContainsFunc(c.Gateways[:index], isDuplicate):
-			return fmt.Errorf("gateways[%d].name is %q, expected a unique non-empty name", index, gateway.Name)
-		case !isHTTPURL(gateway.URL):
-			return fmt.Errorf("gateways[%d].url is not an http or https URL", index)
-		case gateway.LookupURL != "" && !isHTTPURL(gateway.LookupURL):
-			return fmt.Errorf("gateways[%d].lookup_url is not an http or https URL", index)
-		case gateway.KeyRetention <= 0 || gateway.RequestTimeout <= 0:
-			return fmt.Errorf("gateways[%d] has key_retention %s and request_timeout %s, expected both above 0",
-				index, time.Duration(gateway.KeyRetention), time.Duration(gateway.RequestTimeout))
-		case gateway.RequestsPerSecond <= 0 || gateway.MaxConcurrency <= 0:
-			return fmt.Errorf("gateways[%d] has requests_per_second %d and max_concurrency %d, expected both above 0",
-				index, gateway.RequestsPerSecond, gateway.MaxConcurrency)
-		}
-	}
-	return nil
-}
-
 func isHTTPURL(text string) bool {
 	parsed, err := url.Parse(text)
 	return err == nil && parsed.Host != "" && (parsed.Scheme == "http" || parsed.Scheme == "https")

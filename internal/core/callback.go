@@ -27,6 +27,9 @@ func (m *Machine) applyEffectResult(result *wire.EffectResult) {
 		return
 	}
 	m.removeIntent(intent)
+	if m.HasKeyScopes() {
+		intent.ResponseBody = result.ResponseBody
+	}
 	m.recordEffectOutcome(intent, result.Outcome, result.Detail)
 }
 
@@ -50,11 +53,15 @@ func (m *Machine) recordEffectOutcome(intent *wire.Intent, outcome wire.EffectOu
 // describeEffectResult returns the leaf of a result without a callback run.
 func (m *Machine) describeEffectResult(intent *wire.Intent) *leafInput {
 	id := audit.MakeEffectResultID(intent)
+	digester := m.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
+	if len(intent.ResponseBody) > 0 {
+		digester = digester.AddBytes(intent.ResponseBody)
+	}
 	return &leafInput{
 		kind:        audit.KindEffectResult,
 		commandID:   id[:],
 		codeHash:    intent.CodeHash,
-		requestHash: m.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail).Sum(),
+		requestHash: digester.Sum(),
 		seed:        m.deriveSeed(),
 		unixNanos:   m.metadata.LogUnixNanos,
 	}
@@ -107,6 +114,7 @@ func (m *Machine) resolveCallback(intent *wire.Intent) *call {
 		Applied:  intent.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
 		Detail:   intent.Detail,
 		EntityId: entityID,
+		Body:     intent.ResponseBody,
 	}
 	command := &wire.Command{Payload: wire.Marshal(request), Home: intent.Entity}
 	return &call{command: command, version: version, handler: handler, declared: []schema.Access{{Entity: intent.Entity}}, isAllLocal: true}

@@ -67,7 +67,9 @@ func TestRepeatedResultRunsTheCallbackOnce(t *testing.T) {
 	c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED)
 	require.Equal(t, "1 -", c.run("get:a/1:applied get:a/1:declined", "a/1"))
-	require.Equal(t, &wire.OutboxState{Gateway: coretest.Gateway, LastSequence: 1, AppliedCount: 1}, c.partitions[0].ListOutboxes()[0])
+	require.Equal(t, &wire.OutboxState{
+		Gateway: coretest.Gateway, LastSequence: 1, AppliedCount: 1, KeyScope: wire.ScopeUnused,
+	}, c.partitions[0].ListOutboxes()[0])
 }
 
 func TestCallbackWaitsForTheLock(t *testing.T) {
@@ -94,7 +96,9 @@ func TestFailedCallbackKeepsItsResultForARetry(t *testing.T) {
 	first := c.applyItems(0, retry)[0]
 	requireSameRecord(t, first, c.applyItems(0, retry)[0])
 	require.Equal(t, "1", c.run("get:a/1:declined", "a/1"))
-	require.Equal(t, &wire.OutboxState{Gateway: coretest.Gateway, LastSequence: 1, DeclinedCount: 1}, c.partitions[0].ListOutboxes()[0])
+	require.Equal(t, &wire.OutboxState{
+		Gateway: coretest.Gateway, LastSequence: 1, DeclinedCount: 1, KeyScope: wire.ScopeUnused,
+	}, c.partitions[0].ListOutboxes()[0])
 }
 
 func TestOperatorResolvesAnIntentOnce(t *testing.T) {

@@ -240,6 +240,8 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) Result {
 	case *corepb.Item_Reservation:
 		outbox := m.changeOutbox(operation.Reservation.Gateway)
 		outbox.ReservedSequence = max(outbox.ReservedSequence, operation.Reservation.Sequence)
+	case *corepb.Item_ScopeChange:
+		m.applyScopeChange(operation.ScopeChange)
 	case *corepb.Item_SignedNote:
 		m.storeSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:

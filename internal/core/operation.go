@@ -20,7 +20,8 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:
 		m.changeOutbox(operation.Gateway).Paused = true
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
-		m.changeOutbox(operation.Gateway).Paused = false
+		outbox := m.changeOutbox(operation.Gateway)
+		outbox.Paused, outbox.FirstPausedSequence = false, 0
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		m.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
@@ -51,6 +52,10 @@ func (m *Machine) resolveParkedIntent(operation *wire.EffectOperation) Result {
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
 		m.removeIntent(intent)
 		m.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
+	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && m.HasKeyScopes():
+		m.removeIntent(intent)
+		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
+		m.addIntent(intent, intent.CodeHash, intent.LeafIndex)
 	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED && operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:
 		m.removeIntent(intent)
 		m.runCallback(intent)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -18,9 +19,23 @@ func (m *Machine) changeOutbox(gateway string) *wire.OutboxState {
 	})
 	if !found {
 		created := &wire.OutboxState{Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: m.metadata.ReconcileSinceUnixNanos}
+		if m.HasKeyScopes() {
+			created.KeyScope = wire.ScopeUnused
+		}
 		m.outboxes = slices.Insert(m.outboxes, index, created)
 	}
 	return m.outboxes[index]
+}
+
+// HasKeyScopes reports whether the partition's protocol version has key scopes, response bodies and resending.
+func (m *Machine) HasKeyScopes() bool { return m.metadata.Version >= version.Second }
+
+func (m *Machine) applyScopeChange(change *wire.ScopeChange) {
+	outbox := m.changeOutbox(change.Gateway)
+	if outbox.KeyScope > wire.ScopeUnused && outbox.KeyScope != change.KeyScope {
+		outbox.ScopeChangedUnixNanos = m.metadata.LogUnixNanos
+	}
+	outbox.KeyScope, outbox.ForeignSequence = change.KeyScope, max(outbox.ForeignSequence, change.ForeignSequence)
 }
 
 // beginReconciliation records that commands after the present log time may have paid and then been lost.
@@ -39,6 +54,9 @@ func (m *Machine) beginReconciliation() {
 func (m *Machine) addIntent(intent *wire.Intent, codeHash []byte, leafIndex uint64) {
 	outbox := m.changeOutbox(intent.Gateway)
 	outbox.LastSequence++
+	if outbox.Paused && outbox.FirstPausedSequence == 0 && m.HasKeyScopes() {
+		outbox.FirstPausedSequence = outbox.LastSequence
+	}
 	intent.Sequence, intent.CodeHash, intent.LeafIndex = outbox.LastSequence, codeHash, leafIndex
 	intent.CreatedUnixNanos = m.metadata.LogUnixNanos
 	m.insertIntent(intent)
@@ -125,9 +143,9 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 // EncodePayload returns the JSON body of intent. It uses the manifest of the
 // version that emitted intent, so a deployment never changes the body.
 func (m *Machine) EncodePayload(intent *wire.Intent) ([]byte, error) {
-	version := m.getVersion(intent.CodeHash)
-	if version == nil || version.GetEffect(intent.Effect) == nil {
+	emitter := m.getVersion(intent.CodeHash)
+	if emitter == nil || emitter.GetEffect(intent.Effect) == nil {
 		return nil, fmt.Errorf("version %x with effect %s is not staged", intent.CodeHash, intent.Effect)
 	}
-	return schema.DecodeToJSON(version.GetEffect(intent.Effect).Payload, intent.Payload)
+	return schema.DecodeToJSON(emitter.GetEffect(intent.Effect).Payload, intent.Payload)
 }

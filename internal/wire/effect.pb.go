@@ -141,6 +141,8 @@ const (
 	EffectAction_EFFECT_ACTION_RESOLVE_DECLINED EffectAction = 5
 	// Runs a failed callback again.
 	EffectAction_EFFECT_ACTION_RETRY_CALLBACK EffectAction = 6
+	// Makes an intent that needs review pending again, under its key and a new sequence. From protocol 2.
+	EffectAction_EFFECT_ACTION_RESEND EffectAction = 12
 	// From here on, an action addresses no outbox. This one adds only a leaf. Its note is the hexadecimal SHA-256 of an OperatorAction.
 	EffectAction_EFFECT_ACTION_RECORD EffectAction = 20
 	// Discards the blocked sends whose "module/handler" is the key.
@@ -157,6 +159,7 @@ var (
 		4:  "EFFECT_ACTION_RESOLVE_APPLIED",
 		5:  "EFFECT_ACTION_RESOLVE_DECLINED",
 		6:  "EFFECT_ACTION_RETRY_CALLBACK",
+		12: "EFFECT_ACTION_RESEND",
 		20: "EFFECT_ACTION_RECORD",
 		21: "EFFECT_ACTION_DISCARD_SENDS",
 	}
@@ -168,6 +171,7 @@ var (
 		"EFFECT_ACTION_RESOLVE_APPLIED":    4,
 		"EFFECT_ACTION_RESOLVE_DECLINED":   5,
 		"EFFECT_ACTION_RETRY_CALLBACK":     6,
+		"EFFECT_ACTION_RESEND":             12,
 		"EFFECT_ACTION_RECORD":             20,
 		"EFFECT_ACTION_DISCARD_SENDS":      21,
 	}
@@ -224,6 +228,8 @@ type Intent struct {
 	Detail string `protobuf:"bytes,12,opt,name=detail,proto3" json:"detail,omitempty"`
 	// Why the callback failed.
 	CallbackError string `protobuf:"bytes,13,opt,name=callback_error,json=callbackError,proto3" json:"callback_error,omitempty"`
+	// The gateway's answer, in the two callback states. From protocol 2.
+	ResponseBody  []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +355,13 @@ func (x *Intent) GetCallbackError() string {
 	return ""
 }
 
+func (x *Intent) GetResponseBody() []byte {
+	if x != nil {
+		return x.ResponseBody
+	}
+	return nil
+}
+
 // EffectResult is the executor's report on a pending intent. Repeats change nothing.
 type EffectResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -357,7 +370,9 @@ type EffectResult struct {
 	Key      string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	Outcome  EffectOutcome          `protobuf:"varint,4,opt,name=outcome,proto3,enum=quorate.v1.EffectOutcome" json:"outcome,omitempty"`
 	// At most 256 bytes.
-	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The answer that stated the outcome; at most 64 KiB. From protocol 2.
+	ResponseBody  []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +442,13 @@ func (x *EffectResult) GetDetail() string {
 	return ""
 }
 
+func (x *EffectResult) GetResponseBody() []byte {
+	if x != nil {
+		return x.ResponseBody
+	}
+	return nil
+}
+
 // OutboxState is the replicated summary of one partition's outbox for one gateway.
 type OutboxState struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -445,8 +467,17 @@ type OutboxState struct {
 	ReconcileSinceUnixNanos int64 `protobuf:"varint,10,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
 	// No leader has sent an intent beyond the window that this sequence opens.
 	ReservedSequence uint64 `protobuf:"varint,11,opt,name=reserved_sequence,json=reservedSequence,proto3" json:"reserved_sequence,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The remaining fields are set from protocol 2.
+	// The only scope (URL and credential) in which a leader may send: a fingerprint, ScopeUnrecorded or ScopeUnused.
+	KeyScope uint64 `protobuf:"fixed64,20,opt,name=key_scope,json=keyScope,proto3" json:"key_scope,omitempty"`
+	// Intents up to this sequence may have been sent in another scope.
+	ForeignSequence uint64 `protobuf:"varint,21,opt,name=foreign_sequence,json=foreignSequence,proto3" json:"foreign_sequence,omitempty"`
+	// Log time at which key_scope last changed from one fingerprint to another.
+	ScopeChangedUnixNanos int64 `protobuf:"varint,22,opt,name=scope_changed_unix_nanos,json=scopeChangedUnixNanos,proto3" json:"scope_changed_unix_nanos,omitempty"`
+	// The first intent that was added during the current pause, or 0. No leader has sent it, or a later one.
+	FirstPausedSequence uint64 `protobuf:"varint,23,opt,name=first_paused_sequence,json=firstPausedSequence,proto3" json:"first_paused_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -556,6 +587,95 @@ func (x *OutboxState) GetReservedSequence() uint64 {
 	return 0
 }
 
+func (x *OutboxState) GetKeyScope() uint64 {
+	if x != nil {
+		return x.KeyScope
+	}
+	return 0
+}
+
+func (x *OutboxState) GetForeignSequence() uint64 {
+	if x != nil {
+		return x.ForeignSequence
+	}
+	return 0
+}
+
+func (x *OutboxState) GetScopeChangedUnixNanos() int64 {
+	if x != nil {
+		return x.ScopeChangedUnixNanos
+	}
+	return 0
+}
+
+func (x *OutboxState) GetFirstPausedSequence() uint64 {
+	if x != nil {
+		return x.FirstPausedSequence
+	}
+	return 0
+}
+
+// ScopeChange sets the fields of an OutboxState that have the same names.
+type ScopeChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Gateway         string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	KeyScope        uint64                 `protobuf:"fixed64,2,opt,name=key_scope,json=keyScope,proto3" json:"key_scope,omitempty"`
+	ForeignSequence uint64                 `protobuf:"varint,3,opt,name=foreign_sequence,json=foreignSequence,proto3" json:"foreign_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ScopeChange) Reset() {
+	*x = ScopeChange{}
+	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScopeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScopeChange) ProtoMessage() {}
+
+func (x *ScopeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
+func (*ScopeChange) Descriptor() ([]byte, []int) {
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ScopeChange) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *ScopeChange) GetKeyScope() uint64 {
+	if x != nil {
+		return x.KeyScope
+	}
+	return 0
+}
+
+func (x *ScopeChange) GetForeignSequence() uint64 {
+	if x != nil {
+		return x.ForeignSequence
+	}
+	return 0
+}
+
 // EffectOperation is an operator's action. It is deduplicated and audited like a command.
 type EffectOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -572,7 +692,7 @@ type EffectOperation struct {
 
 func (x *EffectOperation) Reset() {
 	*x = EffectOperation{}
-	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_wire_effect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +704,7 @@ func (x *EffectOperation) String() string {
 func (*EffectOperation) ProtoMessage() {}
 
 func (x *EffectOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_wire_effect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +717,7 @@ func (x *EffectOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectOperation.ProtoReflect.Descriptor instead.
 func (*EffectOperation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EffectOperation) GetOperationId() []byte {
@@ -656,7 +776,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_internal_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_wire_effect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +788,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_wire_effect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +801,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListEffectsRequest) GetGateway() string {
@@ -721,7 +841,7 @@ type EffectList struct {
 
 func (x *EffectList) Reset() {
 	*x = EffectList{}
-	mi := &file_internal_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_wire_effect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +853,7 @@ func (x *EffectList) String() string {
 func (*EffectList) ProtoMessage() {}
 
 func (x *EffectList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_wire_effect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +866,7 @@ func (x *EffectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectList.ProtoReflect.Descriptor instead.
 func (*EffectList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EffectList) GetIntents() []*Intent {
@@ -761,7 +881,7 @@ var File_internal_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\"\xa7\x03\n" +
+	"quorate.v1\"\xcc\x03\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -777,13 +897,15 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	" \x01(\x0e2\x17.quorate.v1.IntentStateR\x05state\x123\n" +
 	"\aoutcome\x18\v \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12%\n" +
-	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\"\xa3\x01\n" +
+	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\x12#\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xc8\x01\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x123\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
-	"\x06detail\x18\x05 \x01(\tR\x06detail\"\xd7\x03\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\x8c\x05\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -796,7 +918,15 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x06paused\x18\t \x01(\bR\x06paused\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\n" +
 	" \x01(\x03R\x17reconcileSinceUnixNanos\x12+\n" +
-	"\x11reserved_sequence\x18\v \x01(\x04R\x10reservedSequence\"\xc2\x01\n" +
+	"\x11reserved_sequence\x18\v \x01(\x04R\x10reservedSequence\x12\x1b\n" +
+	"\tkey_scope\x18\x14 \x01(\x06R\bkeyScope\x12)\n" +
+	"\x10foreign_sequence\x18\x15 \x01(\x04R\x0fforeignSequence\x127\n" +
+	"\x18scope_changed_unix_nanos\x18\x16 \x01(\x03R\x15scopeChangedUnixNanos\x122\n" +
+	"\x15first_paused_sequence\x18\x17 \x01(\x04R\x13firstPausedSequence\"o\n" +
+	"\vScopeChange\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1b\n" +
+	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
+	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\"\xc2\x01\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
@@ -821,7 +951,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_DECLINED\x10\x02\x12\x1f\n" +
-	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xaa\x02\n" +
+	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xc4\x02\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -830,6 +960,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1dEFFECT_ACTION_RESOLVE_APPLIED\x10\x04\x12\"\n" +
 	"\x1eEFFECT_ACTION_RESOLVE_DECLINED\x10\x05\x12 \n" +
 	"\x1cEFFECT_ACTION_RETRY_CALLBACK\x10\x06\x12\x18\n" +
+	"\x14EFFECT_ACTION_RESEND\x10\f\x12\x18\n" +
 	"\x14EFFECT_ACTION_RECORD\x10\x14\x12\x1f\n" +
 	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
 
@@ -846,7 +977,7 @@ func file_internal_wire_effect_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_wire_effect_proto_goTypes = []any{
 	(IntentState)(0),           // 0: quorate.v1.IntentState
 	(EffectOutcome)(0),         // 1: quorate.v1.EffectOutcome
@@ -854,9 +985,10 @@ var file_internal_wire_effect_proto_goTypes = []any{
 	(*Intent)(nil),             // 3: quorate.v1.Intent
 	(*EffectResult)(nil),       // 4: quorate.v1.EffectResult
 	(*OutboxState)(nil),        // 5: quorate.v1.OutboxState
-	(*EffectOperation)(nil),    // 6: quorate.v1.EffectOperation
-	(*ListEffectsRequest)(nil), // 7: quorate.v1.ListEffectsRequest
-	(*EffectList)(nil),         // 8: quorate.v1.EffectList
+	(*ScopeChange)(nil),        // 6: quorate.v1.ScopeChange
+	(*EffectOperation)(nil),    // 7: quorate.v1.EffectOperation
+	(*ListEffectsRequest)(nil), // 8: quorate.v1.ListEffectsRequest
+	(*EffectList)(nil),         // 9: quorate.v1.EffectList
 }
 var file_internal_wire_effect_proto_depIdxs = []int32{
 	0, // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
@@ -882,7 +1014,7 @@ func file_internal_wire_effect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_effect_proto_rawDesc), len(file_internal_wire_effect_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -853,7 +853,9 @@ type CallbackRequest struct {
 	Applied bool   `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	Detail  string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
 	// ID of the intent's entity.
-	EntityId      string `protobuf:"bytes,5,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
+	EntityId string `protobuf:"bytes,5,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
+	// The gateway's answer that stated the outcome.
+	Body          []byte `protobuf:"bytes,6,opt,name=body,proto3" json:"body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -921,6 +923,13 @@ func (x *CallbackRequest) GetEntityId() string {
 		return x.EntityId
 	}
 	return ""
+}
+
+func (x *CallbackRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
 }
 
 // ModuleVersion is a deployed version without its code.
@@ -1194,13 +1203,14 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\brepeated\x18\x04 \x01(\bR\brepeated\x12\x1a\n" +
 	"\boptional\x18\x05 \x01(\bR\boptional\x12\x19\n" +
 	"\bbit_size\x18\x06 \x01(\rR\abitSize\x12)\n" +
-	"\x06fields\x18\a \x03(\v2\x11.quorate.v1.FieldR\x06fields\"\x8c\x01\n" +
+	"\x06fields\x18\a \x03(\v2\x11.quorate.v1.FieldR\x06fields\"\xa0\x01\n" +
 	"\x0fCallbackRequest\x12\x18\n" +
 	"\apayload\x18\x01 \x01(\fR\apayload\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\bR\aapplied\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tentity_id\x18\x05 \x01(\tR\bentityId\"\x8e\x01\n" +
+	"\tentity_id\x18\x05 \x01(\tR\bentityId\x12\x12\n" +
+	"\x04body\x18\x06 \x01(\fR\x04body\"\x8e\x01\n" +
 	"\rModuleVersion\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x120\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x14.quorate.v1.ManifestR\bmanifest\x12.\n" +

@@ -251,6 +251,7 @@ type Item struct {
 	//	*Item_StageModule
 	//	*Item_ActivateModule
 	//	*Item_Reservation
+	//	*Item_ScopeChange
 	//	*Item_SignedNote
 	//	*Item_ArchiveMark
 	//	*Item_FullScrubStep
@@ -368,6 +369,15 @@ func (x *Item) GetReservation() *Reservation {
 	return nil
 }
 
+func (x *Item) GetScopeChange() *wire.ScopeChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_ScopeChange); ok {
+			return x.ScopeChange
+		}
+	}
+	return nil
+}
+
 func (x *Item) GetSignedNote() *SignedNote {
 	if x != nil {
 		if x, ok := x.Operation.(*Item_SignedNote); ok {
@@ -432,6 +442,10 @@ type Item_Reservation struct {
 	Reservation *Reservation `protobuf:"bytes,8,opt,name=reservation,proto3,oneof"`
 }
 
+type Item_ScopeChange struct {
+	ScopeChange *wire.ScopeChange `protobuf:"bytes,57,opt,name=scope_change,json=scopeChange,proto3,oneof"`
+}
+
 type Item_SignedNote struct {
 	SignedNote *SignedNote `protobuf:"bytes,15,opt,name=signed_note,json=signedNote,proto3,oneof"`
 }
@@ -459,6 +473,8 @@ func (*Item_StageModule) isItem_Operation() {}
 func (*Item_ActivateModule) isItem_Operation() {}
 
 func (*Item_Reservation) isItem_Operation() {}
+
+func (*Item_ScopeChange) isItem_Operation() {}
 
 func (*Item_SignedNote) isItem_Operation() {}
 
@@ -2559,7 +2575,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xd4\x05\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\x92\x06\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -2568,7 +2584,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10effect_operation\x18\x05 \x01(\v2\x1b.quorate.v1.EffectOperationH\x00R\x0feffectOperation\x12<\n" +
 	"\fstage_module\x18\x06 \x01(\v2\x17.quorate.v1.StageModuleH\x00R\vstageModule\x12E\n" +
 	"\x0factivate_module\x18\a \x01(\v2\x1a.quorate.v1.ActivateModuleH\x00R\x0eactivateModule\x12@\n" +
-	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservation\x12>\n" +
+	"\vreservation\x18\b \x01(\v2\x1c.quorate.core.v1.ReservationH\x00R\vreservation\x12<\n" +
+	"\fscope_change\x189 \x01(\v2\x17.quorate.v1.ScopeChangeH\x00R\vscopeChange\x12>\n" +
 	"\vsigned_note\x18\x0f \x01(\v2\x1b.quorate.core.v1.SignedNoteH\x00R\n" +
 	"signedNote\x12A\n" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
@@ -2825,12 +2842,13 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*wire.EffectOperation)(nil), // 32: quorate.v1.EffectOperation
 	(*wire.StageModule)(nil),     // 33: quorate.v1.StageModule
 	(*wire.ActivateModule)(nil),  // 34: quorate.v1.ActivateModule
-	(*wire.SendFailure)(nil),     // 35: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 36: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 37: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 38: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 39: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 40: quorate.v1.Receipt
+	(*wire.ScopeChange)(nil),     // 35: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 36: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 37: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 38: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 39: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 40: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 41: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -2842,49 +2860,50 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	33, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
 	34, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	5,  // 9: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	4,  // 10: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	18, // 11: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	7,  // 12: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 13: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	11, // 14: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	15, // 15: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	10, // 16: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	29, // 17: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	35, // 18: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	10, // 19: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	11, // 20: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	29, // 21: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	13, // 22: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	13, // 23: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	12, // 24: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	10, // 25: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 26: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 27: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	13, // 28: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	36, // 29: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	14, // 30: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	37, // 31: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	12, // 32: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	10, // 33: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	38, // 34: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	39, // 35: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	40, // 36: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	36, // 37: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	11, // 38: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	7,  // 39: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 40: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 41: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 42: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 43: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	28, // 44: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	26, // 45: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	27, // 46: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	5,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	4,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	18, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	7,  // 13: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 14: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	11, // 15: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	15, // 16: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	10, // 17: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	29, // 18: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	36, // 19: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	10, // 20: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	11, // 21: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	29, // 22: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	13, // 23: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	13, // 24: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	12, // 25: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	10, // 26: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 27: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 28: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	13, // 29: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	37, // 30: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	14, // 31: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	38, // 32: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	12, // 33: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	10, // 34: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	39, // 35: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	40, // 36: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	41, // 37: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	37, // 38: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 39: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 40: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 41: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 42: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 43: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 44: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	28, // 45: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	26, // 46: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	27, // 47: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2901,6 +2920,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_StageModule)(nil),
 		(*Item_ActivateModule)(nil),
 		(*Item_Reservation)(nil),
+		(*Item_ScopeChange)(nil),
 		(*Item_SignedNote)(nil),
 		(*Item_ArchiveMark)(nil),
 		(*Item_FullScrubStep)(nil),

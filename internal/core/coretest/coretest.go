@@ -144,6 +144,9 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 		}
 		row := map[bool]string{true: "applied", false: "declined"}[request.Applied]
 		script = fmt.Sprintf("add:%s:%s absent:%[1]s:broken", request.EntityId, row)
+		if len(request.Body) > 0 {
+			script += fmt.Sprintf(" put:%s:body:%s", request.EntityId, request.Body)
+		}
 	}
 	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10)).Replace(script)
 	var outputs []string
