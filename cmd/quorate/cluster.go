@@ -39,6 +39,7 @@ type clusterCreateCommand struct {
 	replicationFlags
 	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
 	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
+	GatewayListURL   string `placeholder:"URL" help:"URL that lists the payments of a period, for matching after a cold start or a restore."`
 	gatewayFlags
 	archiveFlags
 }
@@ -58,7 +59,8 @@ func (c *clusterCreateCommand) Run() error {
 }
 
 func (c *clusterCreateCommand) createFromFlags() error {
-	options := localcluster.Options{NodeCount: len(c.NodeURL), Gateway: config.Gateway{URL: c.GatewayURL, LookupURL: c.GatewayLookupURL}}
+	gateway := config.Gateway{URL: c.GatewayURL, LookupURL: c.GatewayLookupURL, ListURL: c.GatewayListURL}
+	options := localcluster.Options{NodeCount: len(c.NodeURL), Gateway: gateway}
 	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway)); err != nil {
 		return err
 	}

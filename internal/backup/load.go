@@ -73,7 +73,7 @@ func convertEntry(source *backuppb.Entry) group.Entry {
 		entry.Data = source.Data
 	}
 	if epoch := source.Epoch; epoch != nil {
-		entry.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: entry.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+		entry.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: entry.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 	}
 	return entry
 }

@@ -41,6 +41,8 @@ type Cluster struct {
 	AuditMemberships []string `json:"audit_memberships"`
 	// ProtocolVersion is the version at creation; 0 means version.First. The control group records upgrades.
 	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
+	// IsRestored holds each gateway's payments until they have been matched once under this ID.
+	IsRestored bool `json:"restored,omitempty"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.
 	ReplaceAfter Duration `json:"replace_after,omitzero"`
 	// DisableBalancing keeps replicas and preferred leaders where they are, unless a node is

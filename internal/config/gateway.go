@@ -16,6 +16,8 @@ type Gateway struct {
 	URL string `json:"url"`
 	// LookupURL finds an intent by its idempotency_key parameter; empty if the gateway has no look-up.
 	LookupURL string `json:"lookup_url,omitempty"`
+	// ListURL lists the payments of a period; empty if the gateway cannot. It is matched after each cold start.
+	ListURL string `json:"list_url,omitempty"`
 	// KeyRetention is how long the gateway remembers an idempotency key.
 	KeyRetention Duration `json:"key_retention"`
 	// RequestTimeout bounds one call, and sets its Not-After header.
@@ -90,6 +92,8 @@ func (c *Cluster) validateGateways() error {
 			return fmt.Errorf("gateways[%d].url is not an http or https URL", index)
 		case gateway.LookupURL != "" && !isHTTPURL(gateway.LookupURL):
 			return fmt.Errorf("gateways[%d].lookup_url is not an http or https URL", index)
+		case gateway.ListURL != "" && !isHTTPURL(gateway.ListURL):
+			return fmt.Errorf("gateways[%d].list_url is not an http or https URL", index)
 		case gateway.KeyRetention <= 0 || gateway.RequestTimeout <= 0:
 			return fmt.Errorf("gateways[%d] has key_retention %s and request_timeout %s, expected both above 0",
 				index, time.Duration(gateway.KeyRetention), time.Duration(gateway.RequestTimeout))

@@ -8,6 +8,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -21,6 +22,7 @@ const (
 // beginEpoch assumes that any suffix of the log may have been lost, unless the epoch is the genesis.
 func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	record := EncodeEpoch(epoch)
+	record.Forced = record.Forced && m.metadata.Version >= version.Second
 	encoded := wire.Marshal(record)
 	m.recordEntry(ledgerEpochSuffix, encoded)
 	record.ArchivedIndex, record.ArchivedTreeSize = m.metadata.Archive.ArchivedIndex, m.metadata.Archive.ArchivedTreeSize

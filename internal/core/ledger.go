@@ -156,7 +156,7 @@ func EncodeEpoch(epoch *group.Epoch) *corepb.Epoch {
 	if epoch == nil {
 		return nil
 	}
-	return &corepb.Epoch{Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+	return &corepb.Epoch{Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 }
 
 // DecodeEpoch reverses EncodeEpoch.
@@ -164,5 +164,5 @@ func DecodeEpoch(epoch *corepb.Epoch) *group.Epoch {
 	if epoch == nil {
 		return nil
 	}
-	return &group.Epoch{ID: epoch.Id, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+	return &group.Epoch{ID: epoch.Id, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 }

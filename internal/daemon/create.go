@@ -161,6 +161,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = makeSuccessorID(original.ID), original.Placement
+		cluster.IsRestored = true
 	}
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()

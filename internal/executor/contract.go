@@ -46,8 +46,10 @@ type Call struct {
 	Gateway *config.Gateway
 	// IsLookup selects a GET of Gateway.LookupURL instead of a POST of Body to Gateway.URL.
 	IsLookup bool
-	Key      string
-	Body     []byte
+	// ListQuery, if set with IsLookup, selects a GET of Gateway.ListURL with this encoded query instead.
+	ListQuery string
+	Key       string
+	Body      []byte
 	// NotAfterUnixNanos is the wall time after which the call must have no effect.
 	NotAfterUnixNanos int64
 	// Timeout bounds the whole call.

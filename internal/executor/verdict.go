@@ -89,7 +89,7 @@ func classifyLookupReply(reply *Reply, key string, body []byte) verdict {
 	case isValid && reply.Status == http.StatusNotFound && response.Status == "not_found":
 		stepLookupNotFound.Record()
 		result.isAbsent, result.signal = true, signalNeutral
-	case isFound && !isEqualJSON(response.Body, body):
+	case isFound && !IsEqualJSON(response.Body, body):
 		result.outcome, result.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
 		result.detail = "the gateway has another body under this key"
 	case isFound:
@@ -102,8 +102,8 @@ func classifyLookupReply(reply *Reply, key string, body []byte) verdict {
 	return result
 }
 
-// isEqualJSON ignores key order and white space, and compares numbers as text.
-func isEqualJSON(a, b []byte) bool {
+// IsEqualJSON ignores key order and white space, and compares numbers as text.
+func IsEqualJSON(a, b []byte) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}

@@ -71,6 +71,7 @@ type Bank struct {
 	random     *rand.Rand
 	answers    map[keyHash]storedAnswer
 	inFlight   map[keyHash]struct{}
+	payments   paymentList
 	tokens     float64
 	refillTime time.Time
 }
@@ -176,6 +177,9 @@ func (b *Bank) storeAnswer(hash keyHash, call *Call, location Location) {
 	}
 	answer := b.answers[hash]
 	answer.unixNanos, answer.body, answer.status = call.Time.UnixNano(), location, uint16(call.Status)
+	if call.Outcome == OutcomeApplied {
+		b.payments.addPayment(call, location)
+	}
 	if call.Outcome == OutcomeApplied && !answer.isPaid {
 		answer.paidBody, answer.isPaid = location, true
 	}

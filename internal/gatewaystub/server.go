@@ -106,6 +106,7 @@ func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+PayoutsPath, s.handleCall)
 	mux.HandleFunc("GET "+PayoutsPath, s.handleCall)
+	mux.HandleFunc("GET "+PaymentsPath, s.handleListing)
 	mux.HandleFunc("POST "+controlPath, s.handleControl)
 	mux.HandleFunc("GET "+CallLogURLPath, func(writer http.ResponseWriter, request *http.Request) {
 		http.ServeFile(writer, request, s.log.file.Name())

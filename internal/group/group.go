@@ -30,6 +30,8 @@ type Epoch struct {
 	UnixNanos int64
 	// Genesis marks the epoch of a newly created group, before which nothing can have been lost.
 	Genesis bool
+	// Forced is true if an operator lowered the quorum, and so accepted a loss of data.
+	Forced bool
 }
 
 // Entry is one committed log entry.

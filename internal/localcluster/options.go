@@ -116,6 +116,7 @@ func CompleteGateway(gateway config.Gateway) config.Gateway {
 		Name:              DefaultGatewayName,
 		URL:               gateway.URL,
 		LookupURL:         gateway.LookupURL,
+		ListURL:           gateway.ListURL,
 		KeyRetention:      config.Duration(DefaultGatewayKeyRetention),
 		RequestTimeout:    config.Duration(DefaultGatewayRequestTimeout),
 		RequestsPerSecond: DefaultGatewayRequestsPerSecond,

@@ -106,7 +106,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 		if epoch := record.Epoch; epoch != nil {
-			committed.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: committed.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+			committed.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: committed.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 		}
 	} else if len(entry.Data) > 0 {
 		committed.Data = entry.Data

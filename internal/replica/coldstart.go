@@ -168,6 +168,7 @@ func (r *Replica) handleConfirmation(from, ballot uint64) {
 	p.isConfirmed[slices.Index(p.raftIDs, from)] = true
 	if !slices.Contains(p.isConfirmed, false) {
 		p.begin, p.ticks = r.decideEpoch(p), 0
+		p.begin.Epoch.Forced = r.tickCount < r.poll.forcedUntilTick
 		r.poll.forcedUntilTick = 0
 		r.sendProposal(p)
 	}

@@ -147,6 +147,8 @@ const (
 	EffectAction_EFFECT_ACTION_RECORD EffectAction = 20
 	// Discards the blocked sends whose "module/handler" is the key.
 	EffectAction_EFFECT_ACTION_DISCARD_SENDS EffectAction = 21
+	// Applies EffectOperation.matching. It needs protocol version 2.
+	EffectAction_EFFECT_ACTION_MATCH EffectAction = 40
 )
 
 // Enum value maps for EffectAction.
@@ -162,6 +164,7 @@ var (
 		12: "EFFECT_ACTION_RESEND",
 		20: "EFFECT_ACTION_RECORD",
 		21: "EFFECT_ACTION_DISCARD_SENDS",
+		40: "EFFECT_ACTION_MATCH",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -174,6 +177,7 @@ var (
 		"EFFECT_ACTION_RESEND":             12,
 		"EFFECT_ACTION_RECORD":             20,
 		"EFFECT_ACTION_DISCARD_SENDS":      21,
+		"EFFECT_ACTION_MATCH":              40,
 	}
 )
 
@@ -475,9 +479,12 @@ type OutboxState struct {
 	// Log time at which key_scope last changed from one fingerprint to another.
 	ScopeChangedUnixNanos int64 `protobuf:"varint,22,opt,name=scope_changed_unix_nanos,json=scopeChangedUnixNanos,proto3" json:"scope_changed_unix_nanos,omitempty"`
 	// The first intent that was added during the current pause, or 0. No leader has sent it, or a later one.
-	FirstPausedSequence uint64 `protobuf:"varint,23,opt,name=first_paused_sequence,json=firstPausedSequence,proto3" json:"first_paused_sequence,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	FirstPausedSequence uint64         `protobuf:"varint,23,opt,name=first_paused_sequence,json=firstPausedSequence,proto3" json:"first_paused_sequence,omitempty"`
+	Matching            *MatchingState `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
+	// Set only in a leader's status.
+	Hold          *PaymentHold `protobuf:"bytes,31,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -615,6 +622,20 @@ func (x *OutboxState) GetFirstPausedSequence() uint64 {
 	return 0
 }
 
+func (x *OutboxState) GetMatching() *MatchingState {
+	if x != nil {
+		return x.Matching
+	}
+	return nil
+}
+
+func (x *OutboxState) GetHold() *PaymentHold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
 // ScopeChange sets the fields of an OutboxState that have the same names.
 type ScopeChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -680,12 +701,13 @@ func (x *ScopeChange) GetForeignSequence() uint64 {
 type EffectOperation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUIDv7.
-	OperationId   []byte       `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Action        EffectAction `protobuf:"varint,2,opt,name=action,proto3,enum=quorate.v1.EffectAction" json:"action,omitempty"`
-	Gateway       string       `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Sequence      uint64       `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Key           string       `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Note          string       `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	OperationId   []byte        `protobuf:"bytes,1,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Action        EffectAction  `protobuf:"varint,2,opt,name=action,proto3,enum=quorate.v1.EffectAction" json:"action,omitempty"`
+	Gateway       string        `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Sequence      uint64        `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Key           string        `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Note          string        `protobuf:"bytes,6,opt,name=note,proto3" json:"note,omitempty"`
+	Matching      *MatchingStep `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +784,13 @@ func (x *EffectOperation) GetNote() string {
 	return ""
 }
 
+func (x *EffectOperation) GetMatching() *MatchingStep {
+	if x != nil {
+		return x.Matching
+	}
+	return nil
+}
+
 type ListEffectsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -769,7 +798,9 @@ type ListEffectsRequest struct {
 	Pending       bool   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
 	FirstSequence uint64 `protobuf:"varint,3,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	// At most 1,000; 0 selects 100.
-	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If set, it replaces the fields from pending to limit.
+	Scan          *MatchingScan `protobuf:"bytes,30,opt,name=scan,proto3" json:"scan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,9 +863,17 @@ func (x *ListEffectsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListEffectsRequest) GetScan() *MatchingScan {
+	if x != nil {
+		return x.Scan
+	}
+	return nil
+}
+
 type EffectList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Intents       []*Intent              `protobuf:"bytes,1,rep,name=intents,proto3" json:"intents,omitempty"`
+	Page          *MatchingPage          `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,12 +915,19 @@ func (x *EffectList) GetIntents() []*Intent {
 	return nil
 }
 
+func (x *EffectList) GetPage() *MatchingPage {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 var File_internal_wire_effect_proto protoreflect.FileDescriptor
 
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\"\xcc\x03\n" +
+	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xcc\x03\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -905,7 +951,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x123\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
-	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\x8c\x05\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xf0\x05\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -922,26 +968,31 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\tkey_scope\x18\x14 \x01(\x06R\bkeyScope\x12)\n" +
 	"\x10foreign_sequence\x18\x15 \x01(\x04R\x0fforeignSequence\x127\n" +
 	"\x18scope_changed_unix_nanos\x18\x16 \x01(\x03R\x15scopeChangedUnixNanos\x122\n" +
-	"\x15first_paused_sequence\x18\x17 \x01(\x04R\x13firstPausedSequence\"o\n" +
+	"\x15first_paused_sequence\x18\x17 \x01(\x04R\x13firstPausedSequence\x125\n" +
+	"\bmatching\x18\x1e \x01(\v2\x19.quorate.v1.MatchingStateR\bmatching\x12+\n" +
+	"\x04hold\x18\x1f \x01(\v2\x17.quorate.v1.PaymentHoldR\x04hold\"o\n" +
 	"\vScopeChange\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1b\n" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
-	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\"\xc2\x01\n" +
+	"\x10foreign_sequence\x18\x03 \x01(\x04R\x0fforeignSequence\"\xf8\x01\n" +
 	"\x0fEffectOperation\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x120\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x18.quorate.v1.EffectActionR\x06action\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x12\n" +
-	"\x04note\x18\x06 \x01(\tR\x04note\"\x85\x01\n" +
+	"\x04note\x18\x06 \x01(\tR\x04note\x124\n" +
+	"\bmatching\x18\x1e \x01(\v2\x18.quorate.v1.MatchingStepR\bmatching\"\xb3\x01\n" +
 	"\x12ListEffectsRequest\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12%\n" +
 	"\x0efirst_sequence\x18\x03 \x01(\x04R\rfirstSequence\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\":\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
+	"\x04scan\x18\x1e \x01(\v2\x18.quorate.v1.MatchingScanR\x04scan\"h\n" +
 	"\n" +
 	"EffectList\x12,\n" +
-	"\aintents\x18\x01 \x03(\v2\x12.quorate.v1.IntentR\aintents*\x8b\x01\n" +
+	"\aintents\x18\x01 \x03(\v2\x12.quorate.v1.IntentR\aintents\x12,\n" +
+	"\x04page\x18\x1e \x01(\v2\x18.quorate.v1.MatchingPageR\x04page*\x8b\x01\n" +
 	"\vIntentState\x12\x18\n" +
 	"\x14INTENT_STATE_PENDING\x10\x00\x12\x1d\n" +
 	"\x19INTENT_STATE_NEEDS_REVIEW\x10\x01\x12!\n" +
@@ -951,7 +1002,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_DECLINED\x10\x02\x12\x1f\n" +
-	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xc4\x02\n" +
+	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xdd\x02\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -962,7 +1013,8 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1cEFFECT_ACTION_RETRY_CALLBACK\x10\x06\x12\x18\n" +
 	"\x14EFFECT_ACTION_RESEND\x10\f\x12\x18\n" +
 	"\x14EFFECT_ACTION_RECORD\x10\x14\x12\x1f\n" +
-	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
+	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15\x12\x17\n" +
+	"\x13EFFECT_ACTION_MATCH\x10(B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_effect_proto_rawDescOnce sync.Once
@@ -989,18 +1041,28 @@ var file_internal_wire_effect_proto_goTypes = []any{
 	(*EffectOperation)(nil),    // 7: quorate.v1.EffectOperation
 	(*ListEffectsRequest)(nil), // 8: quorate.v1.ListEffectsRequest
 	(*EffectList)(nil),         // 9: quorate.v1.EffectList
+	(*MatchingState)(nil),      // 10: quorate.v1.MatchingState
+	(*PaymentHold)(nil),        // 11: quorate.v1.PaymentHold
+	(*MatchingStep)(nil),       // 12: quorate.v1.MatchingStep
+	(*MatchingScan)(nil),       // 13: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),       // 14: quorate.v1.MatchingPage
 }
 var file_internal_wire_effect_proto_depIdxs = []int32{
-	0, // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
-	1, // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
-	1, // 2: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	2, // 3: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
-	3, // 4: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
+	1,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
+	1,  // 2: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	10, // 3: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
+	11, // 4: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
+	2,  // 5: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
+	12, // 6: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
+	13, // 7: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	3,  // 8: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	14, // 9: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_effect_proto_init() }
@@ -1008,6 +1070,7 @@ func file_internal_wire_effect_proto_init() {
 	if File_internal_wire_effect_proto != nil {
 		return
 	}
+	file_internal_wire_matching_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

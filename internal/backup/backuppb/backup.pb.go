@@ -473,6 +473,7 @@ type Epoch struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	Genesis       bool                   `protobuf:"varint,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	Forced        bool                   `protobuf:"varint,30,opt,name=forced,proto3" json:"forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +525,13 @@ func (x *Epoch) GetUnixNanos() int64 {
 func (x *Epoch) GetGenesis() bool {
 	if x != nil {
 		return x.Genesis
+	}
+	return false
+}
+
+func (x *Epoch) GetForced() bool {
+	if x != nil {
+		return x.Forced
 	}
 	return false
 }
@@ -780,12 +788,13 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\x05Entry\x127\n" +
 	"\bposition\x18\x01 \x01(\v2\x1b.quorate.backup.v1.PositionR\bposition\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12.\n" +
-	"\x05epoch\x18\x03 \x01(\v2\x18.quorate.backup.v1.EpochR\x05epoch\"P\n" +
+	"\x05epoch\x18\x03 \x01(\v2\x18.quorate.backup.v1.EpochR\x05epoch\"h\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
-	"\agenesis\x18\x03 \x01(\bR\agenesis\"8\n" +
+	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
+	"\x06forced\x18\x1e \x01(\bR\x06forced\"8\n" +
 	"\x04Part\x120\n" +
 	"\x06blocks\x18\x01 \x03(\v2\x18.quorate.backup.v1.BlockR\x06blocks\"\xbf\x01\n" +
 	"\bManifest\x12\x18\n" +

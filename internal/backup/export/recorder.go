@@ -68,7 +68,7 @@ func (r *Recorder) ObserveEntry(entry group.Entry) {
 	position, err := r.describePosition(storage.Position{Index: entry.Index, Term: entry.Term})
 	recorded := &backuppb.Entry{Position: position, Data: bytes.Clone(entry.Data)}
 	if epoch := entry.Epoch; epoch != nil {
-		recorded.Epoch = &backuppb.Epoch{Id: epoch.ID, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis}
+		recorded.Epoch = &backuppb.Epoch{Id: epoch.ID, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 	}
 	for _, active := range slices.Clone(r.recordings) {
 		active.entries = append(active.entries, recorded)

@@ -1910,8 +1910,10 @@ type Epoch struct {
 	// How far the archive held the ledger when the epoch began. The rest is archived under this epoch or a later one.
 	ArchivedIndex    uint64 `protobuf:"varint,5,opt,name=archived_index,json=archivedIndex,proto3" json:"archived_index,omitempty"`
 	ArchivedTreeSize uint64 `protobuf:"varint,6,opt,name=archived_tree_size,json=archivedTreeSize,proto3" json:"archived_tree_size,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Whether an operator accepted a loss of data. Never set under protocol version 1.
+	Forced        bool `protobuf:"varint,30,opt,name=forced,proto3" json:"forced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Epoch) Reset() {
@@ -1984,6 +1986,13 @@ func (x *Epoch) GetArchivedTreeSize() uint64 {
 		return x.ArchivedTreeSize
 	}
 	return 0
+}
+
+func (x *Epoch) GetForced() bool {
+	if x != nil {
+		return x.Forced
+	}
+	return false
 }
 
 // DedupRecord holds the answer to a command.
@@ -2720,7 +2729,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"firstIndex\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xc6\x01\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"\xde\x01\n" +
 	"\x05Epoch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
@@ -2729,7 +2738,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\x12\x18\n" +
 	"\agenesis\x18\x04 \x01(\bR\agenesis\x12%\n" +
 	"\x0earchived_index\x18\x05 \x01(\x04R\rarchivedIndex\x12,\n" +
-	"\x12archived_tree_size\x18\x06 \x01(\x04R\x10archivedTreeSize\"\xac\x01\n" +
+	"\x12archived_tree_size\x18\x06 \x01(\x04R\x10archivedTreeSize\x12\x16\n" +
+	"\x06forced\x18\x1e \x01(\bR\x06forced\"\xac\x01\n" +
 	"\vDedupRecord\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +

@@ -66,6 +66,9 @@ func (c *Client) assignJob(next job) error {
 	if next.call.IsLookup {
 		address = next.call.Gateway.LookupURL
 	}
+	if next.call.ListQuery != "" {
+		address = next.call.Gateway.ListURL
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.ctx.Err(); err != nil {

@@ -63,7 +63,9 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 			request = append(request, part...)
 		}
 	}
-	if call.IsLookup {
+	if call.ListQuery != "" {
+		appendText("GET ", strings.TrimSuffix(e.lookupTarget, "idempotency_key="), call.ListQuery, e.commonHeaders)
+	} else if call.IsLookup {
 		appendText("GET ", e.lookupTarget, url.QueryEscape(call.Key), e.commonHeaders)
 	} else {
 		appendText("POST ", e.target, e.commonHeaders, "Idempotency-Key: ", call.Key,

@@ -33,6 +33,10 @@ func New(scheduler *simloop.Scheduler) *Gateway {
 
 // StartCall implements executor.Client. As over HTTP, a call still executes after its timeout.
 func (g *Gateway) StartCall(call executor.Call, done func(executor.Reply)) {
+	if call.ListQuery != "" {
+		g.startListing(call, done)
+		return
+	}
 	deadline := g.scheduler.GetElapsed() + call.Timeout
 	// scheduleTimeout reports whether a step of delay would end after deadline.
 	scheduleTimeout := func(delay time.Duration) bool {

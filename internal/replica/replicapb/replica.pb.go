@@ -623,10 +623,12 @@ func (x *ConfigurationRecord) GetEpoch() *EpochRecord {
 }
 
 type EpochRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
-	Genesis       bool                   `protobuf:"varint,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	UnixNanos int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Genesis   bool                   `protobuf:"varint,3,opt,name=genesis,proto3" json:"genesis,omitempty"`
+	// Whether an operator accepted a loss of data.
+	Forced        bool `protobuf:"varint,30,opt,name=forced,proto3" json:"forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -678,6 +680,13 @@ func (x *EpochRecord) GetUnixNanos() int64 {
 func (x *EpochRecord) GetGenesis() bool {
 	if x != nil {
 		return x.Genesis
+	}
+	return false
+}
+
+func (x *EpochRecord) GetForced() bool {
+	if x != nil {
+		return x.Forced
 	}
 	return false
 }
@@ -1769,12 +1778,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x13ConfigurationRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x125\n" +
-	"\x05epoch\x18\x03 \x01(\v2\x1f.quorate.replica.v1.EpochRecordR\x05epoch\"V\n" +
+	"\x05epoch\x18\x03 \x01(\v2\x1f.quorate.replica.v1.EpochRecordR\x05epoch\"n\n" +
 	"\vEpochRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
-	"\agenesis\x18\x03 \x01(\bR\agenesis\"\xdf\x01\n" +
+	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
+	"\x06forced\x18\x1e \x01(\bR\x06forced\"\xdf\x01\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x06R\x0epromisedBallot\x12'\n" +

@@ -1,0 +1,104 @@
+package gatewaystub
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"sort"
+	"strconv"
+	"time"
+)
+
+const (
+	// PaymentsPath lists the payouts that moved money.
+	PaymentsPath = "/v1/payments"
+
+	// A page ends at either bound.
+	maxPagePaymentCount = 1000
+	maxPageBytes        = 1 << 20
+)
+
+// paymentList holds the calls that moved money, oldest first, without pointers.
+type paymentList struct {
+	payments []payment
+	// keys is the concatenation of their keys.
+	keys []byte
+}
+
+type payment struct {
+	// unixNanos never decreases, even if the clock steps back.
+	unixNanos        int64
+	keyStart, keyEnd int
+	body             Location
+}
+
+func (l *paymentList) addPayment(call *Call, body Location) {
+	added := payment{call.Time.UnixNano(), len(l.keys), len(l.keys) + len(call.Key), body}
+	if len(l.payments) > 0 {
+		added.unixNanos = max(added.unixNanos, l.payments[len(l.payments)-1].unixNanos)
+	}
+	l.payments, l.keys = append(l.payments, added), append(l.keys, call.Key...)
+}
+
+// countBefore counts the payments before instant.
+func (l *paymentList) countBefore(instant time.Time) int {
+	return sort.Search(len(l.payments), func(index int) bool { return !time.Unix(0, l.payments[index].unixNanos).Before(instant) })
+}
+
+type listedPayment struct {
+	Key  string          `json:"idempotency_key"`
+	Body json.RawMessage `json:"body"`
+}
+
+type paymentPage struct {
+	Since        time.Time       `json:"since"`
+	Until        time.Time       `json:"until"`
+	PaymentCount int             `json:"payment_count"`
+	Payments     []listedPayment `json:"payments"`
+	NextCursor   string          `json:"next_cursor,omitempty"`
+}
+
+// ListPayments answers a query with since, until and, after the first page, cursor. An error is a failure to read the log.
+func (b *Bank) ListPayments(query url.Values, now time.Time) (Response, error) {
+	since, sinceErr := time.Parse(time.RFC3339, query.Get("since"))
+	until, untilErr := time.Parse(time.RFC3339, query.Get("until"))
+	offset, cursorErr := strconv.ParseUint("0"+query.Get("cursor"), 10, 31)
+	switch {
+	case b.Settings.Down:
+		return Response{Status: http.StatusServiceUnavailable, Body: []byte(`{"status":"down"}`)}, nil
+	case sinceErr != nil || untilErr != nil || cursorErr != nil || until.Before(since):
+		body := `{"status":"invalid","detail":"since and until must be RFC 3339 times in order, and cursor a next_cursor"}`
+		return Response{Status: http.StatusBadRequest, Body: []byte(body)}, nil
+	case !until.Before(now):
+		return Response{Status: http.StatusTooEarly, Body: []byte(`{"status":"invalid","detail":"until is in the future"}`)}, nil
+	}
+	payments := b.payments.payments[b.payments.countBefore(since):b.payments.countBefore(until.Add(1))]
+	page, byteCount := paymentPage{Since: since, Until: until, PaymentCount: len(payments), Payments: []listedPayment{}}, 0
+	for index := int(offset); index < len(payments); index++ {
+		if len(page.Payments) == maxPagePaymentCount || byteCount >= maxPageBytes {
+			page.NextCursor = strconv.Itoa(index)
+			break
+		}
+		body, err := b.log.ReadBody(payments[index].body)
+		if err != nil {
+			return Response{}, err
+		}
+		key := b.payments.keys[payments[index].keyStart:payments[index].keyEnd]
+		page.Payments, byteCount = append(page.Payments, listedPayment{string(key), body}), byteCount+len(body)
+	}
+	body, err := json.Marshal(page)
+	return Response{Status: http.StatusOK, Body: body}, err
+}
+
+func (s *server) handleListing(writer http.ResponseWriter, request *http.Request) {
+	s.mutex.Lock()
+	response, err := s.bank.ListPayments(request.URL.Query(), time.Now())
+	s.mutex.Unlock()
+	if err != nil {
+		http.Error(writer, "cannot read the call log", http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(response.Status)
+	_, _ = writer.Write(response.Body)
+}
