@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -76,12 +78,13 @@ func (r *Result) loadManifest(ctx context.Context) *Error {
 }
 
 // Decode stores the handler's value in target, a pointer to a Go value with json tags.
+// In a value of type any, a number is a float64, but an integer beyond 2^53 is an int64 or a uint64.
 func (r *Result) Decode(target any) error {
 	text, err := r.GetJSON()
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(text, target, json.MatchCaseInsensitiveNames(true))
+	return json.Unmarshal(text, target, decodeOptions)
 }
 
 // GetSessionToken returns the response's token in the form of the Session-Token header.
@@ -93,13 +96,16 @@ func (r *Result) GetSessionToken() string {
 func (r *Result) MarshalJSON() ([]byte, error) {
 	document := struct {
 		Result       jsontext.Value `json:"result,omitzero"`
+		ResultError  string         `json:"result_error,omitzero"`
 		Rejection    *Rejection     `json:"rejection,omitzero"`
 		SessionToken string         `json:"session_token"`
 		Receipt      Receipt        `json:"receipt,omitzero"`
 	}{Rejection: r.Rejection, SessionToken: r.GetSessionToken(), Receipt: r.Receipt}
 	if r.Rejection == nil {
 		var err error
-		if document.Result, err = r.GetJSON(); err != nil {
+		if document.Result, err = r.GetJSON(); errors.Is(err, catalog.ErrUnrepresentableResult) {
+			document.ResultError = err.Error()
+		} else if err != nil {
 			return nil, err
 		}
 	}

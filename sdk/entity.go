@@ -37,10 +37,10 @@ type binding struct {
 	entityType string
 }
 
-func (e *EntityType) addTable(name string, rowType reflect.Type) binding {
+func (e *EntityType) addTable(name string, kind guest.TableKind, rowType reflect.Type) binding {
 	plan, err := codec.NewRowPlan(rowType)
 	e.recordError("table", name, err)
-	e.tables = append(e.tables, guest.Table{Name: name, Row: plan})
+	e.tables = append(e.tables, guest.Table{Name: name, Kind: kind, Row: plan})
 	return binding{guest.NewBinding(e.name, name, plan), e.name}
 }
 

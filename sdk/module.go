@@ -33,6 +33,9 @@ type Module struct {
 	Handlers []Handler
 	// Targets lists every command that the handlers send, also through a [Timer].
 	Targets []AnyTarget
+	// Dropped lists the permanent names of earlier versions whose data this version abandons, such as
+	// "table account/balances". A deployment that omits one is refused, with the text to add. Keep every entry.
+	Dropped []string
 }
 
 // Register makes module the one that this binary exports. Call it once, from
@@ -41,7 +44,7 @@ func Register(module *Module) { guest.Register(module.Compile) }
 
 // Compile validates the module and returns its executable form. [Register] and sdktest call it.
 func (m *Module) Compile() (*guest.Program, error) {
-	builder := programBuilder{program: guest.Program{Name: m.Name}, usedNames: map[string]bool{}}
+	builder := programBuilder{program: guest.Program{Name: m.Name, Dropped: m.Dropped}, usedNames: map[string]bool{}}
 	if err := builder.addModule(m); err != nil {
 		return nil, wrapError("module", m.Name, err)
 	}
@@ -112,7 +115,9 @@ func (b *programBuilder) addEntityType(entityType *EntityType) error {
 			return wrapError("gateway of effect", effect.Name, err)
 		}
 	}
-	b.program.EntityTypes = append(b.program.EntityTypes, guest.EntityType{Name: entityType.name, Tables: entityType.tables})
+	b.program.EntityTypes = append(b.program.EntityTypes, guest.EntityType{
+		Name: entityType.name, Tables: entityType.tables, Timers: entityType.timers, Effects: entityType.effects,
+	})
 	b.program.Effects = append(b.program.Effects, entityType.effects...)
 	return nil
 }

@@ -29,7 +29,7 @@ type Table[Row any] struct{ binding }
 
 // NewTable declares a table of entityType. The name is permanent. Assign the result to a package-level variable.
 func NewTable[Row any](entityType *EntityType, name string) *Table[Row] {
-	return &Table[Row]{entityType.addTable(name, reflect.TypeFor[Row]())}
+	return &Table[Row]{entityType.addTable(name, guest.KindKeyed, reflect.TypeFor[Row]())}
 }
 
 // Declare names a row that a handler reads, for [EntityType.Declare].
@@ -93,7 +93,7 @@ type Record[Row any] struct{ binding }
 
 // NewRecord declares a record of entityType. It is stored as a table whose only key is empty.
 func NewRecord[Row any](entityType *EntityType, name string) *Record[Row] {
-	return &Record[Row]{entityType.addTable(name, reflect.TypeFor[Row]())}
+	return &Record[Row]{entityType.addTable(name, guest.KindRecord, reflect.TypeFor[Row]())}
 }
 
 // Declare states that a handler reads the record, for [EntityType.Declare].

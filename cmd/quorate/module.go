@@ -28,7 +28,7 @@ type moduleBuildCommand struct {
 }
 
 func (c *moduleBuildCommand) Run(ctx context.Context) error {
-	artifact, err := modulebuild.Build(ctx, c.Directory)
+	artifact, err := buildModule(ctx, c.Directory)
 	if err != nil {
 		return err
 	}
@@ -46,6 +46,14 @@ func (c *moduleBuildCommand) Run(ctx context.Context) error {
 	return nil
 }
 
+func buildModule(ctx context.Context, directory string) (*wire.Artifact, error) {
+	artifact, replayedCount, err := modulebuild.BuildAndReplayTests(ctx, directory)
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "Checked %d invocations of the module's tests in the sandbox.\n", replayedCount)
+	}
+	return artifact, err
+}
+
 type moduleDeployCommand struct {
 	Path string `arg:"" help:"Directory of the module's main package, or an artifact from 'module build --output'."`
 	clientFlags
@@ -57,12 +65,14 @@ func (c *moduleDeployCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		codeHash, err := clusterClient.Deploy(ctx, compressedArtifact)
+		artifact, err := execution.DecompressArtifact(compressedArtifact)
 		if err != nil {
-			return err
+			return fmt.Errorf("%s: %w", c.Path, err)
 		}
-		printActivation(codeHash)
-		return nil
+		return activateVersion(ctx, clusterClient, client.Hash(execution.ComputeCodeHash(artifact)), func() error {
+			_, err := clusterClient.Deploy(ctx, compressedArtifact)
+			return err
+		})
 	})
 }
 
@@ -76,7 +86,7 @@ func (c *moduleDeployCommand) loadArtifact(ctx context.Context) (compressed []by
 	case !info.IsDir():
 		return os.ReadFile(c.Path)
 	}
-	artifact, err := modulebuild.Build(ctx, c.Path)
+	artifact, err := buildModule(ctx, c.Path)
 	if err != nil {
 		return nil, err
 	}

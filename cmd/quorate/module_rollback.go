@@ -37,14 +37,24 @@ func (c *moduleRollbackCommand) Run(ctx context.Context) error {
 		if len(matches) != 1 {
 			return fmt.Errorf("%d versions of module %s match %s, expected 1; see 'quorate module list'", len(matches), c.Module, c.CodeHash)
 		}
-		if err := clusterClient.RollBack(ctx, c.Module, matches[0]); err != nil {
-			return err
-		}
-		printActivation(matches[0])
-		return nil
+		return activateVersion(ctx, clusterClient, matches[0], func() error {
+			return clusterClient.RollBack(ctx, c.Module, matches[0])
+		})
 	})
 }
 
-func printActivation(codeHash client.Hash) {
+// activateVersion calls activate and, if that is a rollback, reports the data that it hides.
+func activateVersion(ctx context.Context, cluster *client.Client, codeHash client.Hash, activate func() error) error {
+	hiddenNames, err := cluster.ListHiddenNames(ctx, codeHash)
+	if err != nil {
+		return err
+	}
+	if err := activate(); err != nil {
+		return err
+	}
 	fmt.Printf("Code hash %s is active on every partition.\n", codeHash)
+	for _, name := range hiddenNames {
+		fmt.Printf("This version lacks %q. Its data is kept for a version that declares it.\n", name)
+	}
+	return nil
 }

@@ -5,12 +5,16 @@ package catalog
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+// ErrUnrepresentableResult marks a result that JSON cannot carry unchanged. Only protocol version 1 commits one.
+var ErrUnrepresentableResult = errors.New("the handler succeeded, but its result has no JSON form")
 
 // Error refuses a request before it is sent anywhere.
 type Error struct {
@@ -124,7 +128,15 @@ func (c *Catalog) DecodeResult(codeHash []byte, handler string, result []byte) (
 	if version == nil || version.GetHandler(handler) == nil {
 		return nil, fmt.Errorf("catalog has no handler %s with code hash %x", handler, codeHash)
 	}
-	return schema.DecodeToJSON(version.GetHandler(handler).Result, result)
+	fields := version.GetHandler(handler).Result
+	json, err := schema.DecodeToJSON(fields, result)
+	if err == nil && bytes.Contains(json, []byte("\uFFFD")) {
+		err = schema.CheckRepresentable(fields, result)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnrepresentableResult, err)
+	}
+	return json, nil
 }
 
 func (c *Catalog) getVersions(module string) ([]*schema.Module, *Error) {

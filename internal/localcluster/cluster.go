@@ -119,7 +119,8 @@ func (c *Cluster) buildModule(ctx context.Context) (*wire.Artifact, error) {
 	if c.options.ModuleDirectory == "" {
 		return modulebuild.BuildClaims(ctx)
 	}
-	return modulebuild.Build(ctx, c.options.ModuleDirectory)
+	artifact, _, err := modulebuild.BuildAndReplayTests(ctx, c.options.ModuleDirectory)
+	return artifact, err
 }
 
 func (c *Cluster) hasSavedState() bool {

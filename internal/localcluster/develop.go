@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/handlerlog"
-	"github.com/nivara-health/quorate/internal/modulebuild"
 )
 
 // enableHandlerLog makes node write the messages of handlers to a file that is empty now.
@@ -33,7 +32,7 @@ func (c *Cluster) FollowHandlerLogs(ctx context.Context, start time.Time, report
 
 // RedeployModule builds and deploys Options.ModuleDirectory again.
 func (c *Cluster) RedeployModule(ctx context.Context) (client.Hash, error) {
-	artifact, err := modulebuild.Build(ctx, c.options.ModuleDirectory)
+	artifact, err := c.buildModule(ctx)
 	if err != nil {
 		return client.Hash{}, err
 	}

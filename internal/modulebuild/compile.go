@@ -37,6 +37,13 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	if err := checkPackages(ctx, directory); err != nil {
 		return nil, err
 	}
+	hazards, err := analyzeHazards(ctx, directory)
+	if err == nil {
+		err = hazards.checkImportedState()
+	}
+	if err != nil {
+		return nil, err
+	}
 	outputDirectory, err := os.MkdirTemp("", "quorate-build-")
 	if err != nil {
 		return nil, fmt.Errorf("create output directory: %w", err)
@@ -46,7 +53,7 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve output path: %w", err)
 	}
-	arguments := append([]string{"build", "-o", outputPath}, buildFlags...)
+	arguments := append([]string{"build", "-o", outputPath, "-tags=" + hazards.getBuildTags()}, buildFlags...)
 	if _, err := runGo(ctx, directory, append(arguments, ".")...); err != nil {
 		return nil, err
 	}

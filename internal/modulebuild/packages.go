@@ -22,30 +22,47 @@ var forbiddenImports = map[string]string{
 
 // goPackage is an element of the output of "go list".
 type goPackage struct {
-	ImportPath, Name, Dir string
-	Standard              bool
-	GoFiles, EmbedFiles   []string
-	Imports               []string
-	Module                struct{ GoMod string }
+	ImportPath, Name, Dir              string
+	Standard                           bool
+	GoFiles, EmbedFiles                []string
+	Imports, TestImports, XTestImports []string
+	// Export is the path of the compiler's output.
+	Export string
+	Module struct {
+		GoMod string
+		Main  bool
+	}
 }
 
-// listPackages returns the package in directory last, after its dependencies
-// outside the standard library. It leaves errors in the sources to the compiler.
-func listPackages(ctx context.Context, directory string) ([]goPackage, error) {
-	output, err := runGo(ctx, directory, "list", "-e", "-deps", "-json=ImportPath,Name,Dir,Standard,GoFiles,EmbedFiles,Imports,Module", ".")
+// listFieldsFlag omits Export, which would compile the packages.
+const listFieldsFlag = "-json=ImportPath,Name,Dir,Standard,GoFiles,EmbedFiles,Imports,TestImports,XTestImports,Module"
+
+func (p *goPackage) isSDK() bool { return strings.HasPrefix(p.ImportPath+"/", sdkModulePath+"/sdk/") }
+
+// runGoList returns the package in directory last, after its dependencies.
+func runGoList(ctx context.Context, directory string, flags ...string) (packages []goPackage, err error) {
+	output, err := runGo(ctx, directory, slices.Concat([]string{"list", "-e", "-deps"}, flags, []string{"."})...)
 	if err != nil {
 		return nil, err
 	}
-	var packages []goPackage
 	for decoder := json.NewDecoder(strings.NewReader(output)); decoder.More(); {
 		var listed goPackage
 		if err := decoder.Decode(&listed); err != nil {
 			return nil, fmt.Errorf("decode the output of go list: %w", err)
 		}
-		if !listed.Standard {
-			packages = append(packages, listed)
-		}
+		packages = append(packages, listed)
 	}
+	return packages, nil
+}
+
+// listPackages returns the package in directory last, after its dependencies
+// outside the standard library. It leaves errors in the sources to the compiler.
+func listPackages(ctx context.Context, directory string) ([]goPackage, error) {
+	packages, err := runGoList(ctx, directory, listFieldsFlag)
+	if err != nil {
+		return nil, err
+	}
+	packages = slices.DeleteFunc(packages, func(listed goPackage) bool { return listed.Standard })
 	if len(packages) == 0 {
 		return nil, fmt.Errorf("module directory %s contains no Go package", directory)
 	}

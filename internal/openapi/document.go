@@ -51,6 +51,7 @@ func describeOperation(handler *wire.Handler) (collection string, operation obje
 	properties := orderedObject{
 		{"result", newReference("schemas", handler.Name+"_result")},
 		{"rejection", newReference("schemas", "Rejection")},
+		{"result_error", object{"type": "string"}},
 		{"session_token", object{"type": "string"}},
 	}
 	required := []string{"session_token"}
@@ -63,7 +64,9 @@ func describeOperation(handler *wire.Handler) (collection string, operation obje
 	}
 	success["content"] = describeContent(object{
 		"type": "object", "properties": properties, "required": required,
-		"oneOf": []object{{"required": []string{"result"}}, {"required": []string{"rejection"}}},
+		"oneOf": []object{
+			{"required": []string{"result"}}, {"required": []string{"rejection"}}, {"required": []string{"result_error"}},
+		},
 	})
 	return collection, object{
 		"operationId": handler.Name,

@@ -27,17 +27,26 @@ func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 			}
 		}
 	}
-	return CheckRollback(catalog, candidate)
+	return checkModules(catalog, candidate, checkOrphans)
 }
 
 // CheckRollback is CheckCompatibility for a version in catalog. Every later version has been checked
-// against it, and their pending intents and sends fall back on their own code, so only other modules can object.
+// against it, and their pending intents and sends fall back on their own code.
 func CheckRollback(catalog *wire.Catalog, candidate *wire.Manifest) error {
+	return checkModules(catalog, candidate, checkRevertedRename)
+}
+
+// checkModules applies checkOwnModule to the candidate's module, and checks its sends against every other one.
+func checkModules(
+	catalog *wire.Catalog, candidate *wire.Manifest, checkOwnModule func(*wire.CatalogModule, *wire.Manifest) error,
+) (err error) {
 	for _, deployed := range catalog.GetModules() {
 		if deployed.Name == candidate.Module {
-			continue
+			err = checkOwnModule(deployed, candidate)
+		} else {
+			err = checkSends(candidate, deployed)
 		}
-		if err := checkSends(candidate, deployed); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -74,11 +83,11 @@ func (m *Module) checkEarlierVersion(earlier *wire.Manifest, isActive bool) erro
 		}
 	}
 	for _, effect := range earlier.GetEffects() {
-		if err := checkEffect(effect, m.GetEffect(effect.Name), isActive); err != nil {
-			return fmt.Errorf("effect %s: %w", effect.Name, err)
+		if err := checkFields(effect.Payload, m.GetEffect(effect.Name).GetPayload(), false); err != nil {
+			return fmt.Errorf("effect %s: payload: %w", effect.Name, err)
 		}
 	}
-	return nil
+	return m.checkRowAddresses(earlier)
 }
 
 func checkHandler(earlier, current *wire.Handler, isActive bool) error {
@@ -100,19 +109,6 @@ func checkHandler(earlier, current *wire.Handler, isActive bool) error {
 
 func formatHome(handler *wire.Handler) string {
 	return handler.Entities[0].EntityType + ":" + handler.Entities[0].IdTemplate
-}
-
-func checkEffect(earlier, current *wire.Effect, isActive bool) error {
-	if isActive && current == nil {
-		return errors.New("is dropped, but pending intents may need it")
-	}
-	if isActive && earlier.Callback != "" && earlier.Callback != current.Callback {
-		return fmt.Errorf("callback %s is dropped, but pending intents may need it", earlier.Callback)
-	}
-	if err := checkFields(earlier.Payload, current.GetPayload(), false); err != nil {
-		return fmt.Errorf("payload: %w", err)
-	}
-	return nil
 }
 
 // checkFields allows fields to be added and dropped. A number keeps its name and type for good.

@@ -132,7 +132,8 @@ func appendValue(output []byte, field *wire.Field, value record) ([]byte, error)
 	case wire.FieldKind_FIELD_KIND_FLOAT:
 		return appendFloat(output, math.Float64frombits(value.scalar), int(field.BitSize)), nil
 	case wire.FieldKind_FIELD_KIND_STRING:
-		// A committed result must stay readable: invalid UTF-8, the only error, becomes U+FFFD.
+		// Invalid UTF-8 becomes U+FFFD only in an intent of protocol version 1, whose body may never change.
+		// Every other value has passed CheckRepresentable.
 		output, _ = jsontext.AppendQuote(output, value.content)
 		return output, nil
 	case wire.FieldKind_FIELD_KIND_BYTES:

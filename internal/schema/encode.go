@@ -236,6 +236,8 @@ func (e *encoder) readScalar(field *wire.Field) (uint64, error) {
 		// Negative zero becomes zero.
 		if number, err = strconv.ParseFloat(string(text), int(field.BitSize)); number != 0 {
 			value = math.Float64bits(number)
+		} else if hasNonzeroMantissa(text) {
+			err = strconv.ErrRange
 		}
 	}
 	switch {
@@ -246,6 +248,11 @@ func (e *encoder) readScalar(field *wire.Field) (uint64, error) {
 	default:
 		return 0, newRangeError(field)
 	}
+}
+
+func hasNonzeroMantissa(number []byte) bool {
+	digits := bytes.TrimLeft(number, "-0.")
+	return len(digits) > 0 && digits[0] != 'e' && digits[0] != 'E'
 }
 
 // readString returns the next string, valid until the next read.

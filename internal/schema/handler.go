@@ -8,11 +8,12 @@ import (
 
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/wire"
+	"github.com/nivara-health/quorate/sdk/limits"
 )
 
 const (
 	// MaxPayloadBytes bounds a request, both as JSON and in binary form.
-	MaxPayloadBytes = 1 << 20
+	MaxPayloadBytes = limits.MaxRequestBytes
 	// maxHintKeyBytes bounds the row keys that Resolve returns. Declared rows
 	// are hints, so leaving one out changes no result.
 	maxHintKeyBytes   = 1024

@@ -58,6 +58,7 @@ func TestEncodeJSONNamesFaultsWithoutValues(t *testing.T) {
 		`{"small":128}`:                  "field small: value is out of range for int8",
 		`{"count":-1}`:                   "field count: value is out of range for uint64",
 		`{"count":18446744073709551616}`: "field count: value is out of range for uint64",
+		`{"ratio":1e-60}`:                "field ratio: value is out of range for float32",
 		`{"ratio":1e39}`:                 "field ratio: value is out of range for float32",
 		`{"data":"SECRET!"}`:             "field data: string is not valid base64",
 		"{\"text\":\"SECRET\xff\"}":      "field text: invalid UTF-8 at byte 15",

@@ -71,7 +71,7 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 			return nil, fmt.Errorf("effect %.64q: %w", effect.GetName(), err)
 		}
 	}
-	if err := module.addTargets(); err != nil {
+	if err := errors.Join(module.addTargets(), validateDropped(manifest)); err != nil {
 		return nil, err
 	}
 	return module, nil

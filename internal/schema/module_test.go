@@ -68,8 +68,8 @@ func TestCheckCompatibility(t *testing.T) {
 		"field claim_id: number changes from 1 to 9":   func(m *wire.Manifest) { m.Handlers[0].Request[0].Number = 9 },
 		"field owed: reuses number 1 of field paid_ce": func(m *wire.Manifest) { m.EntityTypes[0].Tables[0].Row[0].Name = "owed" },
 		"payload: field amount_cents: type changes":    func(m *wire.Manifest) { m.Effects[0].Payload[0].Repeated = true },
-		"effect payout: is dropped":                    func(m *wire.Manifest) { m.Effects = nil },
-		"callback record is dropped":                   func(m *wire.Manifest) { m.Effects[0].Callback = "" },
+		`stored under "effect payout"`:                 func(m *wire.Manifest) { m.Effects = nil },
+		`stored under "callback payout/record"`:        func(m *wire.Manifest) { m.Effects[0].Callback = "" },
 		"entity type member belongs to that module":    func(m *wire.Manifest) { m.Module = "other" },
 		"effect payout belongs to that module": func(m *wire.Manifest) {
 			m.Module, m.EntityTypes, m.Handlers = "other", nil, m.Handlers[2:]
@@ -84,11 +84,15 @@ func TestCheckCompatibility(t *testing.T) {
 	appendRequestField(second, schematest.NewOptional(schematest.NewString(6, "note")))
 	second.EntityTypes[0].Tables[0].Row = []*wire.Field{schematest.NewString(2, "label")}
 	second.Handlers = append(second.Handlers[:1], second.Handlers[2])
+	second.Dropped = []string{"field member/totals/paid_cents"}
 	require.NoError(t, CheckCompatibility(catalog, second))
 	catalog = schematest.NewCatalog(schematest.NewManifest(), second)
-	require.NoError(t, CheckCompatibility(catalog, schematest.NewManifest()), "rollback")
+	reverted := schematest.NewManifest()
+	reverted.Dropped = []string{"field member/totals/label"}
+	require.NoError(t, CheckCompatibility(catalog, reverted))
 
 	third := second.CloneVT()
+	third.Dropped = nil
 	third.EntityTypes[0].Tables[0].Row = []*wire.Field{schematest.NewString(1, "paid_cents")}
 	require.ErrorContains(t, CheckCompatibility(catalog, third), "type changes from int64 to string", "only the first version had the field")
 }

@@ -70,7 +70,10 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 	}
 	var result []byte
 	if response.Rejection == nil {
-		if result, err = s.decodeResult(ctx, input.request.PathValue("handler"), response); err != nil {
+		result, err = s.decodeResult(ctx, input.request.PathValue("handler"), response)
+		if errors.Is(err, catalog.ErrUnrepresentableResult) {
+			return formatAnswer(w, response, "result_error", mustMarshal(err.Error())), nil
+		} else if err != nil {
 			// The command is committed, so no "not executed" code may be used.
 			return nil, newUnknownOutcome(request, "the result cannot be decoded: "+err.Error())
 		}
@@ -104,8 +107,12 @@ func (s *Server) decodeResult(ctx context.Context, handler string, response *wir
 	return s.backend.GetCatalog().DecodeResult(codeHash, handler, response.Result)
 }
 
-// formatResponse joins the document by hand, since a JSON encoder would scan result again.
 func formatResponse(w http.ResponseWriter, response *wire.Response, result []byte) []byte {
+	return formatAnswer(w, response, "result", result)
+}
+
+// formatAnswer joins the document by hand, since a JSON encoder would scan result again.
+func formatAnswer(w http.ResponseWriter, response *wire.Response, resultName string, result []byte) []byte {
 	if response.Replayed {
 		w.Header().Set(protocol.HeaderReplayed, "true")
 	}
@@ -114,7 +121,7 @@ func formatResponse(w http.ResponseWriter, response *wire.Response, result []byt
 		document = append(document, `{"rejection":`...)
 		document = append(document, mustMarshal(client.Rejection{Code: rejection.Code, Message: rejection.Message})...)
 	} else {
-		document = append(append(document, `{"result":`...), result...)
+		document = append(append(append(append(document, `{"`...), resultName...), `":`...), result...)
 	}
 	document = append(document, `,"session_token":"`...)
 	document = append(base64.RawURLEncoding.AppendEncode(document, response.SessionToken), '"')

@@ -74,6 +74,57 @@ func (HandlerKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_module_proto_rawDescGZIP(), []int{0}
 }
 
+type TableKind int32
+
+const (
+	// In manifests of the first release.
+	TableKind_TABLE_KIND_UNSPECIFIED TableKind = 0
+	TableKind_TABLE_KIND_KEYED       TableKind = 1
+	// Has one row, whose key is empty.
+	TableKind_TABLE_KIND_RECORD TableKind = 2
+)
+
+// Enum value maps for TableKind.
+var (
+	TableKind_name = map[int32]string{
+		0: "TABLE_KIND_UNSPECIFIED",
+		1: "TABLE_KIND_KEYED",
+		2: "TABLE_KIND_RECORD",
+	}
+	TableKind_value = map[string]int32{
+		"TABLE_KIND_UNSPECIFIED": 0,
+		"TABLE_KIND_KEYED":       1,
+		"TABLE_KIND_RECORD":      2,
+	}
+)
+
+func (x TableKind) Enum() *TableKind {
+	p := new(TableKind)
+	*p = x
+	return p
+}
+
+func (x TableKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TableKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_module_proto_enumTypes[1].Descriptor()
+}
+
+func (TableKind) Type() protoreflect.EnumType {
+	return &file_internal_wire_module_proto_enumTypes[1]
+}
+
+func (x TableKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TableKind.Descriptor instead.
+func (TableKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{1}
+}
+
 type FieldKind int32
 
 const (
@@ -122,11 +173,11 @@ func (x FieldKind) String() string {
 }
 
 func (FieldKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_module_proto_enumTypes[1].Descriptor()
+	return file_internal_wire_module_proto_enumTypes[2].Descriptor()
 }
 
 func (FieldKind) Type() protoreflect.EnumType {
-	return &file_internal_wire_module_proto_enumTypes[1]
+	return &file_internal_wire_module_proto_enumTypes[2]
 }
 
 func (x FieldKind) Number() protoreflect.EnumNumber {
@@ -135,7 +186,7 @@ func (x FieldKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FieldKind.Descriptor instead.
 func (FieldKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{2}
 }
 
 // Artifact is one built version of a module. Its code hash covers every field.
@@ -223,10 +274,12 @@ type Manifest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Module string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
 	// A handler's index in this list identifies it to the guest.
-	Handlers      []*Handler    `protobuf:"bytes,2,rep,name=handlers,proto3" json:"handlers,omitempty"`
-	EntityTypes   []*EntityType `protobuf:"bytes,3,rep,name=entity_types,json=entityTypes,proto3" json:"entity_types,omitempty"`
-	Effects       []*Effect     `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
-	Targets       []*Target     `protobuf:"bytes,5,rep,name=targets,proto3" json:"targets,omitempty"`
+	Handlers    []*Handler    `protobuf:"bytes,2,rep,name=handlers,proto3" json:"handlers,omitempty"`
+	EntityTypes []*EntityType `protobuf:"bytes,3,rep,name=entity_types,json=entityTypes,proto3" json:"entity_types,omitempty"`
+	Effects     []*Effect     `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
+	Targets     []*Target     `protobuf:"bytes,5,rep,name=targets,proto3" json:"targets,omitempty"`
+	// Permanent names of earlier versions whose data the module abandons, such as "table account/balances".
+	Dropped       []string `protobuf:"bytes,20,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +345,13 @@ func (x *Manifest) GetEffects() []*Effect {
 func (x *Manifest) GetTargets() []*Target {
 	if x != nil {
 		return x.Targets
+	}
+	return nil
+}
+
+func (x *Manifest) GetDropped() []string {
+	if x != nil {
+		return x.Dropped
 	}
 	return nil
 }
@@ -568,9 +628,12 @@ func (x *RowDeclaration) GetKeyTemplate() string {
 }
 
 type EntityType struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Tables        []*Table               `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tables []*Table               `protobuf:"bytes,2,rep,name=tables,proto3" json:"tables,omitempty"`
+	// Names of the type's timers and effects. Manifests of the first release have neither.
+	Timers        []string `protobuf:"bytes,10,rep,name=timers,proto3" json:"timers,omitempty"`
+	Effects       []string `protobuf:"bytes,11,rep,name=effects,proto3" json:"effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,10 +682,25 @@ func (x *EntityType) GetTables() []*Table {
 	return nil
 }
 
+func (x *EntityType) GetTimers() []string {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
+}
+
+func (x *EntityType) GetEffects() []string {
+	if x != nil {
+		return x.Effects
+	}
+	return nil
+}
+
 type Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Row           []*Field               `protobuf:"bytes,2,rep,name=row,proto3" json:"row,omitempty"`
+	Kind          TableKind              `protobuf:"varint,10,opt,name=kind,proto3,enum=quorate.v1.TableKind" json:"kind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -669,6 +747,13 @@ func (x *Table) GetRow() []*Field {
 		return x.Row
 	}
 	return nil
+}
+
+func (x *Table) GetKind() TableKind {
+	if x != nil {
+		return x.Kind
+	}
+	return TableKind_TABLE_KIND_UNSPECIFIED
 }
 
 type Effect struct {
@@ -1156,13 +1241,14 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"fuel_limit\x18\x03 \x01(\x04R\tfuelLimit\x12,\n" +
 	"\x12memory_limit_pages\x18\x04 \x01(\rR\x10memoryLimitPages\x12'\n" +
-	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xea\x01\n" +
+	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\x84\x02\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12/\n" +
 	"\bhandlers\x18\x02 \x03(\v2\x13.quorate.v1.HandlerR\bhandlers\x129\n" +
 	"\fentity_types\x18\x03 \x03(\v2\x16.quorate.v1.EntityTypeR\ventityTypes\x12,\n" +
 	"\aeffects\x18\x04 \x03(\v2\x12.quorate.v1.EffectR\aeffects\x12,\n" +
-	"\atargets\x18\x05 \x03(\v2\x12.quorate.v1.TargetR\atargets\"g\n" +
+	"\atargets\x18\x05 \x03(\v2\x12.quorate.v1.TargetR\atargets\x12\x18\n" +
+	"\adropped\x18\x14 \x03(\tR\adropped\"g\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12+\n" +
@@ -1183,14 +1269,19 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\x04rows\x18\x03 \x03(\v2\x1a.quorate.v1.RowDeclarationR\x04rows\"I\n" +
 	"\x0eRowDeclaration\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12!\n" +
-	"\fkey_template\x18\x02 \x01(\tR\vkeyTemplate\"K\n" +
+	"\fkey_template\x18\x02 \x01(\tR\vkeyTemplate\"}\n" +
 	"\n" +
 	"EntityType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
-	"\x06tables\x18\x02 \x03(\v2\x11.quorate.v1.TableR\x06tables\"@\n" +
+	"\x06tables\x18\x02 \x03(\v2\x11.quorate.v1.TableR\x06tables\x12\x16\n" +
+	"\x06timers\x18\n" +
+	" \x03(\tR\x06timers\x12\x18\n" +
+	"\aeffects\x18\v \x03(\tR\aeffects\"k\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
-	"\x03row\x18\x02 \x03(\v2\x11.quorate.v1.FieldR\x03row\"\x7f\n" +
+	"\x03row\x18\x02 \x03(\v2\x11.quorate.v1.FieldR\x03row\x12)\n" +
+	"\x04kind\x18\n" +
+	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\x7f\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
@@ -1230,7 +1321,11 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\x18HANDLER_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HANDLER_KIND_COMMAND\x10\x01\x12\x16\n" +
 	"\x12HANDLER_KIND_QUERY\x10\x02\x12\x19\n" +
-	"\x15HANDLER_KIND_CALLBACK\x10\x03*\xbf\x01\n" +
+	"\x15HANDLER_KIND_CALLBACK\x10\x03*T\n" +
+	"\tTableKind\x12\x1a\n" +
+	"\x16TABLE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10TABLE_KIND_KEYED\x10\x01\x12\x15\n" +
+	"\x11TABLE_KIND_RECORD\x10\x02*\xbf\x01\n" +
 	"\tFieldKind\x12\x1a\n" +
 	"\x16FIELD_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFIELD_KIND_BOOL\x10\x01\x12\x12\n" +
@@ -1253,54 +1348,56 @@ func file_internal_wire_module_proto_rawDescGZIP() []byte {
 	return file_internal_wire_module_proto_rawDescData
 }
 
-var file_internal_wire_module_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_wire_module_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_module_proto_goTypes = []any{
 	(HandlerKind)(0),          // 0: quorate.v1.HandlerKind
-	(FieldKind)(0),            // 1: quorate.v1.FieldKind
-	(*Artifact)(nil),          // 2: quorate.v1.Artifact
-	(*Manifest)(nil),          // 3: quorate.v1.Manifest
-	(*Target)(nil),            // 4: quorate.v1.Target
-	(*Handler)(nil),           // 5: quorate.v1.Handler
-	(*EntityDeclaration)(nil), // 6: quorate.v1.EntityDeclaration
-	(*RowDeclaration)(nil),    // 7: quorate.v1.RowDeclaration
-	(*EntityType)(nil),        // 8: quorate.v1.EntityType
-	(*Table)(nil),             // 9: quorate.v1.Table
-	(*Effect)(nil),            // 10: quorate.v1.Effect
-	(*Field)(nil),             // 11: quorate.v1.Field
-	(*CallbackRequest)(nil),   // 12: quorate.v1.CallbackRequest
-	(*ModuleVersion)(nil),     // 13: quorate.v1.ModuleVersion
-	(*CatalogModule)(nil),     // 14: quorate.v1.CatalogModule
-	(*Catalog)(nil),           // 15: quorate.v1.Catalog
-	(*Credential)(nil),        // 16: quorate.v1.Credential
-	(*Topology)(nil),          // 17: quorate.v1.Topology
+	(TableKind)(0),            // 1: quorate.v1.TableKind
+	(FieldKind)(0),            // 2: quorate.v1.FieldKind
+	(*Artifact)(nil),          // 3: quorate.v1.Artifact
+	(*Manifest)(nil),          // 4: quorate.v1.Manifest
+	(*Target)(nil),            // 5: quorate.v1.Target
+	(*Handler)(nil),           // 6: quorate.v1.Handler
+	(*EntityDeclaration)(nil), // 7: quorate.v1.EntityDeclaration
+	(*RowDeclaration)(nil),    // 8: quorate.v1.RowDeclaration
+	(*EntityType)(nil),        // 9: quorate.v1.EntityType
+	(*Table)(nil),             // 10: quorate.v1.Table
+	(*Effect)(nil),            // 11: quorate.v1.Effect
+	(*Field)(nil),             // 12: quorate.v1.Field
+	(*CallbackRequest)(nil),   // 13: quorate.v1.CallbackRequest
+	(*ModuleVersion)(nil),     // 14: quorate.v1.ModuleVersion
+	(*CatalogModule)(nil),     // 15: quorate.v1.CatalogModule
+	(*Catalog)(nil),           // 16: quorate.v1.Catalog
+	(*Credential)(nil),        // 17: quorate.v1.Credential
+	(*Topology)(nil),          // 18: quorate.v1.Topology
 }
 var file_internal_wire_module_proto_depIdxs = []int32{
-	5,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
-	8,  // 1: quorate.v1.Manifest.entity_types:type_name -> quorate.v1.EntityType
-	10, // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
-	4,  // 3: quorate.v1.Manifest.targets:type_name -> quorate.v1.Target
-	11, // 4: quorate.v1.Target.request:type_name -> quorate.v1.Field
+	6,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
+	9,  // 1: quorate.v1.Manifest.entity_types:type_name -> quorate.v1.EntityType
+	11, // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
+	5,  // 3: quorate.v1.Manifest.targets:type_name -> quorate.v1.Target
+	12, // 4: quorate.v1.Target.request:type_name -> quorate.v1.Field
 	0,  // 5: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
-	11, // 6: quorate.v1.Handler.request:type_name -> quorate.v1.Field
-	11, // 7: quorate.v1.Handler.result:type_name -> quorate.v1.Field
-	6,  // 8: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
-	7,  // 9: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
-	9,  // 10: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
-	11, // 11: quorate.v1.Table.row:type_name -> quorate.v1.Field
-	11, // 12: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
-	1,  // 13: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
-	11, // 14: quorate.v1.Field.fields:type_name -> quorate.v1.Field
-	3,  // 15: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
-	13, // 16: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
-	14, // 17: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
-	16, // 18: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
-	17, // 19: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	12, // 6: quorate.v1.Handler.request:type_name -> quorate.v1.Field
+	12, // 7: quorate.v1.Handler.result:type_name -> quorate.v1.Field
+	7,  // 8: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
+	8,  // 9: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
+	10, // 10: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
+	12, // 11: quorate.v1.Table.row:type_name -> quorate.v1.Field
+	1,  // 12: quorate.v1.Table.kind:type_name -> quorate.v1.TableKind
+	12, // 13: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
+	2,  // 14: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
+	12, // 15: quorate.v1.Field.fields:type_name -> quorate.v1.Field
+	4,  // 16: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
+	14, // 17: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
+	15, // 18: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
+	17, // 19: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
+	18, // 20: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_module_proto_init() }
@@ -1315,7 +1412,7 @@ func file_internal_wire_module_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_module_proto_rawDesc), len(file_internal_wire_module_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,

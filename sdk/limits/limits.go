@@ -21,6 +21,7 @@ const (
 	MaxKeyBytes = 512
 	// MaxValueBytes bounds a row, an effect's payload and a sent request.
 	MaxValueBytes   = 256 << 10
+	MaxRequestBytes = 1 << 20
 	MaxResultBytes  = 1 << 20
 	MaxReadBytes    = 4 << 20
 	MaxWrittenBytes = 4 << 20

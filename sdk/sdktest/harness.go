@@ -1,9 +1,9 @@
 // Package sdktest runs a module's handlers in ordinary Go tests, with in-memory
 // rows, a fake clock and captured intents and sends.
 //
-// It uses the real codecs and enforces the runtime's rules and limits. It does
-// not meter fuel or memory, and does not reset package-level variables between
-// commands as the sandbox does.
+// It uses the real codecs and enforces the runtime's rules and limits. Handlers
+// run natively here. "quorate module build" repeats each invocation in the
+// sandbox, and fails if one behaves differently there.
 package sdktest
 
 import (
@@ -28,6 +28,7 @@ type Harness struct {
 	now     time.Time
 
 	invocationCount uint64
+	recordedBytes   int
 	rows            map[rowAddress]string
 	usedEffectKeys  map[string]bool
 	pendingIntents  []Intent
@@ -88,12 +89,19 @@ func Call[Result, Request any](h *Harness, name string, request Request) (result
 	}
 	requireType[Request](h, handler.Request)
 	requireType[Result](h, handler.Result)
+	encoded := handler.Request.Append(nil, unsafe.Pointer(&request))
+	if len(encoded) > limits.MaxRequestBytes {
+		return result, sdk.Reject("too_large", "the request exceeds 1 MiB")
+	}
+	if err := checkRepresentable(handler.Request, encoded); err != nil {
+		return result, sdk.Reject("invalid_request", err.Error())
+	}
 	// Deploy has checked the templates.
 	declared, _ := expandDeclarations(handler, unsafe.Pointer(&request))
 	if err := declared.validate(); err != nil {
 		return result, sdk.Reject("invalid_request", err.Error())
 	}
-	encoded, err := h.invoke(handler, declared, handler.Request.Append(nil, unsafe.Pointer(&request)))
+	encoded, err = h.invoke(handler, declared, encoded)
 	if err == nil {
 		handler.Result.Decode(encoded, unsafe.Pointer(&result))
 	}
@@ -152,7 +160,7 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 	binary.BigEndian.PutUint64(input.CommandID[8:], 1<<63|h.invocationCount)
 
 	host := newTransaction(h, handler.Kind, declared)
-	result, rejection := handler.Invoke(guest.NewCall(host, input), request)
+	result, rejection := h.runHandler(handler, host, input, request)
 	h.undeclaredReads = host.undeclaredReads
 	switch {
 	case host.violation != "":
@@ -162,6 +170,9 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 		return nil, &sdk.Rejection{Code: rejection.Code, Message: rejection.Message}
 	case len(result) > limits.MaxResultBytes:
 		return nil, sdk.Reject(guest.CodeHandlerError, "the result exceeds 1 MiB")
+	}
+	if err := checkRepresentable(handler.Result, result); err != nil {
+		return nil, sdk.Reject(guest.CodeHandlerError, "result: "+err.Error())
 	}
 	host.commit()
 	return result, nil

@@ -131,6 +131,8 @@ func (t *transaction) addSend(timer rowAddress, targetName, request string, dela
 	t.sendCount++
 	t.enforceRule(t.sendCount <= limits.MaxSendCount, "the handler sends more than %d commands", limits.MaxSendCount)
 	target := targets[index]
+	err := checkRepresentable(target.Request, []byte(request))
+	t.enforceRule(err == nil, "request for %s: %v", targetName, err)
 	t.sends = append(t.sends, Send{target.Module, target.Handler, t.harness.now.Add(delay), target, strings.Clone(request), timer})
 }
 

@@ -92,6 +92,8 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 	entityType, entityID, _ := strings.Cut(t.checkEntity(entity), ":")
 	effect, found := t.harness.findEffect(effectName)
 	t.enforceRule(found, "effect %q is not part of the module", effectName)
+	err := checkRepresentable(effect.Payload, []byte(payload))
+	t.enforceRule(err == nil, "payload of effect %s: %v", effectName, err)
 	key := sdk.EffectKey(effectName, entity, businessKey)
 	t.enforceRule(!t.harness.usedEffectKeys[key] && !slices.ContainsFunc(t.intents, func(intent Intent) bool { return intent.Key == key }),
 		"effect %q was already emitted with this business key", effectName)

@@ -119,6 +119,10 @@ export class Client {
 
   #buildRequest(call: Call, path: string, request: object | string, options: HandlerOptions): HTTPRequest {
     const body = typeof request === "string" ? request : stringifyJSON(request);
+    // Encoding as UTF-8 would replace a lone surrogate with U+FFFD.
+    if (/\p{Surrogate}/u.test(body)) {
+      throw new QuorateError("invalid_request", "request has a lone surrogate, expected Unicode text", { commandId: call.commandId });
+    }
     const byteCount = Buffer.byteLength(body);
     if (byteCount > maxRequestBytes) {
       throw new QuorateError("too_large", `request has ${byteCount} bytes, expected at most ${maxRequestBytes}`, { commandId: call.commandId });
@@ -154,8 +158,17 @@ function formatPath(...segments: (string | number)[]): string {
 
 function decodeResponse<Result>(response: HTTPResponse, session: Session | undefined): QueryResponse<Result> {
   const document = parseJSON(response.body);
-  if (!isObject(document) || typeof document.session_token !== "string" || isObject(document.result) === isObject(document.rejection)) {
-    throw new TypeError("expected session_token, and either result or rejection");
+  if (!isObject(document) || typeof document.session_token !== "string") throw new TypeError("expected session_token");
+  const resultError = document.result_error;
+  if (typeof resultError === "string") {
+    // The handler succeeded, so the caller gets the receipt. Only reading the result fails.
+    Object.defineProperty(document, "result", {
+      get() {
+        throw new TypeError(resultError);
+      },
+    });
+  } else if (isObject(document.result) === isObject(document.rejection)) {
+    throw new TypeError("expected either result or rejection");
   }
   session?.mergeToken(document.session_token);
   return document as unknown as QueryResponse<Result>;

@@ -18,7 +18,11 @@ export function parseJSON(text: string): JSONValue {
   return parse(text.replace(/^\uFEFF/, ""), null, parseNumber) as JSONValue;
 }
 
-function encodeBytes(_key: string, value: unknown): unknown {
+function encodeBytes(key: string, value: unknown): unknown {
+  // JSON would write these as {}, without their content.
+  if (value instanceof Map || value instanceof Set || value instanceof ArrayBuffer) {
+    throw new TypeError(`field ${key} is a ${value.constructor.name}, expected an object, an array or a Uint8Array`);
+  }
   return value instanceof Uint8Array ? Buffer.from(value).toString("base64") : value;
 }
 

@@ -146,3 +146,21 @@ test("a random session token is either refused, or merged into a token that pars
     assert.equal(new Session(session.getToken()).getToken(), session.getToken(), token);
   }
 });
+
+test("a request that JSON or UTF-8 would change is not sent", async (context) => {
+  const { client, attempts } = await startNodes(context, [sendReceipt]);
+  await assert.rejects(client.submit("m", "c", '{"id": "\ud800"}'), { code: "invalid_request" });
+  await assert.rejects(client.submit("m", "c", { inner: new Map([["text", "a"]]) }), /field inner is a Map/);
+  assert.equal(attempts.length, 0);
+  await client.submit("m", "c", '{"id": "\u{1F600}"}');
+  assert.equal(attempts.length, 1);
+});
+
+test("a result without a JSON form leaves its receipt readable", async (context) => {
+  const sendResultError: Reply = (response, request) =>
+    response.end(JSON.stringify({ result_error: "field cursor", session_token: "AQ", receipt: { command_id: request.headers["idempotency-key"] } }));
+  const { client, attempts } = await startNodes(context, [sendResultError]);
+  const response = await client.submit("m", "c", {});
+  assert.deepEqual([response.receipt.command_id], attempts.map((attempt) => attempt.id));
+  assert.throws(() => response.result, /field cursor/);
+});

@@ -55,7 +55,14 @@ func (p *Program) EncodeManifest() []byte {
 	for _, entityType := range p.EntityTypes {
 		encoded := message{}.addString(1, entityType.Name)
 		for _, table := range entityType.Tables {
-			encoded = encoded.addMessage(2, message{}.addString(1, table.Name).addFields(2, table.Row))
+			encoded = encoded.addMessage(2, message{}.addString(1, table.Name).addFields(2, table.Row).
+				addNumber(10, uint64(table.Kind)))
+		}
+		for _, timer := range entityType.Timers {
+			encoded = encoded.addString(10, timer)
+		}
+		for _, effect := range entityType.Effects {
+			encoded = encoded.addString(11, effect.Name)
 		}
 		manifest = manifest.addMessage(3, encoded)
 	}
@@ -65,6 +72,9 @@ func (p *Program) EncodeManifest() []byte {
 	}
 	for _, target := range p.Targets {
 		manifest = manifest.addMessage(5, message{}.addString(1, target.Module).addString(2, target.Handler).addFields(3, target.Request))
+	}
+	for _, name := range p.Dropped {
+		manifest = manifest.addString(20, name)
 	}
 	return manifest
 }

@@ -19,7 +19,7 @@ const (
 // The text is the same on every replica: the Wasm bytes contain the paths.
 func describePanic(message string) *Rejection {
 	if len(message) > maxPanicBytes {
-		message = strings.ToValidUTF8(message[:maxPanicBytes], "") + "..."
+		message = truncateText(message, maxPanicBytes)
 	}
 	var programCounters [maxStackFrames]uintptr
 	frames := runtime.CallersFrames(programCounters[:runtime.Callers(0, programCounters[:])])

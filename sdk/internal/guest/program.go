@@ -32,6 +32,7 @@ type Program struct {
 	EntityTypes []EntityType
 	Effects     []Effect
 	Targets     []Target
+	Dropped     []string
 }
 
 // Handler is a command, query or callback. A callback has no Request, Result or Entities.
@@ -57,12 +58,24 @@ type RowDeclaration struct{ Table, KeyTemplate string }
 
 // EntityType lists the tables of one type of entity.
 type EntityType struct {
-	Name   string
-	Tables []Table
+	Name    string
+	Tables  []Table
+	Timers  []string
+	Effects []Effect
 }
+
+// TableKind has the numbers of the manifest.
+type TableKind uint8
+
+// The kinds of table.
+const (
+	KindKeyed TableKind = iota + 1
+	KindRecord
+)
 
 // Table is the schema of one table.
 type Table struct {
+	Kind TableKind
 	Name string
 	Row  *codec.Plan
 }
@@ -95,12 +108,12 @@ func (h *Handler) Invoke(call *Call, request []byte) (result []byte, rejection *
 	hasReturned := false
 	defer func() {
 		if !hasReturned {
-			rejection = convertPanic(recover())
+			rejection = convertPanic(recover()).makeRepresentable()
 		}
 	}()
 	result, err := h.Run(call, request)
 	if err != nil {
-		rejection = ConvertError(err)
+		rejection = ConvertError(err).makeRepresentable()
 	}
 	hasReturned = true
 	return result, rejection

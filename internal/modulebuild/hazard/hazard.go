@@ -1,0 +1,162 @@
+// Package hazard finds code that behaves differently in the sandbox than under "go test": writes to
+// package state after initialization, and reads of files, the environment, the clock or global randomness.
+//
+// It follows references between declarations, and not pointers in the heap, so it can both miss a write
+// and report one that never runs. journal/module-fidelity.md explains what covers each of those.
+package hazard
+
+import (
+	"cmp"
+	"fmt"
+	"go/ast"
+	"go/token"
+	"go/types"
+	"maps"
+	"slices"
+)
+
+// Package is a type-checked package outside the standard library and the SDK.
+type Package struct {
+	Types *types.Package
+	Files []*ast.File
+	Info  *types.Info
+}
+
+// Kind classifies a Finding.
+type Kind int
+
+const (
+	// StateWrite is a change that the sandbox discards after each command.
+	StateWrite Kind = iota
+	// AmbientRead is an input that the sandbox lacks or replaces.
+	AmbientRead
+	// TimeZoneLookup needs the time zone database.
+	TimeZoneLookup
+)
+
+// Finding is one reachable use.
+type Finding struct {
+	Kind     Kind
+	Position token.Position
+	// PackagePath names the package whose code writes or reads.
+	PackagePath string
+	// Name is the variable or the function.
+	Name string
+}
+
+func (f Finding) String() string {
+	if f.Kind == StateWrite {
+		return fmt.Sprintf("%s: package %s changes the package-level state %s", f.Position, f.PackagePath, f.Name)
+	}
+	return fmt.Sprintf("%s: package %s uses %s", f.Position, f.PackagePath, f.Name)
+}
+
+// analysis holds the declarations of a program, and what is known about them.
+type analysis struct {
+	positions *token.FileSet
+	functions map[*types.Func]*function
+	// methods is indexed by name: a call through an interface may reach any of them.
+	methods  map[string][]*function
+	visited  map[visit]bool
+	findings map[Finding]bool
+}
+
+type function struct {
+	declaration *ast.FuncDecl
+	owner       *Package
+	// parameters begins with the receiver, if there is one.
+	parameters []*types.Var
+	// isMutated reports, for each of parameters, whether the function writes through it.
+	isMutated []bool
+}
+
+// Find returns the findings in packages, ordered by position.
+func Find(positions *token.FileSet, packages []*Package) []Finding {
+	a := &analysis{
+		positions: positions, functions: map[*types.Func]*function{}, methods: map[string][]*function{},
+		visited: map[visit]bool{}, findings: map[Finding]bool{},
+	}
+	forEachDeclaration(packages, a.addFunction)
+	a.findMutatedParameters()
+	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
+		if declared, isFunction := declaration.(*ast.FuncDecl); !isFunction {
+			a.visitCode(visit{owner: owner, code: declaration})
+		} else if declared.Name.Name == "init" && declared.Recv == nil && declared.Body != nil {
+			a.visitCode(visit{owner: owner, code: declared.Body})
+		}
+	})
+	return slices.SortedFunc(maps.Keys(a.findings), func(a, b Finding) int {
+		return cmp.Or(cmp.Compare(a.Position.Filename, b.Position.Filename),
+			cmp.Compare(a.Position.Offset, b.Position.Offset), cmp.Compare(a.String(), b.String()))
+	})
+}
+
+func forEachDeclaration(packages []*Package, handle func(*Package, ast.Decl)) {
+	for _, owner := range packages {
+		for _, file := range owner.Files {
+			for _, declaration := range file.Decls {
+				handle(owner, declaration)
+			}
+		}
+	}
+}
+
+func (a *analysis) addFunction(owner *Package, declaration ast.Decl) {
+	declared, isFunction := declaration.(*ast.FuncDecl)
+	if !isFunction || declared.Body == nil {
+		return
+	}
+	object, found := owner.Info.Defs[declared.Name].(*types.Func)
+	if !found {
+		return
+	}
+	added := &function{declaration: declared, owner: owner}
+	if receiver := object.Signature().Recv(); receiver != nil {
+		added.parameters = []*types.Var{receiver}
+		a.methods[object.Name()] = append(a.methods[object.Name()], added)
+	}
+	added.parameters = slices.AppendSeq(added.parameters, object.Signature().Params().Variables())
+	added.isMutated = make([]bool, len(added.parameters))
+	a.functions[object] = added
+}
+
+// getImplementations returns the analyzed functions that a use of object may run.
+func (a *analysis) getImplementations(object *types.Func) []*function {
+	if object == nil {
+		return nil
+	}
+	if found := a.functions[object.Origin()]; found != nil {
+		return []*function{found}
+	}
+	if receiver := object.Signature().Recv(); receiver != nil && types.IsInterface(receiver.Type()) {
+		return a.methods[object.Name()]
+	}
+	return nil
+}
+
+// getName returns the identifier by which expression names a function, or nil.
+func getName(expression ast.Expr) *ast.Ident {
+	switch expression := ast.Unparen(expression).(type) {
+	case *ast.Ident:
+		return expression
+	case *ast.SelectorExpr:
+		return expression.Sel
+	case *ast.IndexExpr:
+		return getName(expression.X)
+	case *ast.IndexListExpr:
+		return getName(expression.X)
+	}
+	return nil
+}
+
+func (p *Package) getCallee(call *ast.CallExpr) *types.Func {
+	callee, _ := p.Info.Uses[getName(call.Fun)].(*types.Func)
+	return callee
+}
+
+func getPackagePath(object types.Object) string {
+	if object.Pkg() == nil {
+		return ""
+	}
+	return object.Pkg().Path()
+}

@@ -1,0 +1,140 @@
+package hazard
+
+import (
+	"go/ast"
+	"go/token"
+	"go/types"
+	"regexp"
+)
+
+var (
+	ambientPattern = regexp.MustCompile(`^(os\.(Open|Read|Write|Create|Stat|Lstat|Mkdir|Remove|Rename|DirFS|` +
+		`Get|LookupEnv|Environ|ExpandEnv|Hostname|Executable|User|Args|Stdin)|io/ioutil\.(ReadFile|ReadDir|WriteFile)|` +
+		`path/filepath\.(Walk|Glob|Abs)|os/user\.|time\.(Now|Since|Until|Local)$|runtime\.(NumCPU|GOMAXPROCS|Caller)|` +
+		`crypto/rand\.|math/rand(/v2)?\.|hash/maphash\.MakeSeed)`)
+	// A function that runs once is initialization, although the sandbox repeats it in each command.
+	oncePattern = regexp.MustCompile(`^(\(\*sync\.Once\)\.Do|sync\.Once(Func|Value|Values))$`)
+)
+
+// visit is code with the phase in which it may run. The zero phase is initialization.
+type visit struct {
+	owner     *Package
+	code      ast.Node
+	isHandler bool
+	// outlivesCreator marks a closure that initialization has returned. Its captured variables are package state.
+	outlivesCreator bool
+}
+
+// visitCode records the findings of code and of all that it reaches. A call keeps the phase,
+// and a function that is used as a value may run in a handler.
+func (a *analysis) visitCode(current visit) {
+	if a.visited[current] {
+		return
+	}
+	a.visited[current] = true
+	if current.isHandler {
+		a.recordStateWrites(current)
+	}
+	// uses holds the functions whose phase an enclosing node has determined.
+	uses := map[ast.Node]visit{}
+	ast.Inspect(current.code, func(node ast.Node) bool {
+		use, isDetermined := uses[node]
+		if !isDetermined {
+			use.isHandler = true
+		}
+		switch node := node.(type) {
+		case *ast.FuncLit:
+			use.owner, use.code = current.owner, node.Body
+			if use.outlivesCreator {
+				use.code = node
+			}
+			if node == current.code {
+				return true
+			}
+			a.visitCode(use)
+			return false
+		case *ast.Ident:
+			a.visitName(current.owner, node, use.isHandler)
+		default:
+			a.determinePhases(current, node, uses)
+		}
+		return true
+	})
+}
+
+// determinePhases adds to uses the operands of node that do not escape to a later phase.
+func (a *analysis) determinePhases(current visit, node ast.Node, uses map[ast.Node]visit) {
+	setPhase := func(isHandler bool, expressions ...ast.Expr) {
+		for _, expression := range expressions {
+			uses[ast.Unparen(expression)] = visit{isHandler: isHandler}
+			if name := getName(expression); name != nil {
+				uses[name] = visit{isHandler: isHandler}
+			}
+		}
+	}
+	switch node := node.(type) {
+	case *ast.CallExpr:
+		setPhase(current.isHandler, node.Fun)
+		if callee := current.owner.getCallee(node); callee != nil && oncePattern.MatchString(callee.FullName()) {
+			setPhase(false, node.Args...)
+		}
+	case *ast.AssignStmt:
+		if _, isLiteral := node.Rhs[0].(*ast.FuncLit); isLiteral && node.Tok == token.DEFINE && !current.isHandler {
+			a.determineLocalClosurePhase(current, node, uses)
+		}
+	case *ast.ReturnStmt:
+		for _, result := range node.Results {
+			uses[result] = visit{isHandler: true, outlivesCreator: !current.isHandler}
+		}
+	}
+}
+
+// determineLocalClosurePhase keeps "name := func..." in initialization if name is only ever called.
+func (a *analysis) determineLocalClosurePhase(current visit, definition *ast.AssignStmt, uses map[ast.Node]visit) {
+	info, valueUseCount := current.owner.Info, 0
+	variable := info.Defs[getName(definition.Lhs[0])]
+	for node := range ast.Preorder(current.code) {
+		if call, isCall := node.(*ast.CallExpr); isCall && info.Uses[getName(call.Fun)] == variable {
+			valueUseCount--
+		} else if name, isName := node.(*ast.Ident); isName && info.Uses[name] == variable {
+			valueUseCount++
+		}
+	}
+	uses[definition.Rhs[0]] = visit{isHandler: valueUseCount != 0}
+}
+
+func (a *analysis) visitName(owner *Package, name *ast.Ident, isHandler bool) {
+	object := owner.Info.Uses[name]
+	used, isFunction := object.(*types.Func)
+	for _, reached := range a.getImplementations(used) {
+		a.visitCode(visit{owner: reached.owner, code: reached.declaration.Body, isHandler: isHandler})
+	}
+	if _, isVariable := object.(*types.Var); !isFunction && !isVariable || !isPackageLevel(object) {
+		return
+	}
+	finding := Finding{AmbientRead, a.positions.Position(name.Pos()), owner.Types.Path(), formatName(object)}
+	if finding.Name == "time.LoadLocation" {
+		finding.Kind = TimeZoneLookup
+	} else if !ambientPattern.MatchString(finding.Name) {
+		return
+	}
+	a.findings[finding] = true
+}
+
+func (a *analysis) recordStateWrites(current visit) {
+	for _, found := range a.findWrites(current.owner, current.code, false) {
+		position := found.variable.Pos()
+		isCaptured := current.outlivesCreator && (position < current.code.Pos() || position >= current.code.End())
+		if isPackageLevel(found.variable) || isCaptured {
+			a.findings[Finding{
+				StateWrite, a.positions.Position(found.position), found.writer.Types.Path(), formatName(found.variable),
+			}] = true
+		}
+	}
+}
+
+func isPackageLevel(object types.Object) bool {
+	return object.Pkg() != nil && object.Parent() == object.Pkg().Scope()
+}
+
+func formatName(object types.Object) string { return getPackagePath(object) + "." + object.Name() }
