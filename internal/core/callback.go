@@ -69,7 +69,10 @@ func (m *Machine) describeEffectResult(intent *wire.Intent) *leafInput {
 
 // runCallback gives the outcome of a removed intent to the active version of
 // its module. It returns the intent to the outbox unless the callback commits.
-func (m *Machine) runCallback(intent *wire.Intent) {
+func (m *Machine) runCallback(intent *wire.Intent) { m.tryCallback(intent, nil) }
+
+// tryCallback is runCallback after the failed tries that failure, which may be nil, describes.
+func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 	leaf := m.describeEffectResult(intent)
 	callback := m.resolveCallback(intent)
 	switch {
@@ -79,6 +82,7 @@ func (m *Machine) runCallback(intent *wire.Intent) {
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
 		m.insertIntent(intent)
 		m.store.Set(append(makeCallbackPrefix(intent.Entity), getIntentKey(intent)...), getIntentKey(intent))
+	case m.deferThrottledCallback(intent, callback, failure):
 	default:
 		stepRunCallback.Record()
 		callback.command.Id, leaf.codeHash = leaf.commandID, callback.version.codeHash[:]
@@ -87,6 +91,7 @@ func (m *Machine) runCallback(intent *wire.Intent) {
 			intent.State, intent.CallbackError = wire.IntentState_INTENT_STATE_CALLBACK_FAILED, leaf.outcome.Rejection.GetCode()
 			m.insertIntent(intent)
 		}
+		m.settleCallback(intent, callback, failure, leaf.outcome.Rejection)
 	}
 	m.commitOutcome(leaf)
 }

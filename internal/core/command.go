@@ -20,6 +20,8 @@ type call struct {
 	isAllLocal bool
 	// speculation is nil unless a worker was given the call.
 	speculation *speculation
+	// send is nil unless the command was sent under protocol 2. It is the Send without its command.
+	send *corepb.Send
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -133,6 +135,8 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 		return refuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
 		return refuse(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
+	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
+		return Result{SendFailure: outcome.Rejection}
 	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	case c.isQuery():

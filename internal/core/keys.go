@@ -28,7 +28,8 @@ const (
 	messagePrefix    = 'q' // peer, sequence -> StoredMessage
 	rowPrefix        = 'r' // entity, 0, table, 0, row key -> rowFormat, row
 	sendPrefix       = 's' // due time, command ID -> Send
-	discardPrefix    = 't' // module, '/', handler -> log time up to which its blocked sends are discarded
+	discardPrefix    = 't' // module, '/', handler and optionally '/', command ID -> log time of the discard
+	subqueuePrefix   = 'u' // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
 	callbackPrefix   = 'w' // entity, 0, key of a parked intent -> that key
 )
 

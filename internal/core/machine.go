@@ -48,6 +48,8 @@ type Result struct {
 	Conflict bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
+	// SendFailure is why the run of a sent command has not committed.
+	SendFailure *wire.Rejection
 }
 
 // Completion ends an attempt whose home is this partition.
@@ -112,6 +114,7 @@ type entryState struct {
 	recordsByKey     map[string]*corepb.DedupRecord
 	outboxesChanged  bool
 	positionsChanged bool
+	sendBudget       sendBudget
 }
 
 // Open returns the Machine whose store holds the entries up to appliedIndex.

@@ -111,6 +111,7 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 	}
 	m.modules.active[module] = activation.CloneVT()
 	m.writeRecord(append([]byte{activePrefix}, module...), activation)
+	expediteRetries(m.metadata, module)
 	m.appendLeaf(&leafInput{
 		kind:        audit.KindActivation,
 		codeHash:    activation.CodeHash,

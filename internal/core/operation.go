@@ -26,7 +26,7 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 		m.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
-		if refusal := m.discardBlockedSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
+		if refusal := m.discardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	default:

@@ -16,7 +16,7 @@ func TestFullSendQueueRefusesOnlyCommandsThatAddToIt(t *testing.T) {
 	for _, partitions := range [][]group.ID{{0, 0}, {0, 1}} {
 		for _, entityIDs := range [][]string{{"a/1", "b/1"}, {"b/1", "a/1"}} {
 			c := newSendingCluster(t, partitions...)
-			queue := c.partitions[0].changeSendQueue()
+			queue := changeSendQueue(c.partitions[0].metadata)
 			queue.QueuedBytes += maxQueuedSendBytesForClients
 			command := c.newCommand("add:b/1:b timer:a/1:key:100:add.a/1.fired", entityIDs...)
 			require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(command).Code)
@@ -36,9 +36,9 @@ func TestSentCommandsHaveAHigherQueueLimit(t *testing.T) {
 	machine := newSendingCluster(t, 0).partitions[0]
 	sent := &wire.Command{Id: make([]byte, commandIDBytes)}
 	sent.Id[6] = sentIDVersion << 4
-	machine.changeSendQueue().QueuedBytes = maxQueuedSendBytes - 1
+	changeSendQueue(machine.metadata).QueuedBytes = maxQueuedSendBytes - 1
 	require.False(t, machine.isSendQueueFull(sent))
-	machine.changeSendQueue().QueuedBytes++
+	changeSendQueue(machine.metadata).QueuedBytes++
 	require.True(t, machine.isSendQueueFull(sent))
 }
 

@@ -46,6 +46,8 @@ func (c *testCluster) requireNoSends() {
 	for _, partition := range c.partitions {
 		require.Zero(c.t, partition.GetStatus().Sends.GetQueuedCount())
 		require.Empty(c.t, readPairs(partition.store, sendPrefix, sendPrefix+1))
+		require.Empty(c.t, readPairs(partition.store, subqueuePrefix, subqueuePrefix+1))
+		require.Empty(c.t, partition.GetStatus().Sends.GetSubqueues())
 	}
 }
 

@@ -114,7 +114,7 @@ func (m *Machine) prepareShadows(workerCount int) {
 		s.shadows = append(s.shadows, &Machine{config: m.config, store: overlay})
 	}
 	for _, shadow := range s.shadows[:workerCount] {
-		shadow.holds, shadow.modules = m.holds, m.modules
+		shadow.holds, shadow.modules, shadow.metadata = m.holds, m.modules, m.metadata
 		shadow.modules.versions = maps.Clone(m.modules.versions)
 	}
 }

@@ -84,6 +84,7 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	}
 	// The hold outlives the entry, whose commands are reused.
 	attempt.Number, attempt.Command, attempt.CodeHash = m.metadata.LastAttemptNumber+1, c.command.CloneVT(), c.version.codeHash[:]
+	attempt.Send = c.send
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -163,7 +164,7 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 			return
 		}
 	default:
-		outcome = m.decide(attempt, &resolved, identity)
+		outcome = m.decideWithinBudget(attempt, &resolved, identity)
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		stepAbortAttempt.Record()
@@ -255,7 +256,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
 		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
 		if isSent(attempt.Command.Id) {
-			m.settleSend(&corepb.Send{Command: attempt.Command, AcceptingCodeHash: attempt.CodeHash}, completion.Result)
+			m.settleSendAttempt(attempt, outcome, completion.Result)
 		}
 	} else if len(outcome.DeciderLeafHash) > 0 {
 		m.commitOutcome(&leafInput{
@@ -279,6 +280,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount {
 		if resolved.isQuery() || !m.isBeforeFence(attempt.Command.Id) {
 			stepRestartAttempt.Record()
+			resolved.send = attempt.Send
 			return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
 				Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun, RestartCount: attempt.RestartCount + 1,
 			})

@@ -50,6 +50,9 @@ type workspace struct {
 
 	undeclaredReadCount, readBytes, writtenBytes int
 
+	// consumedFuel is set once the run has ended.
+	consumedFuel uint64
+
 	// The cause of errLocked or errMissingRead.
 	lockedEntity string
 	missingRead  *corepb.Read

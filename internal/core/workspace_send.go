@@ -2,10 +2,10 @@ package core
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 	"github.com/nivara-health/quorate/sdk/limits"
 )
@@ -40,9 +40,14 @@ func (w *workspace) SetTimer(entityName, key, target, request []byte, delayNanos
 	if err != nil {
 		return err
 	}
-	w.sends = append(w.sends, &corepb.Send{
-		DueUnixNanos: send.DueUnixNanos, Command: &wire.Command{Id: send.Command.Id}, Entity: entity.name, TimerRowKey: bytes.Clone(w.key),
-	})
+	reference := &corepb.Send{
+		DueUnixNanos: send.DueUnixNanos, Command: &wire.Command{Id: send.Command.Id},
+		Entity: entity.name, TimerRowKey: bytes.Clone(w.key),
+	}
+	if send.SenderModule != "" {
+		reference.SenderModule, reference.ReceiverModule = send.SenderModule, send.Command.Module
+	}
+	w.sends = append(w.sends, reference)
 	return w.writeKey(entity, append([]byte{rowFormat}, wire.Marshal(send)...))
 }
 
@@ -83,9 +88,14 @@ func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 		return nil, newRuleError("sent request has %d bytes, limit is %d", len(request), limits.MaxValueBytes)
 	}
 	dueUnixNanos := w.invocation.UnixNanos + delayNanos
+	random := w.machine.digester.AddString("send").AddBytes(w.invocation.Seed[:]).AddUint64(uint64(len(w.sends))).Sum()
 	send := &corepb.Send{DueUnixNanos: dueUnixNanos, Command: &wire.Command{
-		Id: w.makeSendID(dueUnixNanos), Module: target.Module, Handler: target.Handler, Payload: bytes.Clone(request), FieldPresence: target.Presence,
+		Id: makeSentID(random, dueUnixNanos), Module: target.Module, Handler: target.Handler,
+		Payload: bytes.Clone(request), FieldPresence: target.Presence,
 	}}
+	if sender := w.call.version; w.machine.hasSubqueues() {
+		send.SenderModule, send.RejectionNotice = sender.Manifest.Module, buildRejectionNotice(sender, targetName)
+	}
 	if target.Module != receiver.Manifest.Module {
 		receiver = w.machine.getActiveVersion(target.Module)
 	}
@@ -99,11 +109,15 @@ func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 	return send, nil
 }
 
-// makeSendID returns a UUIDv8 with the layout of a UUIDv7, stamped with the due time. No client can submit it.
-func (w *workspace) makeSendID(dueUnixNanos int64) []byte {
-	hash := w.machine.digester.AddString("send").AddBytes(w.invocation.Seed[:]).AddUint64(uint64(len(w.sends))).Sum()
-	id := hash[:commandIDBytes]
-	binary.BigEndian.PutUint64(id, uint64(dueUnixNanos/nanosPerMillisecond)<<16|sentIDVersion<<12|binary.BigEndian.Uint64(id)&0xfff)
-	id[8] = 0x80 | id[8]&0x3f
-	return id
+// buildRejectionNotice returns nil unless sender has a command for the rejections of targetName.
+func buildRejectionNotice(sender *moduleVersion, targetName []byte) *corepb.Send {
+	for _, handler := range sender.Manifest.Handlers {
+		if handler.RejectedTarget == string(targetName) {
+			return &corepb.Send{AcceptingCodeHash: sender.codeHash[:], Command: &wire.Command{
+				Module: sender.Manifest.Module, Handler: handler.Name,
+				FieldPresence: schema.EncodeDeclaredPresence(handler.Request),
+			}}
+		}
+	}
+	return nil
 }

@@ -147,19 +147,30 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 		if len(request.Body) > 0 {
 			script += fmt.Sprintf(" put:%s:body:%s", request.EntityId, request.Body)
 		}
+		script += " panic:" + PanickingCallbackVersion + " loop:" + LoopingCallbackVersion
+	} else if invocation.HandlerIndex == rejectionHandlerIndex {
+		script = makeRejectionScript(invocation.Request)
 	}
 	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10)).Replace(script)
 	var outputs []string
-	for step := range strings.FieldsSeq(script) {
-		output, err := p.runStep(host, append(strings.Split(step, ":"), "", "", ""))
-		if errors.Is(err, errRejected) {
-			return execution.Outcome{Rejection: &wire.Rejection{Code: "rejected"}}, nil
-		} else if err != nil {
-			return execution.Outcome{}, err
+	var outcome execution.Outcome
+	for text := range strings.FieldsSeq(script) {
+		step := append(strings.Split(text, ":"), "", "", "")
+		if !p.runFaultStep(step, &outcome) {
+			output, err := p.runStep(host, step)
+			if errors.Is(err, errRejected) {
+				outcome.Rejection = &wire.Rejection{Code: "rejected"}
+			} else if err != nil {
+				return outcome, err
+			}
+			outputs = append(outputs, output...)
 		}
-		outputs = append(outputs, output...)
+		if outcome.Rejection != nil {
+			return outcome, nil
+		}
 	}
-	return execution.Outcome{Result: []byte(strings.Join(outputs, " "))}, nil
+	outcome.Result = []byte(strings.Join(outputs, " "))
+	return outcome, nil
 }
 
 func (p program) runStep(host execution.Host, step []string) ([]string, error) {

@@ -1,0 +1,56 @@
+package core
+
+// From protocol 2, a callback shares the budget of its module's sends. One that is throttled,
+// or that the runtime has ended, stays in the outbox, and the send queue holds a reference to it.
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// newCallbackReference requires that intent is in the outbox.
+func (m *Machine) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
+	now := m.metadata.LogUnixNanos
+	return &corepb.Send{
+		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(m.deriveSeed(), now)},
+		SenderModule: module, ReceiverModule: module, IntentKey: getIntentKey(intent), Failure: failure,
+	}
+}
+
+// deferThrottledCallback reports whether the callback must wait for its module's throttle, and then queues it.
+func (m *Machine) deferThrottledCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure) bool {
+	module := callback.version.Manifest.Module
+	if !isThrottled(m.metadata, budgetKey{module, failure != nil}) {
+		return false
+	}
+	intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
+	m.insertIntent(intent)
+	m.queueSend(m.newCallbackReference(intent, module, failure))
+	return true
+}
+
+// settleCallback charges a callback's run, and schedules a retry if the runtime ended it with rejection.
+func (m *Machine) settleCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure, rejection *wire.Rejection) {
+	if !m.hasSubqueues() {
+		return
+	}
+	module := callback.version.Manifest.Module
+	m.entry.sendBudget.chargeFuel(m.metadata, budgetKey{module, failure != nil}, m.workspace.consumedFuel)
+	if execution.IsRuntimeRejection(rejection.GetCode()) {
+		m.scheduleRetry(m.newCallbackReference(intent, module, failure), rejection)
+	}
+}
+
+// resumeCallback runs the callback that reference names, unless it has committed meanwhile.
+func (m *Machine) resumeCallback(reference *corepb.Send) {
+	intent := &wire.Intent{}
+	switch {
+	case !m.readRecord(reference.IntentKey, intent) || m.Err() != nil:
+	case m.IsLocked(intent.Entity):
+		m.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
+	default:
+		m.removeIntent(intent)
+		m.tryCallback(intent, reference.Failure)
+	}
+}

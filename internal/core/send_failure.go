@@ -1,0 +1,141 @@
+package core
+
+// From protocol 2, only the receiver's own result or rejection ends a send. Any other
+// run commits nothing, and the send is retried until it commits or an operator discards it.
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// The delay before a retry doubles with each failure, within these bounds.
+	minRetryDelayNanos = 1000 * nanosPerMillisecond
+	maxRetryDelayNanos = 3600 * minRetryDelayNanos
+	// maxListedSends bounds the records that one page of ListFailedSends reads.
+	maxListedSends     = 1000
+	maxListedSendBytes = 4 << 20
+
+	failureBlocked   = "blocked"
+	failureQueueFull = "send_queue_full"
+)
+
+var stepRetrySend = probe.NewStep("core.retry_failed_send")
+
+// recordFailure counts one more failed try of send.
+func recordFailure(send *corepb.Send, code, message string, unixNanos int64) {
+	if send.Failure == nil {
+		send.Failure = &wire.SendFailure{FirstUnixNanos: unixNanos}
+	}
+	send.Failure.Code, send.Failure.Message = code, message
+	send.Failure.TryCount++
+}
+
+// scheduleRetry queues a send whose run has failed with cause.
+func (m *Machine) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
+	stepRetrySend.Record()
+	recordFailure(send, cause.Code, cause.Message, m.metadata.LogUnixNanos)
+	delay := min(int64(minRetryDelayNanos)<<min(send.Failure.TryCount-1, 16), maxRetryDelayNanos)
+	// A deployment during the attempt did not find this send in the queue.
+	active := m.modules.active[getReceiverModule(send)].GetCodeHash()
+	if len(send.ActiveCodeHash) > 0 && !slices.Equal(send.ActiveCodeHash, active) {
+		delay = minConflictDelayNanos
+	}
+	m.postponeSend(send, delay, delay)
+}
+
+// expediteRetries makes every failed or blocked send to module due in the next entry, and ends its throttles.
+func expediteRetries(metadata *corepb.Metadata, module string) {
+	queue := metadata.Sends
+	for _, throttle := range queue.GetThrottles() {
+		if throttle.Module == module {
+			throttle.EndUnixNanos = metadata.LogUnixNanos + 1
+		}
+	}
+	for _, summary := range queue.GetSubqueues() {
+		if summary.IsRetry && summary.ReceiverModule == module {
+			summary.Generation++
+			setThrottleEnd(queue, budgetKey{module, true}, metadata.LogUnixNanos+1)
+		}
+	}
+}
+
+func makeDiscardKey(target string) []byte { return append([]byte{discardPrefix}, target...) }
+
+// discardSends marks the sends to target that are blocked or have failed by now. Each is dropped
+// when it is next due, so no entry has to scan the queue. The target is "module/handler", and
+// "module/handler/ID" with a hexadecimal command ID selects one send.
+func (m *Machine) discardSends(target string) Result {
+	queue := m.metadata.Sends
+	if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
+		return refuse(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", m.config.Partition)
+	}
+	m.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(m.metadata.LogUnixNanos)))
+	module, _, _ := strings.Cut(target, "/")
+	expediteRetries(m.metadata, module)
+	return Result{}
+}
+
+// isDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
+func (m *Machine) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
+	target := command.Module + "/" + command.Handler
+	targets := []string{target}
+	if m.hasSubqueues() {
+		targets = append(targets, target+"/"+hex.EncodeToString(command.Id))
+	}
+	return slices.ContainsFunc(targets, func(marked string) bool {
+		stored := m.store.Get(makeDiscardKey(marked))
+		return len(stored) == 8 && sinceUnixNanos <= int64(binary.BigEndian.Uint64(stored))
+	})
+}
+
+// notifySender queues the command, if the sender has declared one, that receives the rejection of send.
+func (m *Machine) notifySender(send *corepb.Send, rejection *wire.Rejection) {
+	notice := send.RejectionNotice
+	if notice == nil {
+		return
+	}
+	// These are the fields of sdk.RejectedSend in canonical form, which omits empty values.
+	for index, value := range [][]byte{send.Command.Payload, []byte(rejection.Code), []byte(rejection.Message)} {
+		if len(value) > 0 {
+			payload := protowire.AppendTag(notice.Command.Payload, protowire.Number(index+1), protowire.BytesType)
+			notice.Command.Payload = protowire.AppendBytes(payload, value)
+		}
+	}
+	notice.DueUnixNanos, notice.SenderModule = m.metadata.LogUnixNanos, send.SenderModule
+	notice.Command.Id = makeSentID(m.deriveSeed(), notice.DueUnixNanos)
+	m.queueSend(notice)
+}
+
+// ListFailedSends returns a page, from cursor on, of the sends that are blocked or have failed. Check Err afterwards.
+func (m *Machine) ListFailedSends(cursor []byte) *wire.FailedSendList {
+	prefix, list := makeSubqueueClassPrefix(true), &wire.FailedSendList{}
+	recordCount, byteCount := 0, 0
+	m.store.Scan(slices.Concat(prefix, cursor), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+		if recordCount == maxListedSends || byteCount >= maxListedSendBytes {
+			list.NextCursor = slices.Clone(key[len(prefix):])
+			return false
+		}
+		recordCount, byteCount = recordCount+1, byteCount+len(value)
+		send := &corepb.Send{}
+		// A failed callback is listed with its intent.
+		if m.decodeRecord(key, value, send); m.Err() == nil && len(send.IntentKey) == 0 {
+			command := send.Command
+			list.Sends = append(list.Sends, &wire.FailedSend{
+				CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module, Handler: command.Handler,
+				Home: command.Home, Failure: send.Failure, DueUnixNanos: send.DueUnixNanos,
+			})
+		}
+		return m.Err() == nil
+	})
+	return list
+}

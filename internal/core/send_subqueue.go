@@ -1,0 +1,129 @@
+package core
+
+// From protocol 2 the send queue is divided by receiver and sender, and retries are apart
+// from first runs. A backlog therefore delays only sends between the same two modules.
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// subqueueSuffixBytes is the size of a key's generation, due time and command ID.
+const subqueueSuffixBytes = 16 + commandIDBytes
+
+// subqueue locates the sends that its summary counts. Invariant: QueuedCount is the number of its keys.
+type subqueue struct{ *wire.Subqueue }
+
+// queuedSend is a stored send. byteCount is the size of its value.
+type queuedSend struct {
+	*corepb.Send
+	generation uint64
+	byteCount  int
+}
+
+func getReceiverModule(send *corepb.Send) string {
+	if send.ReceiverModule != "" {
+		return send.ReceiverModule
+	}
+	return send.Command.GetModule()
+}
+
+// openSubqueue returns the subqueue of send, which it adds to queue if necessary.
+func openSubqueue(queue *wire.SendQueueState, send *corepb.Send) subqueue {
+	receiver, isRetry := getReceiverModule(send), send.Failure != nil
+	for _, summary := range queue.Subqueues {
+		if summary.ReceiverModule == receiver && summary.SenderModule == send.SenderModule && summary.IsRetry == isRetry {
+			return subqueue{summary}
+		}
+	}
+	// The strings of send may alias a log entry.
+	summary := &wire.Subqueue{
+		ReceiverModule: strings.Clone(receiver), SenderModule: strings.Clone(send.SenderModule), IsRetry: isRetry,
+		FirstDueUnixNanos: math.MaxInt64,
+	}
+	queue.Subqueues = append(queue.Subqueues, summary)
+	return subqueue{summary}
+}
+
+// requeueSubqueue moves served behind the other subqueues, which may share its throttle, or removes it if it is empty.
+func requeueSubqueue(queue *wire.SendQueueState, served subqueue) {
+	index := slices.Index(queue.Subqueues, served.Subqueue)
+	if queue.Subqueues = slices.Delete(queue.Subqueues, index, index+1); served.QueuedCount > 0 {
+		queue.Subqueues = append(queue.Subqueues, served.Subqueue)
+	}
+}
+
+func makeSubqueueClassPrefix(isRetry bool) []byte {
+	prefix := append(make([]byte, 0, 64+subqueueSuffixBytes), subqueuePrefix, 0)
+	if isRetry {
+		prefix[1] = 1
+	}
+	return prefix
+}
+
+func (s subqueue) makeKey(generation uint64, dueUnixNanos int64, id []byte) []byte {
+	key := append(append(makeSubqueueClassPrefix(s.IsRetry), s.ReceiverModule...), 0)
+	key = binary.BigEndian.AppendUint64(append(append(key, s.SenderModule...), 0), generation)
+	return append(binary.BigEndian.AppendUint64(key, uint64(dueUnixNanos)), id...)
+}
+
+func (s subqueue) getBudgetKey() budgetKey { return budgetKey{s.ReceiverModule, s.IsRetry} }
+
+// getDueTime returns a time before which no send of s is due.
+func (s subqueue) getDueTime() int64 {
+	if s.FirstGeneration < s.Generation {
+		return 0
+	}
+	return s.FirstDueUnixNanos
+}
+
+// lowerFirstKey makes the next scan start at or before generation and dueUnixNanos.
+func (s subqueue) lowerFirstKey(generation uint64, dueUnixNanos int64) {
+	if generation < s.FirstGeneration || generation == s.FirstGeneration && dueUnixNanos < s.FirstDueUnixNanos {
+		s.FirstGeneration, s.FirstDueUnixNanos = generation, dueUnixNanos
+	}
+}
+
+// addSend counts send and returns the key under which the caller stores it.
+func (s subqueue) addSend(send *corepb.Send, byteCount int) []byte {
+	s.QueuedCount++
+	s.QueuedBytes += uint64(byteCount)
+	s.lowerFirstKey(s.Generation, send.DueUnixNanos)
+	return s.makeKey(s.Generation, send.DueUnixNanos, send.Command.Id)
+}
+
+// removeSend reverses addSend, and returns the key that the caller deletes.
+func (s subqueue) removeSend(send queuedSend) []byte {
+	s.QueuedCount--
+	s.QueuedBytes -= uint64(send.byteCount)
+	return s.makeKey(send.generation, send.DueUnixNanos, send.Command.GetId())
+}
+
+// readDueSends returns one entry's share of the due sends, and moves the first key past them.
+// The caller removes them in order, and calls lowerFirstKey with the first that it leaves.
+func (s subqueue) readDueSends(m *Machine) (due []queuedSend) {
+	// Starting at the first live key skips the deleted ones.
+	start, byteCount := s.makeKey(s.FirstGeneration, s.FirstDueUnixNanos, nil), 0
+	end := kv.GetPrefixEnd(start[:len(start)+commandIDBytes-subqueueSuffixBytes])
+	s.FirstGeneration, s.FirstDueUnixNanos = s.Generation, math.MaxInt64
+	m.store.Scan(start, end, func(key, value []byte) bool {
+		suffix := key[len(key)-subqueueSuffixBytes:]
+		generation, dueUnixNanos := binary.BigEndian.Uint64(suffix), int64(binary.BigEndian.Uint64(suffix[8:]))
+		isDue := generation < s.Generation || dueUnixNanos <= m.metadata.LogUnixNanos
+		if !isDue || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
+			s.lowerFirstKey(generation, dueUnixNanos)
+			return false
+		}
+		send := &corepb.Send{}
+		m.decodeRecord(key, value, send)
+		due, byteCount = append(due, queuedSend{send, generation, len(value)}), byteCount+len(value)
+		return true
+	})
+	return due
+}
