@@ -1,6 +1,10 @@
 package partition
 
-import "time"
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
 
 // proposeDueSends proposes an entry, at whose end the machine delivers the due
 // sends and timers. A busy partition needs none, because every entry does that.
@@ -18,4 +22,12 @@ func (l *leader) proposeDueSends() {
 	} else if remaining <= idleTickInterval {
 		l.armBusyTick()
 	}
+}
+
+func (p *Partition) serveFailedSendList(r *request, operation *wire.ListFailedSendsRequest) {
+	p.runWhenCurrent(r, func() {
+		if list := p.machine.ListFailedSends(operation.Cursor); p.checkMachine() {
+			p.answer(r, &wire.Response{Detail: &wire.Response_FailedSends{FailedSends: list}})
+		}
+	})
 }
