@@ -130,6 +130,8 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.serveStatus(r, operation.PartitionStatus)
 	case *wire.Request_TraceEffects:
 		p.serveEffectTrace(r, operation.TraceEffects)
+	case *wire.Request_ListFailedSends:
+		p.serveFailedSendList(r, operation.ListFailedSends)
 	case *wire.Request_ListEffects:
 		p.serveEffectList(r, operation.ListEffects)
 	default:

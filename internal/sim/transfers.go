@@ -31,7 +31,7 @@ func (s *simulation) startTransfers() {
 	s.transfers.load = transferload.New([]string{"a0", "a1", "a2", "a3", "a4", "a5"})
 	s.waitForSuccess(s.createDeploymentOf(s.module.examples[transferload.TransfersModule]))
 	if s.drawChance(0.7) {
-		s.waitForSuccess(s.createDeploymentOf(s.module.examples[transferload.StatementsModule]))
+		s.waitForSuccess(s.createDeploymentOf(s.drawExampleVersion(transferload.StatementsModule)))
 	}
 	for _, request := range s.transfers.load.ListSetupCommands() {
 		command := s.encodeTransferRequest(request)
@@ -67,7 +67,8 @@ func (s *simulation) scheduleTransferOperation() {
 }
 
 func (s *simulation) deployExample() {
-	request := s.createDeploymentOf(s.module.examples[drawElement(s, transferload.TransfersModule, transferload.StatementsModule)])
+	name := drawElement(s, transferload.TransfersModule, transferload.StatementsModule)
+	request := s.createDeploymentOf(s.drawExampleVersion(name))
 	isRollback := len(s.transfers.codeHashes) > 0 && s.drawChance(0.5)
 	if deploy := request.GetDeploy(); isRollback {
 		deploy.CompressedArtifact, deploy.CodeHash = nil, drawElement(s, s.transfers.codeHashes...)
