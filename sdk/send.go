@@ -32,11 +32,30 @@ func NewTarget[Request any](module, command string) *Target[Request] {
 
 func (t *Target[Request]) compile() (guest.Target, error) { return t.compiled, t.err }
 
-// Send makes the command run exactly once, in a transaction of its own, after
-// this handler has committed. Sends run in no particular order, and the sender
-// does not learn the result: a receiver that must answer sends a command back.
+// Send makes the command commit exactly once, in a transaction of its own, after this
+// handler has committed. Sends run in no particular order. A run that ends in a panic, an
+// exhausted limit or an error that is not from [Reject] is retried. See also [Target.OnRejection].
 func (t *Target[Request]) Send(ctx *Context, request Request) {
 	ctx.call.Send(&t.compiled, unsafe.Pointer(&request))
+}
+
+// RejectedSend is a sent command that its receiver has rejected with [Reject].
+type RejectedSend[Request any] struct {
+	Request Request `quorate:"1,request"`
+	Code    string  `quorate:"2,code"`
+	Message string  `quorate:"3,message"`
+}
+
+// OnRejection declares the command that runs once for each send or timer of this module that the
+// target rejects. List it in [Module.Handlers]. Clients cannot call it. Its entities are declared
+// as for [Command], with templates such as "{request.account_id}".
+func (t *Target[Request]) OnRejection(
+	name string, function func(*Context, RejectedSend[Request]) error, home EntityDeclaration, others ...EntityDeclaration,
+) Handler {
+	run := func(ctx *Context, rejected RejectedSend[Request]) (Empty, error) { return Empty{}, function(ctx, rejected) }
+	handler := Command(name, run, home, others...).HideFromClients()
+	handler.compiled.RejectedTarget = t.compiled.Name
+	return handler
 }
 
 // Timer sends a command at a later time, unless it is cancelled first. Each
@@ -82,9 +101,27 @@ func (b *programBuilder) addTarget(target AnyTarget) error {
 	if err == nil {
 		err = b.reserveName("target "+compiled.Module, compiled.Handler)
 	}
+	if err == nil {
+		err = b.checkRejectionHandlers(compiled.Name)
+	}
 	if err != nil {
 		return wrapError("target", compiled.Name, err)
 	}
 	b.program.Targets = append(b.program.Targets, compiled)
+	return nil
+}
+
+// checkRejectionHandlers requires that every handler has been added.
+func (b *programBuilder) checkRejectionHandlers(targetName string) error {
+	firstName := ""
+	for _, handler := range b.program.Handlers {
+		if handler.RejectedTarget != targetName {
+			continue
+		}
+		if firstName != "" {
+			return errors.New(`handlers "` + firstName + `" and "` + handler.Name + `" both receive its rejections`)
+		}
+		firstName = handler.Name
+	}
 	return nil
 }

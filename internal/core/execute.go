@@ -49,6 +49,7 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 	if err == nil {
 		returned, err = program.Invoke(&space.invocation, space)
 	}
+	space.consumedFuel = returned.ConsumedFuel
 	outcome := &space.outcome
 	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
 	switch {

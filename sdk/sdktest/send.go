@@ -23,6 +23,12 @@ const maxDeliveryCount = 100_000
 type Send struct {
 	Module, Command string
 	DueTime         time.Time
+	// FailureCount counts the runs that ended in a panic or in an error that is not from sdk.Reject.
+	FailureCount int
+
+	// sender is the version that sent the command. failedReceiver is the one whose run failed last.
+	sender, failedReceiver *guest.Program
+	retryTime              time.Time
 
 	target  guest.Target
 	request string
@@ -37,7 +43,7 @@ type Delivery struct {
 	Err error
 }
 
-// GetPendingSends returns the sends and timers that have neither run nor been cancelled, by due time.
+// GetPendingSends returns the sends and timers that have neither committed nor been cancelled, by due time.
 func (h *Harness) GetPendingSends() []Send { return slices.Clone(h.pendingSends) }
 
 // GetRequest decodes the request of send. It fails the test if the target has another Request type.
@@ -50,6 +56,9 @@ func GetRequest[Request any](h *Harness, send Send) (request Request) {
 
 // DeliverSends runs the due sends and timers of h and of others, and those that they
 // cause, on whichever of these harnesses has the receiving module. The rest stay pending.
+//
+// As on a cluster, a send that fails stays pending too. It is due again after a backoff
+// of 1 s that doubles up to 1 h, or once its receiver has been deployed again.
 func (h *Harness) DeliverSends(others ...*Harness) (deliveries []Delivery) {
 	h.t.Helper()
 	harnesses := append([]*Harness{h}, others...)
@@ -58,7 +67,10 @@ func (h *Harness) DeliverSends(others ...*Harness) (deliveries []Delivery) {
 	}
 	for senderIndex := 0; senderIndex < len(harnesses); senderIndex++ {
 		sender := harnesses[senderIndex]
-		index := slices.IndexFunc(sender.pendingSends, func(send Send) bool { return !send.DueTime.After(sender.now) && findReceiver(send) >= 0 })
+		index := slices.IndexFunc(sender.pendingSends, func(send Send) bool {
+			receiverIndex := findReceiver(send)
+			return receiverIndex >= 0 && send.isDue(sender.now, harnesses[receiverIndex].program)
+		})
 		if index < 0 {
 			continue
 		}
@@ -68,7 +80,10 @@ func (h *Harness) DeliverSends(others ...*Harness) (deliveries []Delivery) {
 		send := sender.pendingSends[index]
 		sender.pendingSends = slices.Delete(sender.pendingSends, index, index+1)
 		delete(sender.rows, send.timer)
-		deliveries, senderIndex = append(deliveries, Delivery{send, harnesses[findReceiver(send)].runSend(send)}), -1
+		receiver := harnesses[findReceiver(send)]
+		delivery := Delivery{send, receiver.runSend(send)}
+		sender.settleDelivery(delivery, receiver.program)
+		deliveries, senderIndex = append(deliveries, delivery), -1
 	}
 	return deliveries
 }
@@ -90,7 +105,8 @@ func (h *Harness) runSend(send Send) error {
 	handler.Request.Decode([]byte(send.request), request)
 	declared, _ := expandDeclarations(handler, request)
 	if err := declared.validate(); err != nil {
-		return sdk.Reject("invalid_request", err.Error())
+		// A cluster keeps such a send as blocked.
+		return sdk.Reject(guest.CodeHandlerError, err.Error())
 	}
 	_, err := h.invoke(handler, declared, []byte(send.request))
 	return err
@@ -133,7 +149,10 @@ func (t *transaction) addSend(timer rowAddress, targetName, request string, dela
 	target := targets[index]
 	err := checkRepresentable(target.Request, []byte(request))
 	t.enforceRule(err == nil, "request for %s: %v", targetName, err)
-	t.sends = append(t.sends, Send{target.Module, target.Handler, t.harness.now.Add(delay), target, strings.Clone(request), timer})
+	t.sends = append(t.sends, Send{
+		Module: target.Module, Command: target.Handler, DueTime: t.harness.now.Add(delay),
+		sender: t.harness.program, target: target, request: strings.Clone(request), timer: timer,
+	})
 }
 
 func (t *transaction) commitSends() {
@@ -141,8 +160,13 @@ func (t *transaction) commitSends() {
 		_, isReplaced := t.writes[send.timer]
 		return isReplaced
 	})
-	t.harness.pendingSends = slices.Concat(pending, t.sends)
-	slices.SortStableFunc(t.harness.pendingSends, func(a, b Send) int { return a.DueTime.Compare(b.DueTime) })
+	t.harness.pendingSends = pending
+	t.harness.queueSends(t.sends...)
+}
+
+func (h *Harness) queueSends(sends ...Send) {
+	h.pendingSends = slices.Concat(h.pendingSends, sends)
+	slices.SortStableFunc(h.pendingSends, func(a, b Send) int { return a.DueTime.Compare(b.DueTime) })
 }
 
 // findMismatchedField returns the path of a field that receiver does not have as sender declares it, or requires and sender lacks.

@@ -89,5 +89,5 @@ func encodeHandler(handler *Handler) message {
 		}
 		encoded = encoded.addMessage(5, declaration)
 	}
-	return encoded.addBool(6, handler.HiddenFromClients)
+	return encoded.addBool(6, handler.HiddenFromClients).addString(20, handler.RejectedTarget)
 }

@@ -43,6 +43,8 @@ type Handler struct {
 	Entities        []EntityDeclaration
 	// HiddenFromClients is true if only a send can run the command.
 	HiddenFromClients bool
+	// RejectedTarget is the Name of the Target whose rejections the command receives, or empty.
+	RejectedTarget string
 	// Run decodes request, calls the author's function and encodes its result.
 	Run func(call *Call, request []byte) ([]byte, error)
 }
