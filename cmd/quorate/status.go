@@ -86,6 +86,9 @@ func describePartitionState(partition client.PartitionStatus) string {
 			state += fmt.Sprintf("; %d effects need an operator", count)
 		}
 	}
+	if count := partition.Sends.FailedCount; count > 0 {
+		state += fmt.Sprintf("; %d sends have failed", count)
+	}
 	if sends := partition.Sends; sends.BlockedCount > 0 {
 		state += fmt.Sprintf("; %d sends are blocked (%s)", sends.BlockedCount, sends.BlockedReason)
 	}

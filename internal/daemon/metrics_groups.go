@@ -57,7 +57,8 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	if sends := status.Sends; sends != nil {
 		emit("sends_queued", "Sends and timers in the queue.", float64(sends.QueuedCount), "group", name)
 		emit("sends_queued_bytes", "Size of the send queue.", float64(sends.QueuedBytes), "group", name)
-		emit("sends_discarded_total", "Blocked sends that an operator has discarded.", float64(sends.DiscardedCount), "group", name)
+		emit("sends_discarded_total", "Sends that an operator has discarded.", float64(sends.DiscardedCount), "group", name)
+		emit("sends_failed", "Sends that wait for a retry after a failed run.", float64(sends.FailedCount), "group", name)
 		emit("sends_blocked", "Sends that no deployed version can run.", float64(sends.BlockedCount), "group", name)
 		emit("sends_executed_total", "Sent commands that have run.", float64(sends.ExecutedCount), "group", name)
 		emit("sends_rejected_total", "Sent commands that their handler has rejected.", float64(sends.RejectedCount), "group", name)
