@@ -106,12 +106,17 @@ func (c *Client) RevokeToken(ctx context.Context, nodeURL, tokenID string) (revo
 // RevokeTokenEverywhere revokes a token through the control group or, while that is down,
 // at each node. Its error then names the nodes that may still accept the token.
 func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
-	if revocation, err := c.RevokeToken(ctx, "", tokenID); err != nil || revocation.Replicated {
+	revocation, err := c.RevokeToken(ctx, "", tokenID)
+	if err != nil {
 		return err
 	}
 	status, err := c.GetStatus(ctx)
 	if err != nil {
 		return err
+	}
+	// A majority of the nodes keeps its token lease without the control group, so it must be in contact with it, or be told.
+	if revocation.Replicated && status.Control.Leader != "" && 2*status.CountDownNodes() < len(status.Nodes) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()

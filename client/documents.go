@@ -87,12 +87,34 @@ type Status struct {
 	Nodes      []NodeStatus      `json:"nodes"`
 	Control    GroupStatus       `json:"control"`
 	Partitions []PartitionStatus `json:"partitions"`
+	// Activations is nil if it is unknown: the control group's leader did not answer, or the status is local.
+	Activations []Activation `json:"activations"`
 }
 
-// NodeStatus is a node's address.
+// Activation is a deployment or rollback that has not completed.
+type Activation struct {
+	Module   string `json:"module"`
+	CodeHash Hash   `json:"code_hash"`
+	// WaitingPartitions have refused their last step or not answered. Reason is that of the first.
+	WaitingPartitions []int  `json:"waiting_partitions"`
+	Reason            string `json:"reason,omitempty"`
+}
+
+// Liveness says whether a node's heartbeats reach the node that answered, directly or through others.
+type Liveness string
+
+// The values of Liveness.
+const (
+	LivenessUp      Liveness = "up"
+	LivenessDown    Liveness = "down"
+	LivenessUnknown Liveness = "unknown"
+)
+
+// NodeStatus is a node's address and liveness.
 type NodeStatus struct {
-	ID  string `json:"id"`
-	URL string `json:"url"`
+	ID       string   `json:"id"`
+	URL      string   `json:"url"`
+	Liveness Liveness `json:"liveness"`
 }
 
 // GroupStatus lists the nodes of a Raft group.
@@ -110,7 +132,7 @@ type PartitionStatus struct {
 	Replicas []string `json:"replicas"`
 	// Serving is true if the replica that answered leads and admits commands.
 	Serving bool `json:"serving"`
-	// Error is set if no replica answered. The remaining fields are then zero.
+	// Error is set if no replica answered. The remaining fields are then unknown: zero here, and absent from JSON.
 	Error string `json:"error,omitempty"`
 	// HaltReason is set if the partition has stopped serving.
 	HaltReason          string    `json:"halt_reason,omitempty"`
@@ -146,6 +168,9 @@ type Outbox struct {
 	Paused               bool   `json:"paused"`
 	// ReconcileSince is set while commands that were lost after this time may have paid.
 	ReconcileSince time.Time `json:"reconcile_since,omitzero"`
+	// LastError describes the current leader's newest call that gave no definite answer.
+	LastError   string    `json:"last_error,omitempty"`
+	LastErrorAt time.Time `json:"last_error_at,omitzero"`
 }
 
 // Module is a deployed module.

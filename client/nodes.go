@@ -32,7 +32,8 @@ type NodeAddress struct {
 type NodePlacement struct {
 	ID string `json:"id"`
 	NodeAddress
-	State NodeState `json:"state"`
+	State    NodeState `json:"state"`
+	Liveness Liveness  `json:"liveness"`
 	// ReplicaCount includes the replicas that the node is receiving or giving up.
 	ReplicaCount int `json:"replica_count"`
 }

@@ -54,6 +54,8 @@ type VerifiedProof struct {
 	CheckpointSize uint64 `json:"checkpoint_size"`
 	SignatureCount int    `json:"signature_count"`
 	MemberCount    int    `json:"member_count"`
+	// Outcome is "unknown" until ConfirmContent has confirmed a "result" or a "rejection": a rejected command has a valid proof too.
+	Outcome string `json:"outcome"`
 
 	proof *Proof
 	leaf  *audit.VerifiedLeaf
@@ -77,7 +79,7 @@ func (t *TrustRoot) Verify(proof *Proof) (*VerifiedProof, error) {
 		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash,
 		Origin: leaf.Checkpoint.Origin.String(), CheckpointSize: leaf.Checkpoint.TreeSize,
 		SignatureCount: leaf.Checkpoint.SignatureCount, MemberCount: len(leaf.Checkpoint.Membership.Members),
-		proof: proof, leaf: leaf,
+		Outcome: "unknown", proof: proof, leaf: leaf,
 	}, nil
 }
 
@@ -105,7 +107,7 @@ func (v *VerifiedProof) ConfirmContent(request, result []byte) (commandName stri
 		Receipt   *Receipt       `json:"receipt"`
 	}
 	if json.Unmarshal(trimByteOrderMark(result), &response) != nil || response.Result == nil && response.Rejection == nil {
-		return handler.Name, v.leaf.ConfirmResult(handler, result, nil)
+		return handler.Name, v.confirmOutcome(handler, result, nil)
 	}
 	var rejection *wire.Rejection
 	if response.Rejection != nil {
@@ -119,5 +121,15 @@ func (v *VerifiedProof) ConfirmContent(request, result []byte) (commandName stri
 			return "", err
 		}
 	}
-	return handler.Name, v.leaf.ConfirmResult(handler, response.Result, rejection)
+	return handler.Name, v.confirmOutcome(handler, response.Result, rejection)
+}
+
+func (v *VerifiedProof) confirmOutcome(handler *wire.Handler, result []byte, rejection *wire.Rejection) error {
+	if err := v.leaf.ConfirmResult(handler, result, rejection); err != nil {
+		return err
+	}
+	if v.Outcome = "result"; rejection != nil {
+		v.Outcome = "rejection"
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -23,9 +24,9 @@ func (c *clusterNodesCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			return printJSON(list)
 		}
-		nodes := newTable("NODE", "URL", "ZONE", "STATE", "REPLICAS")
+		nodes := newTable("NODE", "URL", "ZONE", "STATE", "REPLICAS", "LIVENESS")
 		for _, node := range list.Nodes {
-			nodes.addRow(node.ID, node.URL, node.Zone, node.State, node.ReplicaCount)
+			nodes.addRow(node.ID, node.URL, node.Zone, node.State, node.ReplicaCount, cmp.Or(node.Liveness, client.LivenessUnknown))
 		}
 		err = nodes.Flush()
 		for _, move := range list.Moves {

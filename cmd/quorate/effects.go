@@ -49,7 +49,7 @@ func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*client.Clien
 	})
 }
 
-// iterateIntents ends after the first error.
+// iterateIntents yields an error for each partition that does not answer, and continues with the next.
 func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.Client, partitions []int, pending bool) iter.Seq2[client.Intent, error] {
 	return func(yield func(client.Intent, error) bool) {
 		for _, partition := range partitions {
@@ -57,8 +57,10 @@ func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.
 			for {
 				intents, err := clusterClient.ListEffects(ctx, filter)
 				if err != nil {
-					yield(client.Intent{}, fmt.Errorf("partition %d: %w", partition, err))
-					return
+					if !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition, err)) {
+						return
+					}
+					break
 				}
 				if len(intents) == 0 {
 					break
@@ -89,9 +91,14 @@ func (c *effectsListCommand) Run(ctx context.Context) error {
 			defer func() { err = errors.Join(err, intents.Flush()) }()
 		}
 		var count uint
+		var failures []error
+		defer func() { err = errors.Join(append(failures, err)...) }()
 		for intent, err := range c.iterateIntents(ctx, clusterClient, partitions, c.Pending) {
+			if err != nil {
+				failures = append(failures, err)
+				continue
+			}
 			switch count++; {
-			case err != nil:
 			case c.Limit > 0 && count > c.Limit:
 				fmt.Fprintf(os.Stderr, "Showing the first %d effects; raise --limit for more.\n", c.Limit)
 				return nil
@@ -159,9 +166,11 @@ func (c *effectsResolveCommand) Run(ctx context.Context) error {
 		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "retry-callback": client.EffectRetryCallback,
 	}[c.Resolution]
 	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
+		var failures []error
 		for intent, err := range c.iterateIntents(ctx, clusterClient, partitions, false) {
 			if err != nil {
-				return err
+				failures = append(failures, err)
+				continue
 			}
 			if intent.Key != c.Key {
 				continue
@@ -174,6 +183,6 @@ func (c *effectsResolveCommand) Run(ctx context.Context) error {
 			fmt.Printf("Recorded %s for effect %s on partition %d.\n", c.Resolution, c.Key, intent.Partition)
 			return nil
 		}
-		return fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key)
+		return cmp.Or(errors.Join(failures...), fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key))
 	})
 }

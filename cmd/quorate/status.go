@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nivara-health/quorate/client"
 )
@@ -25,7 +26,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			err = printJSON(status)
 		} else {
-			err = printStatus(status)
+			err = printStatus(status, c.Node != "")
 		}
 		stoppedCount := 0
 		for _, partition := range status.Partitions {
@@ -51,18 +52,59 @@ func (c *statusCommand) getStatus(ctx context.Context, clusterClient *client.Cli
 	return clusterClient.GetLocalStatus(ctx, nodeURL)
 }
 
-func printStatus(status *client.Status) error {
-	fmt.Printf("%d nodes, as %s sees them; control group leader: %s\n", len(status.Nodes), status.Node, cmp.Or(status.Control.Leader, "none"))
+func printStatus(status *client.Status, isLocal bool) error {
+	fmt.Printf("%d nodes, as %s sees them: %s; control group leader: %s\n",
+		len(status.Nodes), status.Node, describeLiveness(status.Nodes), cmp.Or(status.Control.Leader, "none"))
 	partitions := newTable("PARTITION", "LEADER", "CURRENT", "REPLICAS", "LEAVES", "LOCKS", "PENDING EFFECTS", "STATE")
 	for _, partition := range status.Partitions {
 		var pendingCount uint64
 		for _, outbox := range partition.Outboxes {
 			pendingCount += outbox.PendingCount + outbox.CallbackPendingCount
 		}
-		partitions.addRow(partition.ID, cmp.Or(partition.Leader, "-"), len(partition.CurrentReplicas), strings.Join(partition.Replicas, ","),
-			partition.TreeSize, partition.LockCount, pendingCount, describePartitionState(partition))
+		formatCount := func(count any) any {
+			if partition.Error != "" {
+				return "unknown"
+			}
+			return count
+		}
+		partitions.addRow(partition.ID, cmp.Or(partition.Leader, "-"), formatCount(len(partition.CurrentReplicas)),
+			strings.Join(partition.Replicas, ","), formatCount(partition.TreeSize), formatCount(partition.LockCount),
+			formatCount(pendingCount), describePartitionState(partition))
 	}
-	return partitions.Flush()
+	err := partitions.Flush()
+	if !isLocal {
+		printActivations(status.Activations)
+	}
+	return err
+}
+
+// describeLiveness names the nodes that are not up.
+func describeLiveness(nodes []client.NodeStatus) string {
+	names := map[client.Liveness][]string{}
+	for _, node := range nodes {
+		liveness := cmp.Or(node.Liveness, client.LivenessUnknown)
+		names[liveness] = append(names[liveness], node.ID)
+	}
+	text := fmt.Sprintf("%d up", len(names[client.LivenessUp]))
+	for _, liveness := range []client.Liveness{client.LivenessDown, client.LivenessUnknown} {
+		if count := len(names[liveness]); count > 0 {
+			text += fmt.Sprintf(", %d %s (%s)", count, liveness, strings.Join(names[liveness], ","))
+		}
+	}
+	return text
+}
+
+func printActivations(activations []client.Activation) {
+	if activations == nil {
+		fmt.Println("Waiting activations are unknown: the control group's leader did not list them.")
+	}
+	for _, activation := range activations {
+		fmt.Printf("Version %.16s of %s is being activated", activation.CodeHash, activation.Module)
+		if len(activation.WaitingPartitions) > 0 {
+			fmt.Printf(", and waits for partitions %v: %s", activation.WaitingPartitions, activation.Reason)
+		}
+		fmt.Println(".")
+	}
 }
 
 func describePartitionState(partition client.PartitionStatus) string {
@@ -81,6 +123,9 @@ func describePartitionState(partition client.PartitionStatus) string {
 		}
 		if !outbox.ReconcileSince.IsZero() {
 			state += fmt.Sprintf("; %s is reconciling", outbox.Gateway)
+		}
+		if outbox.LastError != "" && outbox.PendingCount > 0 {
+			state += fmt.Sprintf("; last error of %s at %s: %s", outbox.Gateway, outbox.LastErrorAt.Format(time.RFC3339), outbox.LastError)
 		}
 		if count := outbox.NeedsReviewCount + outbox.CallbackFailedCount; count > 0 {
 			state += fmt.Sprintf("; %d effects need an operator", count)

@@ -93,7 +93,7 @@ func (c *Control) readAdministration(request *wire.AdministrationRequest, isConf
 		return wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage)
 	}
 	if request.GetGetStatus() {
-		status := &wire.PartitionStatus{Serving: true}
+		status := &wire.PartitionStatus{Serving: true, Activations: listActivations(c.rollouts)}
 		for _, id := range c.status.CurrentNodes {
 			status.CurrentNodes = append(status.CurrentNodes, uint32(id))
 		}

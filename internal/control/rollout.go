@@ -49,6 +49,8 @@ type rollout struct {
 	// transferQueue lists the partitions that wait for one of the maxTransferCount transfers.
 	transferQueue []int
 	transferCount int
+	// refusals holds, by partition, why its last step failed.
+	refusals map[uint32]string
 }
 
 func (c *Control) advanceRollouts() {
@@ -66,7 +68,7 @@ func (c *Control) advanceRollouts() {
 		}
 		rolloutStartedStep.Record()
 		c.config.Logger.Info("deploying module", "module", pending.Module, "code_hash", hex.EncodeToString(pending.CodeHash))
-		started := &rollout{control: c, pending: pending, artifact: artifact}
+		started := &rollout{control: c, pending: pending, artifact: artifact, refusals: map[uint32]string{}}
 		c.rollouts = append(c.rollouts, started)
 		started.advance()
 	}
@@ -122,6 +124,7 @@ func (r *rollout) send(partition int, step rolloutStep, retryCount int) {
 }
 
 func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int, response *wire.Response) {
+	delete(r.refusals, uint32(partition))
 	switch code := response.Code; {
 	case r.isCancelled:
 	// A partition that returned to older disks has lost the version. An older build refuses the absent artifact as invalid.
@@ -129,6 +132,7 @@ func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int
 		r.transferQueue = append(r.transferQueue, partition)
 		r.startTransfers()
 	case code != wire.Code_CODE_OK:
+		r.refusals[uint32(partition)] = response.Message
 		config := &r.control.config
 		if (retryCount+1)%attemptsPerLog == 0 {
 			config.Logger.Warn("a deployment is waiting for a partition",

@@ -85,7 +85,7 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
 // IsReady reports whether the hosted voters have caught up, every group's
-// leader is known and a catalog is present.
+// leader is known, and the node has a catalog and a token lease.
 func (n *Node) IsReady() bool {
 	for _, entry := range n.directory {
 		hosted := entry.hosted.Load()
@@ -93,7 +93,7 @@ func (n *Node) IsReady() bool {
 			return false
 		}
 	}
-	return n.GetCatalog() != nil && !n.isStopping.Load()
+	return n.GetCatalog() != nil && n.HasTokenLease() && !n.isStopping.Load()
 }
 
 func (h *hostedGroup) isReady() bool {

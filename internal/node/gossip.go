@@ -57,6 +57,7 @@ type gossiper struct {
 	nextPeerIndex int
 	processID     uint64
 	stalls        stallMeter
+	liveness      livenessTracker
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
 }
@@ -86,6 +87,7 @@ func (g *gossiper) start() {
 		}
 		g.expireClaims(func(known *claim) bool { return known.updatedAt < oldest })
 		g.sendHeartbeats(min(len(g.peers), gossipFanOut))
+		g.updateLiveness()
 		g.onTick()
 	})
 }
@@ -100,6 +102,7 @@ func (g *gossiper) sendHeartbeats(peerCount int) {
 			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{Group: uint32(entry.id), Term: status.Term, Node: uint32(g.nodeID), Beat: g.beat})
 		}
 	}
+	g.liveness.addContacts(heartbeat, g.loop.GetElapsed(), g.getOldestContactTime())
 	g.publishClaims(g.nodeID, heartbeat.Claims)
 	message := encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_Heartbeat{Heartbeat: heartbeat}})
 	for range peerCount {
@@ -155,6 +158,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	for _, relayed := range heartbeat.RelayedClaims {
 		g.recordClaim(relayed, true)
 	}
+	g.liveness.recordHeartbeat(from, heartbeat, g.loop.GetElapsed())
 	g.catalogs.fetchIfNewer(from, heartbeat.Catalog)
 }
 
@@ -188,14 +192,16 @@ func (g *gossiper) findPeer(id group.NodeID) *peerState {
 }
 
 // setNeighbors keeps what is known of the nodes that remain neighbors.
-func (g *gossiper) setNeighbors(ids []group.NodeID, nodeCount int) {
+func (g *gossiper) setNeighbors(ids, members []group.NodeID) {
+	g.liveness.nodeID = g.nodeID
+	g.liveness.setMembers(members, g.loop.GetElapsed())
 	peers := make([]*peerState, len(ids))
 	for index, id := range ids {
 		if peers[index] = g.findPeer(id); peers[index] == nil {
 			peers[index] = &peerState{id: id, receivedAt: g.loop.GetElapsed()}
 		}
 	}
-	g.peers, g.isRelaying = peers, len(peers) < nodeCount-1
+	g.peers, g.isRelaying = peers, len(peers) < len(members)-1
 	g.guard.SetPeers(len(peers), getGossipLifetime(len(peers)))
 }
 

@@ -35,7 +35,12 @@ func (n *Node) adoptTopology(next *wire.Topology) {
 		}
 		n.config.SetPeers(peers)
 	}
-	n.gossiper.setNeighbors(topology.ListNeighbors(next, n.config.ID), len(members))
+	memberIDs := make([]group.NodeID, len(members))
+	for index, member := range members {
+		memberIDs[index] = group.NodeID(member.Id)
+	}
+	slices.Sort(memberIDs)
+	n.gossiper.setNeighbors(topology.ListNeighbors(next, n.config.ID), memberIDs)
 	for index, entry := range n.directory {
 		entry.placement.Store(next.Groups[index])
 	}

@@ -135,6 +135,9 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 	}
 	status := p.machine.GetStatus()
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
+	if p.leader != nil && p.leader.executor != nil {
+		status.GatewayErrors = listGatewayErrors(p.leader.executor, status.Outboxes)
+	}
 	if operation.IncludeActivity {
 		status.Activity = p.describeActivity()
 	}

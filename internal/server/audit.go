@@ -18,7 +18,8 @@ func (s *Server) executeOnPartition(input *parameters, request *wire.Request) (*
 	return s.execute(input.request.Context(), request, requestTimeout)
 }
 
-func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+// fetchProof returns the proof that the path and query name, if the token may see it.
+func (s *Server) fetchProof(r *http.Request) (*wire.Proof, *problem) {
 	input := parameters{request: r}
 	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_Proof{Proof: &wire.ProofRequest{
 		LeafIndex: input.getNumber("leaf_index", 0, math.MaxInt64),
@@ -27,8 +28,12 @@ func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem
 	if failure != nil {
 		return nil, failure
 	}
-	proof := response.GetProof()
-	if failure := s.authorizeCodeHash(r.Context(), proof.GetCodeHash()); failure != nil {
+	return response.GetProof(), s.authorizeCodeHash(r.Context(), response.GetProof().GetCodeHash())
+}
+
+func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	proof, failure := s.fetchProof(r)
+	if failure != nil {
 		return nil, failure
 	}
 	document := client.Proof{

@@ -52,6 +52,8 @@ func (s *Server) authenticate(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
 		case hasToken && !s.credentials.IsLoaded():
 			s.newCredentialsNotLoaded().write(w)
+		case hasToken && s.credentials.Find(hash[:]) == nil && !s.backend.HasTokenLease():
+			s.newLeaseExpired().write(w)
 		default:
 			s.unauthenticatedCount.Add(1)
 			w.Header().Set("WWW-Authenticate", "Bearer")
@@ -62,6 +64,10 @@ func (s *Server) authenticate(next http.Handler) http.Handler {
 
 func (s *Server) newCredentialsNotLoaded() *problem {
 	return newProblem(wire.Code_CODE_UNAVAILABLE, "node %v has not yet learned the cluster's tokens", s.nodeID)
+}
+
+func (s *Server) newLeaseExpired() *problem {
+	return newProblem(wire.Code_CODE_UNAVAILABLE, "node %v reaches too few nodes to know which tokens are valid", s.nodeID)
 }
 
 // authorize checks the role, and the module if the path has one.
@@ -77,6 +83,9 @@ func (s *Server) authorize(r *http.Request, role access.Role, allowsScopedToken 
 	case role != access.RoleMonitor && !s.credentials.IsLoaded():
 		// The initial token may have been revoked before this node was added.
 		return s.newCredentialsNotLoaded()
+	case role != access.RoleMonitor && !s.backend.HasTokenLease() && r.Method+" "+r.Pattern != forceRecoveryRoute:
+		// A forced recovery may be what brings the control group back.
+		return s.newLeaseExpired()
 	case r.PathValue("module") != "":
 		return s.authorizeModule(credential, r.PathValue("module"))
 	}
@@ -96,7 +105,7 @@ func (s *Server) refuseToken(credential *wire.Credential, reason string) *proble
 }
 
 // authorizeStreamRequest checks a command or query. credential is nil once the stream's token is no longer valid.
-func (s *Server) authorizeStreamRequest(credential *wire.Credential, request *wire.Request) *wire.Response {
+func (s *Server) authorizeStreamRequest(credential *wire.Credential, hasLease bool, request *wire.Request) *wire.Response {
 	role, module := access.RoleRead, request.GetQuery().GetModule()
 	if command := request.GetCommand(); command != nil {
 		role, module = access.RoleSubmit, command.Module
@@ -110,6 +119,8 @@ func (s *Server) authorizeStreamRequest(credential *wire.Credential, request *wi
 		failure = s.refuseToken(credential, "does not have role "+string(role))
 	case !s.credentials.IsLoaded():
 		failure = s.newCredentialsNotLoaded()
+	case !hasLease:
+		failure = s.newLeaseExpired()
 	default:
 		if failure = s.authorizeModule(credential, module); failure == nil {
 			return nil

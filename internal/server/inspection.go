@@ -20,8 +20,12 @@ type activityDocument struct {
 
 type partitionActivity struct {
 	ID int `json:"id"`
-	// Error is set if no leader answered. The remaining fields are then zero.
+	// Error is set if no leader answered. activityReport is then nil.
 	Error string `json:"error,omitempty"`
+	*activityReport
+}
+
+type activityReport struct {
 	// Node has counted the commands, since its replica started.
 	Node            string       `json:"node"`
 	LatencyCounts   []uint64     `json:"latency_counts"`
@@ -67,15 +71,16 @@ func (s *Server) getActivity(_ http.ResponseWriter, r *http.Request) (any, *prob
 		requests.Go(func() {
 			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{IncludeActivity: true}}
 			response, failure := s.execute(r.Context(), &wire.Request{Group: uint32(partition), Operation: operation}, statusTimeout)
+			if failure != nil {
+				document.Partitions[partition] = partitionActivity{ID: partition, Error: protocol.FormatCode(failure.code) + ": " + failure.detail}
+				return
+			}
 			activity := response.GetPartitionStatus().GetActivity()
-			converted := partitionActivity{
-				ID: partition, Node: formatNode(activity.GetNode()), LatencyCounts: append([]uint64{}, activity.GetLatencyCounts()...), ErrorCount: activity.GetErrorCount(),
+			report := &activityReport{
+				Node: formatNode(activity.GetNode()), LatencyCounts: append([]uint64{}, activity.GetLatencyCounts()...), ErrorCount: activity.GetErrorCount(),
 				LockHolderCount: activity.GetLockHolderCount(), LockHolders: convertSlice(activity.GetLockHolders(), convertLockHolder),
 			}
-			if failure != nil {
-				converted.Error = protocol.FormatCode(failure.code) + ": " + failure.detail
-			}
-			document.Partitions[partition] = converted
+			document.Partitions[partition] = partitionActivity{ID: partition, activityReport: report}
 		})
 	}
 	requests.Wait()

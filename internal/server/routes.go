@@ -16,6 +16,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire/wireconnect"
 )
 
+const forceRecoveryRoute = "POST /v1/groups/{partition}/force-recovery"
+
 // route is one endpoint, with the role that a token needs for it.
 type route struct {
 	// pattern is "METHOD /path".
@@ -37,7 +39,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
 		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard", access.RoleAdmin, s.postSendDiscard},
-		{"POST /v1/groups/{partition}/force-recovery", access.RoleAdmin, s.postForceRecovery},
+		{forceRecoveryRoute, access.RoleAdmin, s.postForceRecovery},
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
 		{"GET /v1/nodes", access.RoleMonitor, s.getNodes},
 		{"POST /v1/nodes/{node}", access.RoleAdmin, s.postNode},
@@ -66,6 +68,7 @@ func (s *Server) listModuleRoutes() []route {
 		{"POST " + modulesPath, access.RoleDeploy, s.postModule},
 		{"POST /v1/modules/{module}/versions/{code_hash}/activate", access.RoleDeploy, s.postActivation},
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
+		{confirmOutcomeRoute, access.RoleAudit, s.postOutcomeConfirmation},
 		{"GET /v1/receipts/{command_id}", access.RoleAudit, s.getReceipt},
 		// A root covers all modules, and reveals nothing about any.
 		{"GET /v1/partitions/{partition}/root", access.RoleAudit, s.getRoot},
@@ -113,7 +116,8 @@ func (s *Server) newRouter(config Config) http.Handler {
 // guardRoute adds authorization to a route, and auditing if it is an operator's action.
 func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 	// The steps of an export only read, and require its audited beginning.
-	isRead := strings.HasPrefix(guarded.pattern, http.MethodGet) || guarded.pattern == "POST "+export.StepPath
+	isRead := strings.HasPrefix(guarded.pattern, http.MethodGet) || guarded.pattern == "POST "+export.StepPath ||
+		guarded.pattern == confirmOutcomeRoute
 	if !slices.Contains(access.Roles, guarded.role) && (guarded.role != access.RoleAny || !isRead) {
 		panic(fmt.Sprintf("route %s has role %q, expected one of %v", guarded.pattern, guarded.role, access.Roles))
 	}

@@ -36,6 +36,10 @@ type Backend interface {
 	// RefreshCatalog asks the control group for its catalog, and calls done on an answer or a timeout.
 	RefreshCatalog(done func())
 	IsReady() bool
+	// GetLiveness tells which members are up. One whose state is unknown is absent.
+	GetLiveness() map[group.NodeID]bool
+	// HasTokenLease is false once the node has been unable to learn of revocations for too long.
+	HasTokenLease() bool
 	GetUnixNanos() int64
 	// ForceRecovery lets this node's replica recover its group from a bare majority.
 	ForceRecovery(id group.ID) error

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +27,7 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 		Node:  s.nodeID.String(),
 		Ready: s.backend.IsReady(),
 		Nodes: convertSlice(description.Nodes, func(node *wire.NodeDescription) client.NodeStatus {
-			return client.NodeStatus{ID: formatNode(node.Id), URL: node.Url}
+			return client.NodeStatus{ID: formatNode(node.Id), URL: node.Url, Liveness: s.getLiveness(node.Id)}
 		}),
 		Control: client.GroupStatus{
 			Leader:   formatNode(description.Control.GetLeaderNode()),
@@ -38,8 +39,38 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 	for index, partition := range description.Partitions {
 		requests.Go(func() { status.Partitions[index] = s.getPartitionStatus(r.Context(), partition, isLocal) })
 	}
+	if !isLocal {
+		requests.Go(func() { status.Activations = s.fetchActivations(r.Context()) })
+	}
 	requests.Wait()
 	return status, nil
+}
+
+func (s *Server) getLiveness(id uint32) client.Liveness {
+	switch isUp, isKnown := s.backend.GetLiveness()[group.NodeID(id)]; {
+	case !isKnown:
+		return client.LivenessUnknown
+	case isUp:
+		return client.LivenessUp
+	}
+	return client.LivenessDown
+}
+
+// fetchActivations returns nil unless the control group's leader lists them.
+func (s *Server) fetchActivations(ctx context.Context) []client.Activation {
+	administration := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true}}
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: administration}}
+	response, _ := s.execute(ctx, request, statusTimeout)
+	list := response.GetPartitionStatus().GetActivations()
+	if list == nil {
+		return nil
+	}
+	return convertSlice(list.Activations, func(source *wire.PendingActivation) client.Activation {
+		return client.Activation{
+			Module: source.Module, CodeHash: convertHash(source.CodeHash), Reason: source.Reason,
+			WaitingPartitions: convertSlice(source.WaitingPartitions, func(id uint32) int { return int(id) }),
+		}
+	})
 }
 
 func (s *Server) getPartitionStatus(ctx context.Context, partition *wire.GroupDescription, isLocal bool) client.PartitionStatus {
@@ -83,6 +114,11 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 			QueuedCount: sends.QueuedCount, BlockedCount: sends.BlockedCount, BlockedReason: sends.BlockedReason,
 			ExecutedCount: sends.ExecutedCount, RejectedCount: sends.RejectedCount,
 			QueuedBytes: sends.QueuedBytes, DiscardedCount: sends.DiscardedCount,
+		}
+	}
+	for _, last := range report.GatewayErrors {
+		if index := slices.IndexFunc(status.Outboxes, func(outbox client.Outbox) bool { return outbox.Gateway == last.Gateway }); index >= 0 {
+			status.Outboxes[index].LastError, status.Outboxes[index].LastErrorAt = last.Text, convertTime(last.UnixNanos)
 		}
 	}
 	for module, codeHash := range report.ActiveCodeHashes {

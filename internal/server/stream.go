@@ -89,17 +89,17 @@ func (s *stream) receiveBatches() error {
 		if err != nil {
 			return err
 		}
-		credential := s.server.findValidCredential(s.tokenHash)
+		credential, hasLease := s.server.findValidCredential(s.tokenHash), s.server.backend.HasTokenLease()
 		for _, request := range batch.Requests {
-			s.handleRequest(credential, request)
+			s.handleRequest(credential, hasLease, request)
 		}
 	}
 }
 
-func (s *stream) handleRequest(credential *wire.Credential, request *wire.Request) {
+func (s *stream) handleRequest(credential *wire.Credential, hasLease bool, request *wire.Request) {
 	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
 	respond := func(response *wire.Response) { s.queueResponse(tag, size, isCommand, response) }
-	if refusal := cmp.Or(s.admitRequest(size), validateRequest(request), s.server.authorizeStreamRequest(credential, request)); refusal != nil {
+	if refusal := cmp.Or(s.admitRequest(size), validateRequest(request), s.server.authorizeStreamRequest(credential, hasLease, request)); refusal != nil {
 		respond(refusal)
 		return
 	}

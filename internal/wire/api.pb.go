@@ -1658,8 +1658,12 @@ type PartitionStatus struct {
 	// Up to 100 locked entities' types, without their IDs.
 	LockedEntityTypes []string `protobuf:"bytes,17,rep,name=locked_entity_types,json=lockedEntityTypes,proto3" json:"locked_entity_types,omitempty"`
 	// Set only for include_activity.
-	Activity      *PartitionActivity `protobuf:"bytes,18,opt,name=activity,proto3" json:"activity,omitempty"`
-	Sends         *SendQueueState    `protobuf:"bytes,50,opt,name=sends,proto3" json:"sends,omitempty"`
+	Activity *PartitionActivity `protobuf:"bytes,18,opt,name=activity,proto3" json:"activity,omitempty"`
+	Sends    *SendQueueState    `protobuf:"bytes,50,opt,name=sends,proto3" json:"sends,omitempty"`
+	// Set only by the control group's leader.
+	Activations *ActivationList `protobuf:"bytes,70,opt,name=activations,proto3" json:"activations,omitempty"`
+	// Set only by a partition's leader.
+	GatewayErrors []*GatewayError `protobuf:"bytes,71,rep,name=gateway_errors,json=gatewayErrors,proto3" json:"gateway_errors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1823,6 +1827,20 @@ func (x *PartitionStatus) GetActivity() *PartitionActivity {
 func (x *PartitionStatus) GetSends() *SendQueueState {
 	if x != nil {
 		return x.Sends
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetActivations() *ActivationList {
+	if x != nil {
+		return x.Activations
+	}
+	return nil
+}
+
+func (x *PartitionStatus) GetGatewayErrors() []*GatewayError {
+	if x != nil {
+		return x.GatewayErrors
 	}
 	return nil
 }
@@ -2268,6 +2286,181 @@ func (x *ClusterDescription) GetClusterId() string {
 	return ""
 }
 
+// GatewayError is a leader's newest call to a gateway that gave no definite answer.
+type GatewayError struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Text          string                 `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayError) Reset() {
+	*x = GatewayError{}
+	mi := &file_internal_wire_api_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayError) ProtoMessage() {}
+
+func (x *GatewayError) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayError.ProtoReflect.Descriptor instead.
+func (*GatewayError) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GatewayError) GetGateway() string {
+	if x != nil {
+		return x.Gateway
+	}
+	return ""
+}
+
+func (x *GatewayError) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *GatewayError) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+type ActivationList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Activations   []*PendingActivation   `protobuf:"bytes,1,rep,name=activations,proto3" json:"activations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivationList) Reset() {
+	*x = ActivationList{}
+	mi := &file_internal_wire_api_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivationList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivationList) ProtoMessage() {}
+
+func (x *ActivationList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivationList.ProtoReflect.Descriptor instead.
+func (*ActivationList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *ActivationList) GetActivations() []*PendingActivation {
+	if x != nil {
+		return x.Activations
+	}
+	return nil
+}
+
+// PendingActivation is a deployment or rollback that not every partition has activated.
+type PendingActivation struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Module   string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	CodeHash []byte                 `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	// The partitions that refused their last step or did not answer, and the reason of the first.
+	WaitingPartitions []uint32 `protobuf:"varint,3,rep,packed,name=waiting_partitions,json=waitingPartitions,proto3" json:"waiting_partitions,omitempty"`
+	Reason            string   `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PendingActivation) Reset() {
+	*x = PendingActivation{}
+	mi := &file_internal_wire_api_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingActivation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingActivation) ProtoMessage() {}
+
+func (x *PendingActivation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingActivation.ProtoReflect.Descriptor instead.
+func (*PendingActivation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PendingActivation) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *PendingActivation) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *PendingActivation) GetWaitingPartitions() []uint32 {
+	if x != nil {
+		return x.WaitingPartitions
+	}
+	return nil
+}
+
+func (x *PendingActivation) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type NodeDescription struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2278,7 +2471,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[23]
+	mi := &file_internal_wire_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2483,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[23]
+	mi := &file_internal_wire_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2496,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeDescription) GetId() uint32 {
@@ -2332,7 +2525,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[24]
+	mi := &file_internal_wire_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2537,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[24]
+	mi := &file_internal_wire_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2550,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GroupDescription) GetId() uint32 {
@@ -2509,7 +2702,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x04Root\x12\x1b\n" +
 	"\ttree_size\x18\x01 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x84\a\n" +
+	"audit_root\x18\x02 \x01(\fR\tauditRoot\"\x83\b\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2533,7 +2726,9 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x12dedup_record_count\x18\x10 \x01(\x04R\x10dedupRecordCount\x12.\n" +
 	"\x13locked_entity_types\x18\x11 \x03(\tR\x11lockedEntityTypes\x129\n" +
 	"\bactivity\x18\x12 \x01(\v2\x1d.quorate.v1.PartitionActivityR\bactivity\x120\n" +
-	"\x05sends\x182 \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x1aC\n" +
+	"\x05sends\x182 \x01(\v2\x1a.quorate.v1.SendQueueStateR\x05sends\x12<\n" +
+	"\vactivations\x18F \x01(\v2\x1a.quorate.v1.ActivationListR\vactivations\x12?\n" +
+	"\x0egateway_errors\x18G \x03(\v2\x18.quorate.v1.GatewayErrorR\rgatewayErrors\x1aC\n" +
 	"\x15ActiveCodeHashesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xd9\x03\n" +
@@ -2576,7 +2771,19 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"cluster_id\x18\x0f \x01(\tR\tclusterId\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"3\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"[\n" +
+	"\fGatewayError\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\"Q\n" +
+	"\x0eActivationList\x12?\n" +
+	"\vactivations\x18\x01 \x03(\v2\x1d.quorate.v1.PendingActivationR\vactivations\"\x8f\x01\n" +
+	"\x11PendingActivation\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1b\n" +
+	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12-\n" +
+	"\x12waiting_partitions\x18\x03 \x03(\rR\x11waitingPartitions\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"3\n" +
 	"\x0fNodeDescription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"h\n" +
@@ -2618,7 +2825,7 @@ func file_internal_wire_api_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
@@ -2644,25 +2851,28 @@ var file_internal_wire_api_proto_goTypes = []any{
 	(*LeaderNotice)(nil),           // 21: quorate.v1.LeaderNotice
 	(*DescribeRequest)(nil),        // 22: quorate.v1.DescribeRequest
 	(*ClusterDescription)(nil),     // 23: quorate.v1.ClusterDescription
-	(*NodeDescription)(nil),        // 24: quorate.v1.NodeDescription
-	(*GroupDescription)(nil),       // 25: quorate.v1.GroupDescription
-	nil,                            // 26: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	nil,                            // 27: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 28: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 29: quorate.v1.EffectOperation
-	(*TraceEffectsRequest)(nil),    // 30: quorate.v1.TraceEffectsRequest
-	(*ListFailedSendsRequest)(nil), // 31: quorate.v1.ListFailedSendsRequest
-	(*AdministrationRequest)(nil),  // 32: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 33: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 34: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 35: quorate.v1.EffectTrace
-	(*FailedSendList)(nil),         // 36: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 37: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 38: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 39: quorate.v1.PartitionActivity
-	(*Subqueue)(nil),               // 40: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 41: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 42: quorate.v1.Catalog
+	(*GatewayError)(nil),           // 24: quorate.v1.GatewayError
+	(*ActivationList)(nil),         // 25: quorate.v1.ActivationList
+	(*PendingActivation)(nil),      // 26: quorate.v1.PendingActivation
+	(*NodeDescription)(nil),        // 27: quorate.v1.NodeDescription
+	(*GroupDescription)(nil),       // 28: quorate.v1.GroupDescription
+	nil,                            // 29: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	nil,                            // 30: quorate.v1.ClusterDescription.PlacementGroupsEntry
+	(*ListEffectsRequest)(nil),     // 31: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 32: quorate.v1.EffectOperation
+	(*TraceEffectsRequest)(nil),    // 33: quorate.v1.TraceEffectsRequest
+	(*ListFailedSendsRequest)(nil), // 34: quorate.v1.ListFailedSendsRequest
+	(*AdministrationRequest)(nil),  // 35: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 36: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 37: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 38: quorate.v1.EffectTrace
+	(*FailedSendList)(nil),         // 39: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 40: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 41: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 42: quorate.v1.PartitionActivity
+	(*Subqueue)(nil),               // 43: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 44: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 45: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2670,50 +2880,53 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
 	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
 	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	28, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	29, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	31, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	32, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
 	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
 	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
 	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
-	30, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
-	31, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
-	32, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	33, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	33, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
+	34, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
+	35, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	36, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
 	0,  // 15: quorate.v1.Response.code:type_name -> quorate.v1.Code
 	12, // 16: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
 	13, // 17: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
 	14, // 18: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
 	16, // 19: quorate.v1.Response.root:type_name -> quorate.v1.Root
 	17, // 20: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	34, // 21: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	35, // 22: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	36, // 23: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	37, // 24: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	37, // 21: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	38, // 22: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	39, // 23: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	40, // 24: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
 	15, // 25: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	38, // 26: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	26, // 27: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	39, // 28: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	41, // 26: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	29, // 27: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	42, // 28: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
 	18, // 29: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	40, // 30: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	41, // 31: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 32: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 33: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	21, // 34: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	42, // 35: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	27, // 36: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	24, // 37: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	25, // 38: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	25, // 39: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	22, // 40: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	19, // 41: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	23, // 42: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	20, // 43: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	42, // [42:44] is the sub-list for method output_type
-	40, // [40:42] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	25, // 30: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	24, // 31: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	43, // 32: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	44, // 33: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 34: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 35: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	21, // 36: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	45, // 37: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	30, // 38: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	27, // 39: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	28, // 40: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	28, // 41: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	26, // 42: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	22, // 43: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	19, // 44: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	23, // 45: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	20, // 46: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	45, // [45:47] is the sub-list for method output_type
+	43, // [43:45] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2759,7 +2972,7 @@ func file_internal_wire_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_api_proto_rawDesc), len(file_internal_wire_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -265,7 +265,10 @@ type Heartbeat struct {
 	// The best claim of another node that the sender knows for each group.
 	RelayedClaims []*LeaderClaim `protobuf:"bytes,10,rep,name=relayed_claims,json=relayedClaims,proto3" json:"relayed_claims,omitempty"`
 	// The sender's timers have recently been punctual.
-	StallFree     bool `protobuf:"varint,11,opt,name=stall_free,json=stallFree,proto3" json:"stall_free,omitempty"`
+	StallFree bool `protobuf:"varint,11,opt,name=stall_free,json=stallFree,proto3" json:"stall_free,omitempty"`
+	// The members that the sender counts as up, itself included, and the gossip intervals since its contact with each.
+	ContactNodes  []uint32 `protobuf:"varint,20,rep,packed,name=contact_nodes,json=contactNodes,proto3" json:"contact_nodes,omitempty"`
+	ContactAges   []uint32 `protobuf:"varint,21,rep,packed,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +350,20 @@ func (x *Heartbeat) GetStallFree() bool {
 		return x.StallFree
 	}
 	return false
+}
+
+func (x *Heartbeat) GetContactNodes() []uint32 {
+	if x != nil {
+		return x.ContactNodes
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetContactAges() []uint32 {
+	if x != nil {
+		return x.ContactAges
+	}
+	return nil
 }
 
 type LeaderClaim struct {
@@ -795,7 +812,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\vnode_report\x18\n" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
 	"nodeReportB\t\n" +
-	"\acontent\"\xc8\x02\n" +
+	"\acontent\"\x90\x03\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
@@ -806,7 +823,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x0erelayed_claims\x18\n" +
 	" \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\rrelayedClaims\x12\x1d\n" +
 	"\n" +
-	"stall_free\x18\v \x01(\bR\tstallFree\"_\n" +
+	"stall_free\x18\v \x01(\bR\tstallFree\x12#\n" +
+	"\rcontact_nodes\x18\x14 \x03(\rR\fcontactNodes\x12!\n" +
+	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\"_\n" +
 	"\vLeaderClaim\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +

@@ -38,7 +38,9 @@ type Node struct {
 	ClockOffset atomic.Int64
 	// IsClockUntrusted makes the node report time 0.
 	IsClockUntrusted atomic.Bool
-	RequestCount     atomic.Int64
+	// IsCutOff ends the token lease, and makes all other nodes count as down.
+	IsCutOff     atomic.Bool
+	RequestCount atomic.Int64
 	// LastRequest is the newest request that reached Handle.
 	LastRequest atomic.Pointer[wire.Request]
 
@@ -110,6 +112,18 @@ func (n *Node) RefreshCatalog(done func()) {
 
 // IsReady implements server.Backend.
 func (n *Node) IsReady() bool { return n.GetCatalog() != nil }
+
+// GetLiveness implements server.Backend.
+func (n *Node) GetLiveness() map[group.NodeID]bool {
+	isUp := map[group.NodeID]bool{}
+	for index, node := range n.cluster.Nodes {
+		isUp[group.NodeID(index+1)] = node == n || !n.IsCutOff.Load()
+	}
+	return isUp
+}
+
+// HasTokenLease implements server.Backend.
+func (n *Node) HasTokenLease() bool { return !n.IsCutOff.Load() }
 
 // GetUnixNanos implements server.Backend.
 func (n *Node) GetUnixNanos() int64 {
