@@ -52,15 +52,18 @@ func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*client.Clien
 // iterateIntents yields an error for each partition that does not answer, and continues with the next.
 func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.Client, partitions []int, pending bool) iter.Seq2[client.Intent, error] {
 	return func(yield func(client.Intent, error) bool) {
+		// status is fetched after the first failure, so that one timeout covers all partitions that are down.
+		var status *client.Status
 		for _, partition := range partitions {
+			var err error
+			if status != nil && status.Partitions[partition].Error != "" {
+				err = errors.New(status.Partitions[partition].Error)
+			}
 			filter := client.EffectFilter{Partition: partition, Gateway: f.Gateway, Pending: pending, Limit: effectPageSize}
-			for {
-				intents, err := clusterClient.ListEffects(ctx, filter)
-				if err != nil {
-					if !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition, err)) {
-						return
-					}
-					break
+			for err == nil {
+				var intents []client.Intent
+				if intents, err = clusterClient.ListEffects(ctx, filter); err != nil {
+					status, _ = clusterClient.GetStatus(ctx)
 				}
 				if len(intents) == 0 {
 					break
@@ -71,6 +74,9 @@ func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.
 					}
 					filter.FirstSequence = intent.Sequence + 1
 				}
+			}
+			if err != nil && !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition, err)) {
+				return
 			}
 		}
 	}
