@@ -72,6 +72,7 @@ type peerState struct {
 func (g *gossiper) start() {
 	g.processID = g.loop.GetRandom().Uint64()
 	g.sendHeartbeats(len(g.peers))
+	g.updateLiveness()
 	g.stalls.startProbes(g.loop, g.onStalling)
 	loop.PostEvery(g.loop, gossipInterval, func() {
 		g.guard.Evaluate()
@@ -159,6 +160,9 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 		g.recordClaim(relayed, true)
 	}
 	g.liveness.recordHeartbeat(from, heartbeat, g.loop.GetElapsed())
+	if !g.liveness.hasLease(g.loop.GetElapsed()) {
+		g.updateLiveness()
+	}
 	g.catalogs.fetchIfNewer(from, heartbeat.Catalog)
 }
 

@@ -107,6 +107,9 @@ func (t *livenessTracker) hasQuorumContact(controlReplicas []group.NodeID) bool 
 	return controlCount > 0 && 2*controlCount >= len(controlReplicas) || 2*memberCount > len(t.contacts)
 }
 
+// hasLease is safe for concurrent use.
+func (t *livenessTracker) hasLease(now time.Duration) bool { return int64(now) < t.leaseExpiry.Load() }
+
 // getOldestContactTime returns the time before which a contact does not show that a member is up.
 func (g *gossiper) getOldestContactTime() time.Duration {
 	return g.loop.GetElapsed() - getGossipLifetime(len(g.peers)) - 2*relayAllowance
@@ -135,6 +138,4 @@ func (n *Node) GetLiveness() map[group.NodeID]bool {
 }
 
 // HasTokenLease reports whether this node could have learned of a revocation within the last TokenLease.
-func (n *Node) HasTokenLease() bool {
-	return int64(n.config.Runtime.GetElapsed()) < n.gossiper.liveness.leaseExpiry.Load()
-}
+func (n *Node) HasTokenLease() bool { return n.gossiper.liveness.hasLease(n.config.Runtime.GetElapsed()) }
