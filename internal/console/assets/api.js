@@ -44,6 +44,11 @@ export class Api {
     return this.#sendRequest(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) }, {});
   }
 
+  /** Sends a request that only reads. @template T @param {string} path @param {string} body @returns {Promise<T>} */
+  postDocument(path, body) {
+    return this.#sendRequest(path, { method: "POST", body, signal: AbortSignal.timeout(READ_TIMEOUT_MS) }, {});
+  }
+
   /** @param {string} path @param {string} operationId The same for every retry. @param {object} [body] */
   async postOperation(path, operationId, body = {}) {
     const options = { method: "POST", body: JSON.stringify(body), signal: AbortSignal.timeout(WRITE_TIMEOUT_MS) };

@@ -56,7 +56,10 @@ export function createChart(samples, unit, lines) {
   const legend = lines.map((line) => {
     const value = newest ? line.getValue(newest) : NaN;
     return createElement("span", {}, createElement("i", { className: line.color }), `${line.label} `,
-      createElement("b", {}, Number.isFinite(value) ? formatNumber(value) + unit : "–"));
+      createElement("b", {}, Number.isFinite(value) ? formatNumber(value) + unit : newest?.isPartial ? "unknown" : "–"));
   });
+  if (newest?.isPartial) {
+    legend.push(createElement("span", { className: "warning" }, "Not all partitions are counted"));
+  }
   return createElement("div", {}, createElement("div", { className: "legend" }, ...legend), chart);
 }

@@ -4,6 +4,7 @@
 /** @import {Proof, Receipt} from "./documents.js" */
 /** @import {Leaf} from "./leaf.js" */
 /** @import {Page} from "./main.js" */
+/** @import {PastedText} from "./outcome.js" */
 import { buildPath } from "./api.js";
 import { createVersionBadge, fetchModules } from "./deployments.js";
 import {
@@ -11,6 +12,7 @@ import {
 } from "./dom.js";
 import { createEffectSection } from "./effect_trace.js";
 import { listMismatches, parseLeaf } from "./leaf.js";
+import { describeOutcome } from "./outcome.js";
 
 const RECEIPT_FIELD_TYPES = {
   command_id: "string", partition: "number", epoch: "string", log_index: "number", leaf_index: "number", tree_size: "number", audit_root: "string", code_hash: "string",
@@ -19,20 +21,36 @@ const RECEIPT_FIELD_TYPES = {
 /** With arguments, the page begins with that leaf. A home entity never goes into the page's address. @type {Page} */
 export function openCommand(container, api, [partition, leafIndex]) {
   let steps = createElement("div");
-  /** @param {() => Promise<HTMLElement[]>} loadSteps */
-  const showSteps = async (loadSteps) => {
-    const loading = createElement("div", { className: "steps" }, createNote("Loading…"));
-    steps.replaceWith(loading);
-    steps = loading;
-    loading.replaceChildren(...(await loadSteps().catch((error) => [createAlert(error)])));
+  /** Removes the steps, which no longer describe the forms' text. @param {...HTMLElement} children */
+  const resetSteps = (...children) => {
+    const previous = steps;
+    previous.replaceWith((steps = createElement("div", { className: "steps" }, ...children)));
+    return steps;
   };
-  /** @param {() => Promise<Receipt>} loadReceipt @param {string} buttonText @param {...HTMLElement} fields */
+  /** @param {() => Promise<{address: string, sections: HTMLElement[]}>} loadSteps */
+  const showSteps = async (loadSteps) => {
+    const loading = resetSteps(createNote("Loading…"));
+    const { address, sections } = await loadSteps().catch((error) => ({ address: "", sections: [createAlert(error)] }));
+    loading.replaceChildren(...sections);
+    if (loading.isConnected && address) {
+      history.replaceState(null, "", address);
+    }
+  };
+  const clearCommand = () => {
+    resetSteps();
+    if (location.hash !== "#command") {
+      history.pushState(null, "", "#command");
+    }
+  };
+  /** @param {() => Promise<[Receipt, PastedText?]>} loadReceipt @param {string} buttonText @param {...HTMLElement} fields */
   const createForm = (loadReceipt, buttonText, ...fields) => createElement("form", {
+    oninput: clearCommand,
     onsubmit: (event) => {
       event.preventDefault();
+      clearCommand();
       void showSteps(async () => {
-        const receipt = await loadReceipt();
-        return createSteps(api, buildPath`/v1/partitions/${receipt.partition}/proofs/${receipt.leaf_index}?tree_size=${receipt.tree_size}`, receipt);
+        const [receipt, pastedText] = await loadReceipt();
+        return createSteps(api, buildPath`/v1/partitions/${receipt.partition}/proofs/${receipt.leaf_index}?tree_size=${receipt.tree_size}`, receipt, pastedText);
       });
     },
   }, ...fields, createElement("button", { className: "primary" }, buttonText));
@@ -42,12 +60,14 @@ export function openCommand(container, api, [partition, leafIndex]) {
     return () => {};
   }
   const pasted = createElement("textarea", { required: true, rows: 5, spellcheck: false, autocomplete: "off", placeholder: '{"receipt": {"command_id": …}}' });
+  const request = createElement("textarea", { rows: 2, spellcheck: false, autocomplete: "off" });
   const commandId = createElement("input", { required: true, spellcheck: false, autocomplete: "off", placeholder: "01946f3a-7c00-7abc-8def-0123456789ab" });
   const home = createElement("input", { required: true, spellcheck: false, autocomplete: "off", placeholder: "member:r05/M17" });
   container.append(
     createSection("Follow a command", createElement("div", { className: "columns" },
-      createForm(async () => parseReceipt(pasted.value), "Follow receipt", createElement("label", {}, "Receipt, or the whole response", pasted)),
-      createForm(() => api.fetchDocument(buildPath`/v1/receipts/${commandId.value.trim()}?home=${home.value.trim()}`), "Find receipt",
+      createForm(async () => [parseReceipt(pasted.value), { response: pasted.value.trim(), request: request.value.trim() }], "Follow receipt",
+        createElement("label", {}, "Receipt, or the whole response", pasted), createElement("label", {}, "Request (optional)", request)),
+      createForm(async () => [await api.fetchDocument(buildPath`/v1/receipts/${commandId.value.trim()}?home=${home.value.trim()}`)], "Find receipt",
         createElement("label", {}, "Command ID", commandId), createElement("label", {}, "Home entity", home)))),
     steps);
   if (partition && leafIndex) {
@@ -73,8 +93,8 @@ function parseReceipt(text) {
   return receipt;
 }
 
-/** @param {Api} api @param {string} proofPath @param {Receipt} [receipt] */
-async function createSteps(api, proofPath, receipt) {
+/** @param {Api} api @param {string} proofPath @param {Receipt} [receipt] @param {PastedText} [pastedText] */
+async function createSteps(api, proofPath, receipt, pastedText) {
   /** @type {Proof} */
   const proof = await api.fetchDocument(proofPath);
   const mismatches = await listMismatches(proof, receipt);
@@ -82,12 +102,14 @@ async function createSteps(api, proofPath, receipt) {
     throw new Error(`The proof does not match ${receipt ? "the receipt" : "its leaf"} in: ${mismatches.join(", ")}.`);
   }
   const leaf = parseLeaf(proof.leaf);
-  return [
+  const outcome = (leaf.kind === "command" || leaf.kind === "decision") && await describeOutcome(api, proof, pastedText);
+  const sections = [
     createReceiptSection(leaf, proof, receipt !== undefined),
     createSection("Code version", await describeCode(api, leaf.code_hash).catch(createAlert)),
-    createProofSection(proof),
+    createProofSection(proof, outcome),
     createEffectSection(api, leaf.decision ? [proof, leaf.decision] : [proof]),
   ];
+  return { address: buildPath`#command/${proof.partition}/${proof.leaf_index}`, sections };
 }
 
 /** @param {Leaf} leaf @param {Proof} proof @param {boolean} hasReceipt */
@@ -116,8 +138,8 @@ async function describeCode(api, codeHash) {
   return /^0+$/.test(codeHash) ? createNote("The leaf names no code.") : createNote("The catalog has no version with code hash ", createCode(codeHash), ".");
 }
 
-/** @param {Proof} proof */
-function createProofSection(proof) {
+/** @param {Proof} proof @param {HTMLElement | false} outcome */
+function createProofSection(proof, outcome) {
   const fileName = `proof-${proof.partition}-${proof.leaf_index}.json`;
   const signers = Array.from(proof.checkpoint.matchAll(/^— (\S+) /gm), (match) => match[1]);
   const downloadProof = () => {
@@ -126,7 +148,8 @@ function createProofSection(proof) {
     URL.revokeObjectURL(href);
   };
   return createSection("Proof", createFieldList({
-    Inclusion: createGroup(createBadge("good", "verified"), `This browser recomputed the root of ${formatNumber(proof.tree_size)} leaves from ${proof.inclusion_path.length} hashes.`),
+    Outcome: outcome,
+    Inclusion: createGroup(createBadge("neutral", "included"), `This browser recomputed the root of ${formatNumber(proof.tree_size)} leaves from ${proof.inclusion_path.length} hashes.`),
     "Audit root": createCode(proof.audit_root),
     Checkpoint: `Has signatures of ${signers.join(", ")}. Only your own trust root can verify them:`,
     "Verify offline": createGroup(createButton("Download proof", "", downloadProof), createCode(`quorate audit verify --trust-root trust-root ${fileName}`)),

@@ -4,18 +4,21 @@ export interface Token { name: string; roles: string[]; modules?: string[] }
 
 export interface Status {
   node: string;
-  nodes: { id: string; url: string }[];
+  nodes: { id: string; url: string; liveness: "up" | "down" | "unknown" }[];
   control: { leader: string };
   partitions: PartitionStatus[];
+  /** Null if unknown. */
+  activations: Activation[] | null;
 }
 
-export interface PartitionStatus {
-  id: number;
-  leader: string;
-  replicas: string[];
+export interface Activation { module: string; code_hash: string; waiting_partitions: number[]; reason?: string }
+
+export type PartitionStatus = { id: number; leader: string; replicas: string[] } & (PartitionReport | { error: string });
+
+export interface PartitionReport {
   current_replicas: string[];
   serving: boolean;
-  error?: string;
+  error?: undefined;
   halt_reason?: string;
   applied_index: number;
   tree_size: number;
@@ -35,13 +38,16 @@ export interface Outbox {
   declined_count: number;
   paused: boolean;
   reconcile_since?: string;
+  last_error?: string;
+  last_error_at?: string;
 }
 
 export interface Activity { time: string; latency_bounds_micros: number[]; partitions: PartitionActivity[] }
 
-export interface PartitionActivity {
-  id: number;
-  error?: string;
+export type PartitionActivity = { id: number } & (ActivityReport | { error: string });
+
+export interface ActivityReport {
+  error?: undefined;
   node: string;
   latency_counts: number[];
   error_count: number;
@@ -101,3 +107,5 @@ export interface Proof {
   audit_root: string;
   checkpoint: string;
 }
+
+export interface Confirmation { confirmed: boolean; needs_request?: boolean; detail?: string }

@@ -17,27 +17,6 @@ function selectPresent(children) {
   return children.filter((child) => child !== false && child !== undefined);
 }
 
-/**
- * Replaces only the children that differ, and moves the focus to the control with the same label.
- * @param {Element} container @param {...(Element | false | undefined)} children
- */
-export function updateChildren(container, ...children) {
-  const focusedLabel = container.contains(document.activeElement) && document.activeElement?.ariaLabel;
-  const present = children.filter((child) => child instanceof Element);
-  present.forEach((child, index) => {
-    const existing = container.children[index];
-    if (!existing) {
-      container.append(child);
-    } else if (!existing.isEqualNode(child)) {
-      existing.replaceWith(child);
-    }
-  });
-  [...container.children].slice(present.length).forEach((child) => child.remove());
-  if (focusedLabel) {
-    [...container.querySelectorAll("button")].find((button) => button.ariaLabel === focusedLabel)?.focus({ preventScroll: true });
-  }
-}
-
 /** @param {string} title @param {...Child} children */
 export function createSection(title, ...children) {
   return createElement("section", { ariaLabel: title }, createElement("h2", {}, title), ...children);

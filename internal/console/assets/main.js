@@ -5,10 +5,11 @@
 import { Api, ApiError } from "./api.js";
 import { openCommand } from "./command.js";
 import { openDeployments } from "./deployments.js";
-import { createAlert, createBadge, createButton, createElement, createGroup, createLink, updateChildren } from "./dom.js";
+import { createAlert, createBadge, createButton, createElement, createGroup, createLink } from "./dom.js";
 import { openLocks } from "./locks.js";
 import { openOutbox } from "./outbox.js";
 import { openOverview } from "./overview.js";
+import { updateChildren } from "./patch.js";
 import { computeSample, HISTORY_MS } from "./series.js";
 import { createSignInForm } from "./sign_in.js";
 

@@ -7,9 +7,10 @@ import { buildPath } from "./api.js";
 import { confirmAction } from "./confirm.js";
 import {
   createAlert, createBadge, createButton, createCode, createElement, createFieldList, createGroup, createLink, createNote,
-  createRoleNote, createSection, createTable, formatNumber, formatTime, updateChildren,
+  createRoleNote, createSection, createTable, formatNumber, formatTime,
 } from "./dom.js";
-import { createMissingWarning } from "./overview.js";
+import { countUnanswered, createMissingWarning, describeEmptyList, formatSum, listAnswered } from "./partial.js";
+import { updateChildren } from "./patch.js";
 import { computeSum } from "./series.js";
 
 /** @typedef {Outbox & {partition: number}} PartitionOutbox */
@@ -30,18 +31,24 @@ const ACTIONS_BY_STATE = {
 /** With arguments, the page shows one outbox. @type {Page} */
 export function openOutbox(container, api, [partition, gateway, firstSequence = "0"]) {
   return async ({ status }) => {
-    const outboxes = status.partitions.flatMap(({ id, outboxes }) => outboxes.map((outbox) => ({ ...outbox, partition: id })));
+    const isPartial = countUnanswered(status.partitions) > 0;
+    const outboxes = listAnswered(status.partitions).flatMap(({ id, outboxes }) => outboxes.map((outbox) => ({ ...outbox, partition: id })));
     const selected = outboxes.find((outbox) => String(outbox.partition) === partition && outbox.gateway === gateway);
     /** @param {string} title @param {() => Promise<HTMLElement[]>} createContent */
     const createIntentSection = async (title, createContent) => createSection(title,
       ...(api.hasRole("audit") ? await createContent().catch((error) => [createAlert(error)]) : [createRoleNote("audit", "Intents")]));
+    if (!selected && status.partitions[Number(partition)]?.error) {
+      updateChildren(container, createMissingWarning(status.partitions),
+        createSection("Outbox", createNote(`Unknown: partition ${partition} has not answered.`), createNote(createLink("All outboxes", "#outbox"))));
+      return;
+    }
     updateChildren(container, createMissingWarning(status.partitions), ...(selected ? [
       createSection("Outbox", createOutboxTable([selected]), createNote(createLink("All outboxes", "#outbox"))),
       await createIntentSection("Review queue", () => createOutboxPage(api, selected, firstSequence)),
       await createIntentSection("Oldest pending intents", async () => [createIntentTable(api, await fetchIntents(api, selected, true), "No intent is pending.")]),
     ] : [
       createSection("Gateways", createGatewayTable(api, status, outboxes)),
-      await createIntentSection("Review queue", () => createReviewQueue(api, outboxes)),
+      await createIntentSection("Review queue", () => createReviewQueue(api, outboxes, isPartial)),
       outboxes.length > 0 && createSection("Outboxes", createOutboxTable(outboxes)),
     ]));
   };
@@ -54,8 +61,8 @@ async function fetchIntents(api, { partition, gateway }, pending, firstSequence 
   return list.intents;
 }
 
-/** @param {Api} api @param {PartitionOutbox[]} outboxes */
-async function createReviewQueue(api, outboxes) {
+/** @param {Api} api @param {PartitionOutbox[]} outboxes @param {boolean} isPartial */
+async function createReviewQueue(api, outboxes, isPartial) {
   const countWaiting = (/** @type {Outbox} */ outbox) => outbox.needs_review_count + outbox.callback_failed_count;
   /** @type {Intent[]} */
   const intents = [];
@@ -66,7 +73,7 @@ async function createReviewQueue(api, outboxes) {
   }
   const waitingCount = computeSum(outboxes, countWaiting);
   return [
-    createIntentTable(api, intents, "No intent waits for an operator."),
+    createIntentTable(api, intents, describeEmptyList("No intent waits for an operator.", isPartial)),
     ...(intents.length < waitingCount ? [createNote(`Showing ${intents.length} of ${formatNumber(waitingCount)}. Open an outbox below for the others.`)] : []),
   ];
 }
@@ -108,24 +115,35 @@ function createIntentButtons(api, { partition, gateway, sequence, key, entity, s
   }))));
 }
 
-/** @param {Outbox[]} outboxes */
-function createDeliveryBadges(outboxes) {
+/**
+ * A partition that has answered without an outbox is not paused.
+ * @param {PartitionOutbox[]} outboxes @param {{error?: string}[]} partitions Those that the badges cover.
+ */
+function createDeliveryState(outboxes, partitions) {
   const pausedCount = outboxes.filter((outbox) => outbox.paused).length;
-  return createGroup(
-    pausedCount === 0 ? createBadge("good", "active") : createBadge("warning", pausedCount < outboxes.length ? "partly paused" : "paused"),
-    outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling"));
+  const unknownCount = countUnanswered(partitions);
+  const counts = /** @type {const} */ ([
+    ["good", "active", partitions.length - pausedCount - unknownCount], ["warning", "paused", pausedCount], ["error", "unknown", unknownCount],
+  ]);
+  const failed = outboxes.filter((outbox) => outbox.last_error).sort((a, b) => Date.parse(b.last_error_at ?? "") - Date.parse(a.last_error_at ?? ""))[0];
+  return createElement("div", {},
+    createGroup(
+      ...counts.map(([severity, state, count]) => count > 0 && createBadge(severity, count < partitions.length ? `${state} on ${count} of ${partitions.length}` : state)),
+      outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling")),
+    failed && createElement("p", { className: "note wrap" }, `Last error at ${formatTime(failed.last_error_at ?? 0)}: ${failed.last_error}`));
 }
 
 /** @param {PartitionOutbox[]} outboxes */
 function createOutboxTable(outboxes) {
   return createTable(["Outbox", "Delivery", ...COUNT_HEADINGS], outboxes.map((outbox) => [
     createLink(`${outbox.gateway}, partition ${outbox.partition}`, buildPath`#outbox/${outbox.partition}/${outbox.gateway}`),
-    createDeliveryBadges([outbox]), ...COUNT_FIELDS.map((field) => outbox[field]),
+    createDeliveryState([outbox], [{}]), ...COUNT_FIELDS.map((field) => outbox[field]),
   ]));
 }
 
 /** @param {Api} api @param {Status} status @param {PartitionOutbox[]} allOutboxes */
 function createGatewayTable(api, status, allOutboxes) {
+  const isPartial = countUnanswered(status.partitions) > 0;
   const gateways = [...new Set(allOutboxes.map((outbox) => outbox.gateway))].sort();
   return createTable(["Gateway", "Delivery", ...COUNT_HEADINGS, ""], gateways.map((gateway) => {
     const outboxes = allOutboxes.filter((outbox) => outbox.gateway === gateway);
@@ -136,14 +154,15 @@ function createGatewayTable(api, status, allOutboxes) {
       perform: (operationId) => operateEveryPartition(api, status, operationId, { action, gateway }),
     }));
     return [
-      gateway, createDeliveryBadges(outboxes), ...COUNT_FIELDS.map((field) => computeSum(outboxes, (outbox) => outbox[field])),
+      gateway, createDeliveryState(outboxes, status.partitions),
+      ...COUNT_FIELDS.map((field) => formatSum(computeSum(outboxes, (outbox) => outbox[field]), isPartial)),
       api.hasRole("admin") && createGroup(
-        outboxes.some((outbox) => !outbox.paused) && createActionButton("pause", "Pause", "Every partition stops making new calls to this gateway. Commands continue."),
-        outboxes.some((outbox) => outbox.paused) && createActionButton("resume", "Resume", "Every partition delivers its pending intents to this gateway."),
+        outboxes.filter((outbox) => outbox.paused).length < status.partitions.length && createActionButton("pause", "Pause", "Every partition stops making new calls to this gateway. Commands continue."),
+        (isPartial || outboxes.some((outbox) => outbox.paused)) && createActionButton("resume", "Resume", "Every partition delivers its pending intents to this gateway."),
         outboxes.some((outbox) => outbox.reconcile_since) && createActionButton("end_reconciliation", "End reconciliation",
           "Intents are then sent without a look-up first. Confirm only once every command that may have been lost has been submitted again.")),
     ];
-  }), "No command has emitted an intent yet.");
+  }), describeEmptyList("No command has emitted an intent yet.", isPartial));
 }
 
 /**

@@ -1,15 +1,21 @@
 // The page of rates, latency, partitions and nodes.
 
-/** @import {PartitionStatus, Status} from "./documents.js" */
+/** @import {PartitionReport, PartitionStatus, Status} from "./documents.js" */
 /** @import {Page} from "./main.js" */
 import { createChart } from "./chart.js";
-import { createBadge, createCode, createElement, createGroup, createRoleNote, createSection, createTable, formatNumber, updateChildren } from "./dom.js";
+import { createActivationAlerts } from "./deployments.js";
+import { createBadge, createCode, createElement, createGroup, createNote, createRoleNote, createSection, createTable } from "./dom.js";
+import { countUnanswered, createMissingWarning, formatSum, listAnswered } from "./partial.js";
+import { updateChildren } from "./patch.js";
 import { computeSum } from "./series.js";
+
+const LIVENESS_SEVERITIES = /** @type {const} */ ({ up: "good", down: "error", unknown: "neutral" });
 
 /** @type {Page} */
 export function openOverview(container) {
   return ({ status, activity }, samples) => updateChildren(container,
     createMissingWarning(status.partitions),
+    ...createActivationAlerts(status.activations ?? []),
     createSummary(status),
     !activity ? createSection("Rate and latency", createRoleNote("monitor", "The charts")) : createElement("div", { className: "columns" },
       createSection("Rate", createChart(samples, "/s", [
@@ -26,45 +32,62 @@ export function openOverview(container) {
       status.partitions.map((partition) => [
         String(partition.id), createStateBadge(partition), partition.leader || "–", createReplicaBadges(partition),
         samples.at(-1)?.partitionRates.get(partition.id) ?? "–",
-        ...[partition.applied_index, partition.tree_size, partition.lock_count, computeSum(partition.outboxes, (outbox) => outbox.pending_count)]
-          .map((count) => (partition.error ? "–" : count)),
+        ...(partition.error !== undefined ? Array(4).fill("unknown")
+          : [partition.applied_index, partition.tree_size, partition.lock_count, computeSum(partition.outboxes, (outbox) => outbox.pending_count)]),
       ]))),
-    createSection("Nodes", createTable(["Node", "URL", "#Partitions led", "#Current replicas"], status.nodes.map(({ id, url }) => [
-      createGroup(id, id === status.control.leader && createBadge("neutral", "control leader")), createCode(url),
-      status.partitions.filter((partition) => partition.leader === id && !partition.error).length,
-      `${status.partitions.filter((partition) => partition.current_replicas.includes(id)).length} of ${status.partitions.filter((partition) => partition.replicas.includes(id)).length}`,
-    ]))));
+    createSection("Nodes", createNodeTable(status), createNote(`A node is down if its heartbeats do not reach ${status.node}, directly or through other nodes.`)));
 }
 
 /** @param {Status} status */
-function createSummary({ partitions }) {
-  const outboxes = partitions.flatMap((partition) => partition.outboxes);
-  const servingCount = partitions.filter((partition) => partition.serving).length;
-  const degradedCount = partitions.filter((partition) => partition.serving && isDegraded(partition)).length;
+function createNodeTable({ nodes, control, partitions }) {
+  return createTable(["Node", "State", "URL", "#Partitions led", "#Current replicas"], nodes.map(({ id, url, liveness = "unknown" }) => {
+    const hosted = partitions.filter((partition) => partition.replicas.includes(id));
+    const answered = listAnswered(hosted);
+    const isPartial = answered.length < hosted.length;
+    const currentCount = formatSum(answered.filter((partition) => partition.current_replicas.includes(id)).length, isPartial);
+    return [
+      id, createGroup(createBadge(LIVENESS_SEVERITIES[liveness], liveness), id === control.leader && createBadge("neutral", "control leader")), createCode(url),
+      formatSum(answered.filter((partition) => partition.leader === id).length, isPartial), `${currentCount} of ${hosted.length}`,
+    ];
+  }));
+}
+
+/** @param {Status} status */
+function createSummary({ nodes, partitions }) {
+  const answered = listAnswered(partitions);
+  const isPartial = countUnanswered(partitions) > 0;
+  const outboxes = answered.flatMap((partition) => partition.outboxes);
+  const upCount = nodes.filter((node) => node.liveness === "up").length;
+  const servingCount = answered.filter((partition) => partition.serving).length;
+  const degradedCount = answered.filter((partition) => partition.serving && isDegraded(partition)).length;
   const reviewCount = computeSum(outboxes, (outbox) => outbox.needs_review_count + outbox.callback_failed_count);
   /** @param {string} label @param {string} value @param {string} href */
   const createTile = (label, value, href, severity = "") =>
     createElement("a", { className: "tile", href }, createElement("span", {}, label), createElement("b", { className: severity }, value));
   return createElement("div", { className: "tiles" },
+    createTile("Nodes up", `${upCount} of ${nodes.length}`, "#overview", upCount < nodes.length ? "error" : ""),
     createTile(degradedCount > 0 ? `Partitions serving (${degradedCount} degraded)` : "Partitions serving", `${servingCount} of ${partitions.length}`, "#overview",
       servingCount < partitions.length ? "error" : degradedCount > 0 ? "warning" : ""),
-    createTile("Locked entities", formatNumber(computeSum(partitions, (partition) => partition.lock_count)), "#locks"),
-    createTile("Pending effects", formatNumber(computeSum(outboxes, (outbox) => outbox.pending_count)), "#outbox"),
-    createTile("Effects to review", formatNumber(reviewCount), "#outbox", reviewCount > 0 ? "warning" : ""));
+    createTile("Locked entities", formatSum(computeSum(answered, (partition) => partition.lock_count), isPartial), "#locks"),
+    createTile("Pending effects", formatSum(computeSum(outboxes, (outbox) => outbox.pending_count), isPartial), "#outbox"),
+    createTile("Effects to review", formatSum(reviewCount, isPartial), "#outbox", reviewCount > 0 ? "warning" : ""));
 }
 
 /** @param {PartitionStatus} partition */
 function createStateBadge(partition) {
+  if (partition.error !== undefined) {
+    return createBadge("error", "no answer", partition.error);
+  }
   if (partition.halt_reason) {
     return createGroup(createBadge("error", "halted"), partition.halt_reason);
   }
   if (!partition.serving) {
-    return createBadge("error", partition.error ? "no answer" : "not serving", partition.error);
+    return createBadge("error", "not serving");
   }
   return isDegraded(partition) ? createBadge("warning", "degraded") : createBadge("good", "serving");
 }
 
-/** @param {PartitionStatus} partition */
+/** @param {PartitionStatus & PartitionReport} partition */
 function isDegraded(partition) {
   return partition.replicas.some((node) => !partition.current_replicas.includes(node));
 }
@@ -72,15 +95,9 @@ function isDegraded(partition) {
 /** @param {PartitionStatus} partition */
 function createReplicaBadges(partition) {
   return createGroup(...partition.replicas.toSorted((a, b) => a.localeCompare(b, "en", { numeric: true })).map((node) => {
-    if (partition.error) {
+    if (partition.error !== undefined) {
       return createBadge("neutral", node);
     }
     return partition.current_replicas.includes(node) ? createBadge(node === partition.leader ? "accent" : "neutral", node) : createBadge("error", `${node} behind`);
   }));
-}
-
-/** Warns that a page lacks the data of some partitions. @param {{id: number, error?: string}[]} partitions */
-export function createMissingWarning(partitions) {
-  const ids = partitions.filter((partition) => partition.error).map((partition) => partition.id);
-  return ids.length > 0 && createElement("p", { className: "alert" }, `This page is incomplete. Partitions without an answer: ${ids.join(", ")}.`);
 }

@@ -1,6 +1,7 @@
 // Turns the partitions' cumulative counters into rates and latency percentiles.
 
-/** @import {Activity, PartitionStatus, Status} from "./documents.js" */
+/** @import {Activity, PartitionReport, Status} from "./documents.js" */
+import { listAnswered } from "./partial.js";
 
 export const HISTORY_MS = 300_000;
 
@@ -12,6 +13,7 @@ export const HISTORY_MS = 300_000;
  *
  * @typedef {object} Sample What happened between two snapshots.
  * @property {number} timeMs
+ * @property {boolean} isPartial Some partitions are not counted. A rate is then a lower bound, and NaN instead of 0.
  * @property {number} commandRate
  * @property {number} errorRate
  * @property {number} effectRate
@@ -32,29 +34,31 @@ export function computeSample(previous, current) {
   let bucketCounts = boundsMicros.map(() => 0);
   let errorCount = 0;
   const partitionRates = new Map();
-  for (const partition of current.activity?.partitions ?? []) {
-    const earlier = previous.activity?.partitions[partition.id];
+  for (const partition of listAnswered(current.activity?.partitions ?? [])) {
+    const earlier = listAnswered(previous.activity?.partitions ?? []).find(({ id }) => id === partition.id);
     const increases = partition.latency_counts.map((count, bucket) => count - (earlier?.latency_counts[bucket] ?? 0));
     const errorIncrease = partition.error_count - (earlier?.error_count ?? 0);
     // The counters of two leaders, or of one before and after a restart, are unrelated.
-    if (!partition.error && earlier?.node === partition.node && Math.min(errorIncrease, ...increases) >= 0) {
+    if (earlier?.node === partition.node && Math.min(errorIncrease, ...increases) >= 0) {
       bucketCounts = bucketCounts.map((count, bucket) => count + (increases[bucket] ?? 0));
       errorCount += errorIncrease;
       partitionRates.set(partition.id, computeSum(increases, Number) / seconds);
     }
   }
-  const effectCount = computeSum(current.status.partitions, (partition) => {
+  const effectCounts = listAnswered(current.status.partitions).flatMap((partition) => {
     const earlier = previous.status.partitions[partition.id];
-    return !earlier || earlier.error ? 0 : Math.max(countCompletedEffects(partition) - countCompletedEffects(earlier), 0);
+    return earlier && earlier.error === undefined ? [Math.max(countCompletedEffects(partition) - countCompletedEffects(earlier), 0)] : [];
   });
+  const isPartial = partitionRates.size < (current.activity?.partitions.length ?? 0) || effectCounts.length < current.status.partitions.length;
+  const computeRate = (/** @type {number} */ count) => (isPartial && count === 0 ? NaN : count / seconds);
   return {
-    timeMs: current.timeMs, partitionRates,
-    commandRate: computeSum(bucketCounts, Number) / seconds, errorRate: errorCount / seconds, effectRate: effectCount / seconds,
+    timeMs: current.timeMs, partitionRates, isPartial,
+    commandRate: computeRate(computeSum(bucketCounts, Number)), errorRate: computeRate(errorCount), effectRate: computeRate(computeSum(effectCounts, Number)),
     medianMs: computePercentileMs(bucketCounts, boundsMicros, 0.5), p99Ms: computePercentileMs(bucketCounts, boundsMicros, 0.99),
   };
 }
 
-/** @param {PartitionStatus} partition */
+/** @param {PartitionReport} partition */
 function countCompletedEffects(partition) {
   return computeSum(partition.outboxes, (outbox) => outbox.applied_count + outbox.declined_count);
 }

@@ -56,6 +56,12 @@ export function submitCommand(handler, request) {
   return response;
 }
 
+/** @param {string} handler @param {object} request @param {string} commandId */
+export function postCommand(handler, request, commandId) {
+  const headers = { Authorization: `Bearer ${cluster.token}`, "Idempotency-Key": commandId };
+  return fetch(`${nodeUrl}/v1/commands/claims/${handler}`, { method: "POST", headers, body: JSON.stringify(request) });
+}
+
 /** Creates a member on partition 0 and a provider, and returns a claim between them. @param {string} name */
 export function prepareClaim(name, providerPartition = 1) {
   const ids = { member_id: `r00/${name}`, provider_id: `r0${providerPartition}/${name}` };

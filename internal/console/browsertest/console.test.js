@@ -5,8 +5,9 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { createUuidV7 } from "../assets/api.js";
+import { listAnswered } from "../assets/partial.js";
 import { followReceipt, openConsole, openPage, performAction, saveScreenshot, signIn, waitForText } from "./browser.js";
-import { cluster, clusterFilePath, fetchDocument, fetchStatus, nodeUrl, occupyPendingKey, prepareClaim, runQuorate, submitCommand, waitUntil } from "./cluster.js";
+import { cluster, clusterFilePath, fetchDocument, fetchStatus, nodeUrl, occupyPendingKey, postCommand, prepareClaim, runQuorate, submitCommand, waitUntil } from "./cluster.js";
 
 const EFFECTS = "Payouts and other effects";
 
@@ -69,6 +70,72 @@ test("a receipt leads to its code, proof and payout", async (t) => {
   assert.equal(verified.command_id, response.receipt.command_id);
 });
 
+test("only the result or rejection that the leaf binds is accepted", async (t) => {
+  const claim = prepareClaim("edited");
+  const response = submitCommand("submit_claim", claim);
+  const rejected = await (await postCommand("submit_claim", claim, createUuidV7(Date.now()))).json();
+  const page = await openConsole(t);
+  const countVerified = () => page.getByText("verified").count();
+  const text = JSON.stringify(response);
+  for (const edited of [
+    text.replace('"plan_paid_cents":1234', '"plan_paid_cents":9234'), { ...response, receipt: rejected.receipt }, { ...rejected, receipt: response.receipt },
+    { ...rejected, rejection: { ...rejected.rejection, code: "not_covered" } },
+  ]) {
+    await followReceipt(page, edited);
+    await page.getByRole("alert").filter({ hasText: "not the one in the leaf" }).waitFor();
+    assert.equal(await countVerified(), 0);
+    assert.equal(page.url(), `${nodeUrl}/console/#command`);
+  }
+  for (const [pasted, expectedText] of [[rejected.receipt, "Outcomeunknown"], [rejected, "Outcomerejectedduplicate_claim"]]) {
+    await followReceipt(page, pasted);
+    await waitForText(page, "Proof", expectedText);
+    assert.equal(await countVerified(), 0);
+  }
+  await saveScreenshot(page, "rejected claim");
+  await followReceipt(page, response);
+  await waitForText(page, "Proof", "Outcomeverified");
+  await page.getByLabel("Request (optional)").fill(JSON.stringify(claim));
+  assert.equal(await countVerified(), 0);
+  await page.getByRole("button", { name: "Follow receipt" }).click();
+  await waitForText(page, "Proof", "verifiedThe leaf binds the pasted request and result");
+  await page.reload();
+  await waitForText(page, "Audit leaf: command", response.receipt.command_id);
+});
+
+test("a refresh keeps the focus, the scroll position and a click in progress", async (t) => {
+  submitCommand("submit_claim", prepareClaim("refresh"));
+  const page = await openConsole(t);
+  await page.setViewportSize({ width: 480, height: 800 });
+  await openPage(page, "Outbox");
+  const link = page.getByRole("link", { name: "bank, partition 1" });
+  const scrolled = page.getByRole("region", { name: "Outboxes" }).locator(".scroll");
+  await link.focus();
+  await scrolled.evaluate((element) => (element.scrollLeft = 20));
+  await link.hover();
+  await page.mouse.down();
+  const initialText = await scrolled.textContent();
+  submitCommand("submit_claim", prepareClaim("refresh-again"));
+  await waitUntil(async () => (await scrolled.textContent()) !== initialText);
+  assert.equal(await scrolled.evaluate((element) => element.scrollLeft), 20);
+  assert.equal(await link.evaluate((element) => element === document.activeElement), true);
+  await page.mouse.up();
+  await page.waitForURL(/#outbox\/1\/bank$/);
+});
+
+test("a gateway's last error is shown", async (t) => {
+  const setDown = (/** @type {boolean} */ down) => fetch(`${cluster.gateway.url}/control`, { method: "POST", body: JSON.stringify({ down }) });
+  await setDown(true);
+  t.after(() => setDown(false));
+  const claim = prepareClaim("outage");
+  submitCommand("submit_claim", claim);
+  const page = await openConsole(t);
+  await openPage(page, "Outbox");
+  await waitForText(page, "Gateways", /Last error at .* UTC: (send|look-up): /);
+  assert.match(runQuorate("status"), /last error of bank at .*: (send|look-up): /);
+  await setDown(false);
+  await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
+});
+
 test("a command is found by its ID, and a wrong receipt is refused", async (t) => {
   const { receipt } = submitCommand("register_provider", { provider_id: "r02/a&b=c #d", bank_account: "1" });
   const page = await openConsole(t);
@@ -85,7 +152,7 @@ test("a command is found by its ID, and a wrong receipt is refused", async (t) =
   await page.getByRole("button", { name: "Find receipt" }).click();
   await waitForText(page, "Proof", receipt.audit_root);
   await waitForText(page, EFFECTS, "No effect found.");
-  assert.equal(page.url(), `${nodeUrl}/console/#command`);
+  assert.equal(page.url(), `${nodeUrl}/console/#command/2/${receipt.leaf_index}`);
 });
 
 test("an operator pauses, resumes and resolves, and markup in an ID stays text", async (t) => {
@@ -95,7 +162,7 @@ test("an operator pauses, resumes and resolves, and markup in an ID stays text",
   submitCommand("submit_claim", prepareClaim("first-intent"));
   await openPage(page, "Outbox");
   await performAction(page, "Pause bank");
-  assert.deepEqual((await fetchStatus()).partitions.map((partition) => partition.outboxes[0]?.paused), [true, true, true]);
+  assert.deepEqual(listAnswered((await fetchStatus()).partitions).map((partition) => partition.outboxes[0]?.paused), [true, true, true]);
   const response = submitCommand("submit_claim", claim);
   const key = await occupyPendingKey(1);
   await page.getByRole("link", { name: "bank, partition 1" }).click();
@@ -173,8 +240,7 @@ test("a lock is shown while the deciding partition is paused", async (t) => {
   const commandId = createUuidV7(Date.now());
   process.kill(pid, "SIGSTOP");
   try {
-    const headers = { Authorization: `Bearer ${cluster.token}`, "Idempotency-Key": commandId };
-    assert.equal((await fetch(`${nodeUrl}/v1/commands/claims/submit_claim`, { method: "POST", headers, body: JSON.stringify(claim) })).status, 504);
+    assert.equal((await postCommand("submit_claim", claim, commandId)).status, 504);
     await waitForText(page, "Lock holders", `claims.submit_claim${commandId}member0 → ${decider.id}`);
     await page.getByText(`Partitions without an answer: ${decider.id}.`).waitFor();
     assert.doesNotMatch(JSON.stringify(await fetchDocument("/v1/activity")), /locked-member/);
@@ -187,4 +253,37 @@ test("a lock is shown while the deciding partition is paused", async (t) => {
   }
   await openPage(page, "Locks");
   await waitForText(page, "Lock holders", "No lock is held");
+});
+
+test("a node that is down makes counts and the pause unknown, and an activation waits", async (t) => {
+  const { partitions, control } = await fetchStatus();
+  const stopped = partitions.find(({ leader }) => leader !== "n1" && leader !== control.leader) ?? assert.fail("two partitions share a node");
+  const pid = cluster.nodes.find((node) => node.id === stopped.leader)?.pid ?? assert.fail("the leader has no process");
+  runQuorate("effects", "pause");
+  submitCommand("submit_claim", prepareClaim("backlog", stopped.id));
+  const page = await openConsole(t);
+  process.kill(pid, "SIGSTOP");
+  try {
+    await waitForText(page, "Nodes", `${stopped.leader}down`);
+    await page.getByRole("link", { name: "Pending effects unknown" }).waitFor();
+    await saveScreenshot(page, "node down");
+    assert.match(runQuorate("cluster", "nodes"), new RegExp(`^${stopped.leader} .* down$`, "m"));
+    assert.throws(() => runQuorate("status"), { stdout: new RegExp(`1 down \\(${stopped.leader}\\).*\\n${stopped.id} [^\\n]* unknown +unknown +unknown `, "s") });
+    assert.throws(() => runQuorate("effects", "list", "--timeout", "1s"), { stderr: new RegExp(`effects of partition ${stopped.id} are unknown`) });
+    await openPage(page, "Outbox");
+    await waitForText(page, "Gateways", /paused on 2 of 3unknown on 1 of 3/);
+    await waitForText(page, "Review queue", "Unknown");
+    await saveScreenshot(page, "unknown outbox");
+
+    await openPage(page, "Deployments");
+    await page.getByRole("button", { name: "Activate claims version 2" }).click();
+    await page.getByRole("button", { name: "Confirm" }).click();
+    await page.getByRole("button", { name: "Close" }).click();
+    await page.getByText(`is being activated, and waits for partitions ${stopped.id}:`).waitFor();
+    await waitForText(page, "claims", /2activating.*unknown of 3/);
+    await saveScreenshot(page, "waiting activation");
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await waitForText(page, "claims", /2active.*3 of 31inactive/);
 });
