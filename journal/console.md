@@ -47,3 +47,15 @@ offers the proof for `quorate audit verify`.
 - With a partition down, the overview said "0 effects to review" with no warning that the sum was incomplete.
 - A fixed time axis left the charts nearly empty after sign-in. It now grows a minute at a time.
 - The navigation overflowed a narrow window.
+
+## Unknown and verified
+
+A banner above sums that read 0 was not enough: with three nodes dead, "0 pending" stood over a backlog of 2,000. The API now omits the
+counts of a partition that did not answer, and the TypeScript type is a union, so `tsc` refuses code that reads them unchecked.
+
+"Verified" covered the receipt only, but stood beside a pasted result. The node now compares the result with the leaf's digest, which
+reuses the Go encoder; a third copy of the canonical form in the browser would add no trust, since the node serves that code too.
+The leaf binds bytes, and names its handler only through the request's digest. So `{"refunded_cents": 900}` matches the leaf of
+`{"paid_cents": 900}` if both are field 1. Without the request, a result counts only if no other handler gives its bytes another meaning.
+
+`audit verify` and both clients already refused an edited result. The command did not say that a valid proof may be that of a rejection.

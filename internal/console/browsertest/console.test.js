@@ -110,8 +110,8 @@ test("a refresh keeps the focus, the scroll position and a click in progress", a
   const link = page.getByRole("link", { name: "bank, partition 1" });
   const scrolled = page.getByRole("region", { name: "Outboxes" }).locator(".scroll");
   await link.focus();
+  await link.hover(); // This scrolls the link into view.
   await scrolled.evaluate((element) => (element.scrollLeft = 20));
-  await link.hover();
   await page.mouse.down();
   const initialText = await scrolled.textContent();
   submitCommand("submit_claim", prepareClaim("refresh-again"));
