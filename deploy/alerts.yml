@@ -92,6 +92,14 @@ groups:
         annotations:
           summary: "Intents wait for gateway {{ $labels.gateway }}, and none completes."
           runbook: docs/runbook.md#gateway-outage
+      - alert: QuorateSendsNeedOperator
+        # A send leaves these gauges while its retry is in flight.
+        expr: max by (job, group) (max_over_time(quorate_sends_failed[2m]) + max_over_time(quorate_sends_blocked[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Sends on partition {{ $labels.group }} have failed or are blocked."
+          runbook: docs/runbook.md#failed-sends
       - alert: QuorateEffectsNeedOperator
         expr: sum by (job, gateway) (quorate_effects_needing_review + quorate_effects_failed_callbacks) > 0
         for: 5m

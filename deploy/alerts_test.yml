@@ -37,3 +37,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25m
         exp_samples: [{labels: '{alertname="QuorateEffectsStalled"}', value: 1}]
+
+  - name: failed sends alert although a retry hides them from one scrape
+    interval: 1m
+    input_series:
+      - {series: 'quorate_sends_failed{job="quorate", instance="n1", group="0"}', values: 0 1 1 0 1x6}
+      - {series: 'quorate_sends_blocked{job="quorate", instance="n1", group="0"}', values: 0x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateSendsNeedOperator"}', value: 1}]
