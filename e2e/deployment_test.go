@@ -146,7 +146,9 @@ func TestDeploymentAndRollbackWhileALeaderDies(t *testing.T) {
 	_, providerField := formatPairFields(0)
 	bonus := client.Command{ID: cluster.Client.NewCommandID(), Module: workload.ModuleName, Name: "pay_bonus", Request: "{" + providerField + "}"}
 	earlierClaims = append(earlierClaims, &sentClaim{command: bonus, receipt: submitCommand(t, cluster, bonus).Receipt})
-	runCommand(t, 0, "module", "rollback", workload.ModuleName, firstHash.String()[:8], "--cluster", cluster.GetClusterFilePath())
+	rollback := runCommand(t, 0, "module", "rollback", workload.ModuleName, firstHash.String()[:8],
+		"--cluster", cluster.GetClusterFilePath())
+	require.Contains(t, rollback.stdout, `This version lacks "effect bonus"`)
 	for _, claim := range earlierClaims {
 		result := submitCommand(t, cluster, claim.command)
 		require.True(t, result.Replayed)
