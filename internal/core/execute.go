@@ -50,6 +50,9 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 		returned, err = program.Invoke(&space.invocation, space)
 	}
 	space.consumedFuel = returned.ConsumedFuel
+	if err == nil && returned.Rejection == nil {
+		err = space.checkRepresentable(returned.Result)
+	}
 	outcome := &space.outcome
 	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
 	switch {
