@@ -83,7 +83,17 @@ func (s nameSet) findOrphans(names []storedName) (orphans []string) {
 // ListHiddenNames returns the stored names of active that target neither has nor declares dropped.
 // After a rollback to target, their data is kept, but no handler reads it.
 func ListHiddenNames(active, target *wire.Manifest) []string {
-	return newNameSet(target).findOrphans(listStoredNames(active))
+	hidden := newNameSet(target).findOrphans(listStoredNames(active))
+	return slices.DeleteFunc(hidden, func(name string) bool {
+		return strings.HasPrefix(name, "timer ") && isFromFirstRelease(target)
+	})
+}
+
+// isFromFirstRelease recognizes a manifest that omits its timers by its tables, which then have no kind.
+func isFromFirstRelease(manifest *wire.Manifest) bool {
+	return slices.ContainsFunc(manifest.GetEntityTypes(), func(entityType *wire.EntityType) bool {
+		return len(entityType.Tables) > 0 && entityType.Tables[0].Kind == wire.TableKind_TABLE_KIND_UNSPECIFIED
+	})
 }
 
 func validateDropped(manifest *wire.Manifest) error {

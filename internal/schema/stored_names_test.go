@@ -67,6 +67,9 @@ func TestRollbackUndoesAnAdditionButNotARename(t *testing.T) {
 	first, added, renamed := schematest.NewManifest(), newStoringManifest(), newStoringManifest()
 	require.NoError(t, CheckRollback(schematest.NewCatalog(first, added), first))
 	require.Equal(t, []string{"entity account"}, ListHiddenNames(added, first))
+	released := newStoringManifest()
+	released.EntityTypes[2].Timers = nil
+	require.Empty(t, ListHiddenNames(added, released), "a manifest of the first release omits its timers")
 
 	renamed.EntityTypes[2].Tables[0].Name, renamed.Dropped = "funds", []string{"table account/balances"}
 	require.ErrorContains(t, CheckRollback(schematest.NewCatalog(added, renamed), added),

@@ -19,8 +19,14 @@ type rowAddress struct{ entity, table, key string }
 
 func (a rowAddress) String() string { return fmt.Sprintf("%s %s %q", a.entity, a.table, a.key) }
 
+// countStoredBytes returns what the runtime charges for the row besides its value: its store key and a format byte.
+func (a rowAddress) countStoredBytes() int { return len(a.entity) + len(a.table) + len(a.key) + 4 }
+
+func (a rowAddress) isInRange(entity, table, start, end string) bool {
+	return a.entity == entity && a.table == table && a.key >= start && (end == "" || a.key < end)
+}
+
 // transaction is the guest.Host of one invocation. It buffers writes and intents until commit.
-// The runtime's byte totals also count a small overhead for each row.
 type transaction struct {
 	harness  *Harness
 	kind     guest.HandlerKind
@@ -49,6 +55,9 @@ func (t *transaction) Get(entity, table, key string, buffer []byte) int {
 		t.recordUndeclaredRead(entity, address.String())
 	}
 	value, found := t.readRow(address)
+	if _, isWritten := t.writes[address]; !isWritten {
+		t.countReadBytes(address.countStoredBytes() + len(value))
+	}
 	if !found {
 		return -1
 	}
@@ -58,8 +67,16 @@ func (t *transaction) Get(entity, table, key string, buffer []byte) int {
 func (t *transaction) Scan(entity, table, start, end string, limit int, buffer []byte) int {
 	t.recordUndeclaredRead(entity, fmt.Sprintf("%v to %q", t.checkAddress(entity, table, start), end))
 	values := map[string]string{}
+	// The runtime charges each scan for the buffered writes, and for the whole of those in its range.
+	t.countReadBytes(rowAddress{entity, table, start}.countStoredBytes() + len(t.writes))
+	for address := range t.writes {
+		if address.isInRange(entity, table, start, end) {
+			value, _ := t.readRow(address)
+			t.countReadBytes(address.countStoredBytes() + len(value))
+		}
+	}
 	for _, address := range slices.AppendSeq(slices.Collect(maps.Keys(t.harness.rows)), maps.Keys(t.writes)) {
-		if address.entity != entity || address.table != table || address.key < start || end != "" && address.key >= end {
+		if !address.isInRange(entity, table, start, end) {
 			continue
 		}
 		if value, found := t.readRow(address); found {
@@ -71,6 +88,10 @@ func (t *transaction) Scan(entity, table, start, end string, limit int, buffer [
 		answer = binary.LittleEndian.AppendUint32(answer, uint32(len(key)))
 		answer = binary.LittleEndian.AppendUint32(answer, uint32(len(values[key])))
 		answer = append(append(answer, key...), values[key]...)
+		address := rowAddress{entity, table, key}
+		if stored, isStored := t.harness.rows[address]; isStored {
+			t.countReadBytes(address.countStoredBytes() + len(stored))
+		}
 	}
 	return t.sendAnswer(string(answer), buffer)
 }
@@ -78,11 +99,13 @@ func (t *transaction) Scan(entity, table, start, end string, limit int, buffer [
 func (t *transaction) ReadPending(destination []byte) { copy(destination, t.pendingAnswer) }
 
 func (t *transaction) Put(entity, table, key, value string) {
+	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
 	t.checkWrite(key, value)
 	t.writes[t.checkAddress(entity, table, key)] = new(strings.Clone(value))
 }
 
 func (t *transaction) Delete(entity, table, key string) {
+	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
 	t.checkWrite(key, "")
 	t.writes[t.checkAddress(entity, table, key)] = nil
 }
@@ -132,9 +155,12 @@ func (t *transaction) readRow(address rowAddress) (value string, found bool) {
 	return value, found && !isWritten
 }
 
-func (t *transaction) sendAnswer(answer string, buffer []byte) int {
-	t.readBytes += len(answer)
+func (t *transaction) countReadBytes(byteCount int) {
+	t.readBytes += byteCount
 	t.enforceRule(t.readBytes <= limits.MaxReadBytes, "the handler reads more than %d bytes", limits.MaxReadBytes)
+}
+
+func (t *transaction) sendAnswer(answer string, buffer []byte) int {
 	if len(answer) <= len(buffer) {
 		return copy(buffer, answer)
 	}
