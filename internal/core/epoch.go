@@ -23,6 +23,7 @@ const (
 func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	record := EncodeEpoch(epoch)
 	record.Forced = record.Forced && m.metadata.Version >= version.Second
+	m.recordMatchedTime()
 	encoded := wire.Marshal(record)
 	m.recordEntry(ledgerEpochSuffix, encoded)
 	record.ArchivedIndex, record.ArchivedTreeSize = m.metadata.Archive.ArchivedIndex, m.metadata.Archive.ArchivedTreeSize

@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -13,8 +14,14 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 		requestHash: m.digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
 			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
 	}
+	if operation.Matching != nil && m.metadata.Version >= version.Second {
+		identity.requestHash = m.digester.AddBytes(identity.requestHash[:]).AddBytes(wire.Marshal(operation.Matching)).Sum()
+	}
 	if result, found := m.findEarlierResult(identity); found {
 		return result
+	}
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_MATCH && m.metadata.Version >= version.Second {
+		return m.applyMatchingStep(identity, operation)
 	}
 	switch operation.Action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:

@@ -72,5 +72,8 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 		emitOutbox("effects_failed_callbacks", "Results whose callback has failed.", float64(outbox.CallbackFailedCount))
 		emitOutbox("effects_completed_total", "Intents that the gateway has applied or declined.", float64(outbox.AppliedCount+outbox.DeclinedCount))
 		emitOutbox("effects_paused", "1 if an operator has paused delivery.", convertBool(outbox.Paused))
+		emitOutbox("effects_held", "1 while no call is made because payments have not been matched.", convertBool(outbox.Hold != nil))
+		emitOutbox("effects_lost_payments", "Payments that the history lacks and no operator has acknowledged.",
+			float64(outbox.Matching.GetUnacknowledgedCount()))
 	}
 }

@@ -37,6 +37,7 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 	for index := range options.Gateways {
 		stubURL := "http://" + formatAddress(r.BasePort-1) + gatewaystub.PayoutsPath
 		options.Gateways[index].URL, options.Gateways[index].LookupURL = stubURL, stubURL
+		options.Gateways[index].ListURL = "http://" + formatAddress(r.BasePort-1) + gatewaystub.PaymentsPath
 	}
 	configureNode := options.ConfigureNode
 	options.ConfigureNode = func(node *config.Node) {

@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/replica"
@@ -85,6 +86,7 @@ type Node struct {
 	catalogs    *catalogKeeper
 	guard       *clockguard.Guard
 	dispatcher  *executor.Dispatcher
+	matcher     *matching.Matcher
 	exports     *export.Service
 	digestLoop  loop.Loop
 	uploadLimit replica.UploadLimit
@@ -112,6 +114,7 @@ func New(configuration Config) (*Node, error) {
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper()
+	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
 	n.catalogs.adopt(cachedCatalog)
 	return n, nil
@@ -172,6 +175,7 @@ func (n *Node) Start() {
 	initial := slices.Collect(n.listHosted)
 	n.isStarted.Store(true)
 	n.gossiper.loop.Post(n.gossiper.start)
+	n.matcher.Start()
 	for _, hosted := range initial {
 		hosted.replica.Start(hosted.application)
 	}

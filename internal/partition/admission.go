@@ -71,6 +71,9 @@ func (a *admissionQueue) pop() *request {
 
 // admit queues r for the next entry, or refuses it.
 func (l *leader) admit(r *request) {
+	if l.refuseForMatching(r) {
+		return
+	}
 	if operation := r.GetEffectOperation(); operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD && !l.hasGateway(operation.Gateway) {
 		l.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
 		return

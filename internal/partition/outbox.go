@@ -9,7 +9,9 @@ import (
 func (l *leader) GetConfirmedTreeSize() uint64 { return l.confirmedTree.size }
 
 // ListOutboxes implements executor.Outbox.
-func (l *leader) ListOutboxes() []*wire.OutboxState { return l.machine.ListOutboxes() }
+func (l *leader) ListOutboxes() []*wire.OutboxState {
+	return l.paymentHolds.omitHeld(l.machine.ListOutboxes())
+}
 
 // ScanPendingIntents implements executor.Outbox.
 func (l *leader) ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {

@@ -74,6 +74,7 @@ type Partition struct {
 
 	// Any goroutine may use these.
 	inbox           inbox
+	paymentHolds    paymentHolds
 	limits          concurrencyLimits
 	ready           atomic.Bool
 	queuedPeerBytes atomic.Int64

@@ -134,6 +134,7 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 		return
 	}
 	status := p.machine.GetStatus()
+	p.paymentHolds.addToStatus(status)
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
 	if p.leader != nil && p.leader.executor != nil {
 		status.GatewayErrors = listGatewayErrors(p.leader.executor, status.Outboxes)
@@ -148,6 +149,10 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 }
 
 func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsRequest) {
+	if operation.Scan != nil {
+		p.serveMatchingScan(r, operation)
+		return
+	}
 	if operation.Limit > maxListedEffects {
 		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "limit is %d, expected at most %d", operation.Limit, maxListedEffects)
 		return

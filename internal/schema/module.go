@@ -148,6 +148,10 @@ func (m *Module) addEffect(effect *wire.Effect) error {
 		(callback == nil || callback.Kind != wire.HandlerKind_HANDLER_KIND_CALLBACK) {
 		return fmt.Errorf("callback %.64q is not a callback handler", effect.Callback)
 	}
+	if handler := m.handlers[effect.LostPaymentHandler]; effect.LostPaymentHandler != "" &&
+		(handler == nil || !handler.HiddenFromClients || len(handler.Entities) != 1) {
+		return fmt.Errorf("lost-payment handler %.64q is not a hidden command with one entity", effect.LostPaymentHandler)
+	}
 	m.effects[effect.Name] = effect
 	return nil
 }

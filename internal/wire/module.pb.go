@@ -763,9 +763,11 @@ type Effect struct {
 	Gateway string   `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	Payload []*Field `protobuf:"bytes,3,rep,name=payload,proto3" json:"payload,omitempty"`
 	// Name of the callback handler; empty if there is none.
-	Callback      string `protobuf:"bytes,4,opt,name=callback,proto3" json:"callback,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Callback string `protobuf:"bytes,4,opt,name=callback,proto3" json:"callback,omitempty"`
+	// Name of the hidden command that books a lost payment; empty if there is none.
+	LostPaymentHandler string `protobuf:"bytes,30,opt,name=lost_payment_handler,json=lostPaymentHandler,proto3" json:"lost_payment_handler,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Effect) Reset() {
@@ -822,6 +824,13 @@ func (x *Effect) GetPayload() []*Field {
 func (x *Effect) GetCallback() string {
 	if x != nil {
 		return x.Callback
+	}
+	return ""
+}
+
+func (x *Effect) GetLostPaymentHandler() string {
+	if x != nil {
+		return x.LostPaymentHandler
 	}
 	return ""
 }
@@ -1281,12 +1290,13 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\x03row\x18\x02 \x03(\v2\x11.quorate.v1.FieldR\x03row\x12)\n" +
 	"\x04kind\x18\n" +
-	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\x7f\n" +
+	" \x01(\x0e2\x15.quorate.v1.TableKindR\x04kind\"\xb1\x01\n" +
 	"\x06Effect\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
 	"\apayload\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\apayload\x12\x1a\n" +
-	"\bcallback\x18\x04 \x01(\tR\bcallback\"\xdc\x01\n" +
+	"\bcallback\x18\x04 \x01(\tR\bcallback\x120\n" +
+	"\x14lost_payment_handler\x18\x1e \x01(\tR\x12lostPaymentHandler\"\xdc\x01\n" +
 	"\x05Field\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// PaymentHold says that a partition makes no call to a gateway until the
+// gateway's payments have been matched against the history.
+type PaymentHold struct {
+	// Since is the time after which commands may have paid and then been lost.
+	Since time.Time `json:"since"`
+	// NeedsStatement is true if the gateway has no list_url. See [Client.SupplyStatement].
+	NeedsStatement bool `json:"needs_statement"`
+	// A statement must cover the period from StatementSince to StatementUntil.
+	StatementSince time.Time `json:"statement_since"`
+	StatementUntil time.Time `json:"statement_until"`
+}
+
+// LostPayment is a payment at a gateway that the cluster's history lacks, or has with another body.
+type LostPayment struct {
+	Key string `json:"key"`
+	// Body is the gateway's.
+	Body         json.RawMessage `json:"body"`
+	HasOtherBody bool            `json:"has_other_body"`
+	// State is "open", which keeps payments held, "accepted" by the module, "resubmitted" or "overridden".
+	State string `json:"state"`
+	// Detail says why an open payment has not been accepted.
+	Detail       string `json:"detail,omitempty"`
+	Acknowledged bool   `json:"acknowledged"`
+}
+
+// LostPaymentPage is one page of lost payments, in order of key. NextCursor is empty on the last.
+type LostPaymentPage struct {
+	Payments   []LostPayment `json:"payments"`
+	NextCursor string        `json:"next_cursor,omitempty"`
+}
+
+// MaxAcknowledgedKeyCount bounds Acknowledgement.Keys.
+const MaxAcknowledgedKeyCount = 1000
+
+// Acknowledgement is an operator's statement to have dealt with lost payments.
+type Acknowledgement struct {
+	Keys []string `json:"keys"`
+	// HeldIntents is required if one of the payments is open. It is "send" or "decline",
+	// and decides about the intents that were emitted since the loss.
+	HeldIntents string `json:"held_intents,omitempty"`
+	Note        string `json:"note,omitempty"`
+}
+
+func formatGatewayPath(gateway, suffix string) string {
+	return "/v1/gateways/" + url.PathEscape(gateway) + suffix
+}
+
+// ListLostPayments returns the page at cursor, which is empty for the first.
+func (c *Client) ListLostPayments(ctx context.Context, gateway, cursor string) (page LostPaymentPage, err error) {
+	path := formatGatewayPath(gateway, "/lost-payments?cursor="+url.QueryEscape(cursor))
+	err = c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path}, &page)
+	return page, err
+}
+
+// AcknowledgeLostPayments commits acknowledgement for all of its keys, or for none.
+func (c *Client) AcknowledgeLostPayments(ctx context.Context, gateway string, acknowledgement Acknowledgement) error {
+	body, err := json.Marshal(acknowledgement)
+	if err != nil {
+		return err
+	}
+	return c.postToGateway(ctx, formatGatewayPath(gateway, "/lost-payments/acknowledge"), body)
+}
+
+// SupplyStatement gives one node the complete JSON listing of a gateway whose payments
+// are held. It returns once the node has accepted it; the matching follows.
+func (c *Client) SupplyStatement(ctx context.Context, gateway string, statement []byte) error {
+	return c.postToGateway(ctx, formatGatewayPath(gateway, "/statement"), statement)
+}
+
+func (c *Client) postToGateway(ctx context.Context, path string, body []byte) error {
+	if err := c.Connect(ctx); err != nil {
+		return err
+	}
+	return c.callHTTP(ctx, httpCall{method: http.MethodPost, path: path, id: c.NewCommandID(), body: body}, &struct{}{})
+}

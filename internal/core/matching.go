@@ -1,0 +1,218 @@
+package core
+
+// The replicated part of payment matching. Package matching drives it.
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const heldIntentDetail = "never sent: it was emitted before the module knew of a lost payment"
+
+func makePaymentKey(prefix byte, gateway, key string) []byte {
+	return slices.Concat([]byte{prefix}, []byte(gateway), []byte{0}, []byte(key))
+}
+
+// PossibleLoss describes history that may have paid through a gateway and then been lost.
+type PossibleLoss struct {
+	// SinceUnixNanos is the log time at which the kept history ended, and UntilUnixNanos the time of the last cold start.
+	SinceUnixNanos, UntilUnixNanos int64
+	// IsForced is true if an operator has accepted a loss of data since the last release.
+	IsForced bool
+	// ReleasedClusterID is empty if no hold was ever released.
+	ReleasedClusterID string
+}
+
+// FindPossibleLoss reports whether a cold start has happened since the payments of gateway were last matched.
+func (m *Machine) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
+	since, state := m.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
+	if since == 0 {
+		return loss, false
+	}
+	for _, outbox := range m.outboxes {
+		if outbox.Gateway == gateway {
+			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching
+		}
+	}
+	if since == 0 || state.GetReleasedEpoch() == m.GetEpoch() {
+		return loss, false
+	}
+	for _, epoch := range m.epochs {
+		loss.IsForced = loss.IsForced || epoch.Forced && epoch.Id > state.GetReleasedEpoch()
+	}
+	loss.SinceUnixNanos, loss.UntilUnixNanos = max(since, state.GetMatchedUnixNanos()), m.epochs[len(m.epochs)-1].UnixNanos
+	loss.ReleasedClusterID = state.GetReleasedClusterId()
+	return loss, true
+}
+
+// recordMatchedTime runs before an epoch begins. If the last one was released, its kept history is all matched.
+func (m *Machine) recordMatchedTime() {
+	for _, outbox := range m.outboxes {
+		if state := outbox.Matching; state != nil && state.ReleasedEpoch == m.GetEpoch() {
+			state.MatchedUnixNanos, m.entry.outboxesChanged = m.metadata.LogUnixNanos, true
+		}
+	}
+}
+
+// gatewayMatching applies the MatchingSteps of one gateway.
+type gatewayMatching struct {
+	machine *Machine
+	gateway string
+}
+
+func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) Result {
+	g := gatewayMatching{m, operation.Gateway}
+	leaf := &leafInput{
+		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: m.deriveSeed(), unixNanos: m.metadata.LogUnixNanos,
+	}
+	var refusal Result
+	switch step := operation.Matching.GetStep().(type) {
+	case *wire.MatchingStep_Record:
+		g.recordPayments(step.Record.GetPayments())
+	case *wire.MatchingStep_Acknowledge:
+		refusal = g.acknowledgePayments(step.Acknowledge)
+	case *wire.MatchingStep_Deliver:
+		refusal = g.deliverPayment(step.Deliver, identity.id, leaf)
+	case *wire.MatchingStep_Decline:
+		refusal = g.declineIntents(step.Decline)
+	case *wire.MatchingStep_Release:
+		refusal = g.releaseHold(step.Release)
+	default:
+		refusal = refuse(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
+	}
+	if refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
+	return m.commitRequest(identity, leaf)
+}
+
+func (g gatewayMatching) changeState() *wire.MatchingState {
+	outbox := g.machine.changeOutbox(g.gateway)
+	if outbox.Matching == nil {
+		outbox.Matching = &wire.MatchingState{}
+	}
+	return outbox.Matching
+}
+
+// readPayment returns nil if key has no record.
+func (g gatewayMatching) readPayment(key string) *wire.LostPayment {
+	payment := &wire.LostPayment{}
+	if !g.machine.readRecord(makePaymentKey(lostPaymentPrefix, g.gateway, key), payment) {
+		return nil
+	}
+	return payment
+}
+
+// replacePayment keeps the counts. previous is nil for a new record.
+func (g gatewayMatching) replacePayment(previous, next *wire.LostPayment) {
+	state := g.changeState()
+	wasOpen := previous == nil || previous.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN
+	if previous == nil {
+		state.OpenCount++
+		state.UnacknowledgedCount++
+	}
+	if wasOpen && next.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
+		state.OpenCount--
+		next.ClosedUnixNanos = g.machine.metadata.LogUnixNanos
+	}
+	if next.IsAcknowledged && !previous.GetIsAcknowledged() {
+		state.UnacknowledgedCount--
+	}
+	g.machine.writeRecord(makePaymentKey(lostPaymentPrefix, g.gateway, next.Key), next)
+}
+
+func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
+	for _, payment := range payments {
+		if previous := g.readPayment(payment.Key); previous.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
+			next := payment.CloneVT()
+			// A resubmitted payment is no longer lost, so it needs no operator.
+			next.IsAcknowledged = next.State == wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED
+			g.replacePayment(previous, next)
+		}
+	}
+}
+
+func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgement) Result {
+	for _, key := range step.Keys {
+		if payment := g.readPayment(key); payment == nil {
+			return refuse(wire.Code_CODE_NOT_FOUND, "no lost payment has the key %.64q", key)
+		} else if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN && !step.Overrides {
+			return refuse(wire.Code_CODE_INVALID_REQUEST,
+				"no module has accepted the lost payment %.64q, so held_intents must be send or decline", key)
+		}
+	}
+	for _, key := range step.Keys {
+		previous := g.readPayment(key)
+		if previous == nil {
+			break // The host has a fault.
+		}
+		next := previous.CloneVT()
+		if next.IsAcknowledged = true; next.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
+			next.State, next.DeclinesHeld = wire.LostPaymentState_LOST_PAYMENT_STATE_OVERRIDDEN, step.DeclinesHeld
+		}
+		g.replacePayment(previous, next)
+	}
+	return Result{}
+}
+
+// deliverPayment sets leaf.outcome. The handler's writes and the record of its run commit together.
+func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operationID []byte, leaf *leafInput) Result {
+	m, deliveredKey := g.machine, makePaymentKey(deliveredPrefix, g.gateway, step.Key)
+	if stored := m.store.Get(deliveredKey); stored != nil {
+		leaf.outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, Result: bytes.Clone(stored[1:])}
+		return Result{}
+	}
+	active := m.getActiveVersion(step.Module)
+	if active == nil || active.GetEffect(step.Effect).GetLostPaymentHandler() == "" {
+		return refuse(wire.Code_CODE_NOT_FOUND, "effect %.64q has no lost-payment handler in the active version", step.Effect)
+	}
+	handler := *active.GetHandler(active.GetEffect(step.Effect).LostPaymentHandler)
+	declared, err := handler.Resolve(step.Request)
+	if err != nil || !m.isLocal(declared[0].Entity) {
+		return refuse(wire.Code_CODE_INVALID_REQUEST, "the request of %s is invalid, or is for another partition", handler.Name)
+	}
+	// As a callback, it may access only its entity.
+	handler.Handler = &wire.Handler{Name: handler.Name, Kind: wire.HandlerKind_HANDLER_KIND_CALLBACK}
+	command := &wire.Command{Id: operationID, Payload: step.Request, Home: declared[0].Entity}
+	run := &call{command: command, version: active, handler: &handler, declared: []schema.Access{declared[0]}, isAllLocal: true}
+	leaf.codeHash, leaf.outcome = active.codeHash[:], m.execute(run, nil, leaf.unixNanos, leaf.seed)
+	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
+		return refuse(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
+	}
+	if leaf.outcome.Rejection == nil {
+		m.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
+	}
+	return Result{}
+}
+
+func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
+	m := g.machine
+	if _, isHeld := m.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != m.GetEpoch() {
+		return refuse(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+	}
+	for _, held := range step.Intents {
+		m.applyEffectResult(&wire.EffectResult{
+			Gateway: g.gateway, Sequence: held.Sequence, Key: held.Key,
+			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
+		})
+	}
+	return Result{}
+}
+
+func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
+	if step.Epoch != g.machine.GetEpoch() {
+		return refuse(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+	}
+	state := g.changeState()
+	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
+	return Result{}
+}
+
+// GetProtocolVersion returns the version of the last entry, or 0 before the first.
+func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }

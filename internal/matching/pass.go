@@ -1,0 +1,208 @@
+package matching
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// errNothingToDo ends a pass without a warning.
+var errNothingToDo = errors.New("nothing to do")
+
+// pass is one attempt to release a gateway's holds.
+type pass struct {
+	*gatewayMatcher
+	// epochs and holds have one element for each partition. A hold is nil if the partition has none.
+	epochs []uint64
+	holds  []*wire.PaymentHold
+	// records has the lost payments by key.
+	records map[string]*wire.LostPayment
+}
+
+func (p *pass) run(done func(error)) {
+	finish := func(err error) {
+		if errors.Is(err, errNothingToDo) {
+			err = nil
+		}
+		done(err)
+	}
+	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
+	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.recordPayments,
+		p.deliverPayments, p.readRecords, p.requireAllClosed, p.declineHeldIntents, p.releaseHolds)
+}
+
+func (p *pass) readHolds(done func(error)) {
+	partitionCount := p.ClusterConfig.Placement.PartitionCount
+	p.epochs, p.holds = make([]uint64, partitionCount), make([]*wire.PaymentHold, partitionCount)
+	p.runForEach(partitionCount, func(partition int, done func(error)) {
+		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
+		p.sendRequest(&wire.Request{Group: uint32(partition), Operation: operation}, done, func(response *wire.Response) {
+			status := response.GetPartitionStatus()
+			// A partition that has not compared its channels may still have to halt, or to finish a transaction.
+			if p.epochs[partition] = status.GetEpoch(); !status.GetServing() {
+				done(fmt.Errorf("partition %d does not serve", partition))
+				return
+			}
+			for _, outbox := range status.Outboxes {
+				if outbox.Gateway == p.gateway.Name {
+					p.holds[partition] = outbox.Hold
+				}
+			}
+			done(nil)
+		})
+	}, done)
+}
+
+// getRequiredPeriod returns the period that a listing must cover for holds, of which some may be nil.
+func getRequiredPeriod(holds []*wire.PaymentHold) period {
+	required := period{sinceUnixNanos: math.MaxInt64}
+	for _, hold := range holds {
+		if hold != nil {
+			required.sinceUnixNanos = min(required.sinceUnixNanos, hold.StatementSinceUnixNanos)
+			required.untilUnixNanos = max(required.untilUnixNanos, hold.StatementUntilUnixNanos)
+		}
+	}
+	return required
+}
+
+func (p *pass) selectComparison(done func(error)) {
+	lowest := slices.IndexFunc(p.holds, func(hold *wire.PaymentHold) bool { return hold != nil })
+	required, previous := getRequiredPeriod(p.holds), p.comparison
+	if p.comparison = nil; lowest < 0 {
+		p.supplied, p.lastError = nil, ""
+	}
+	switch {
+	case lowest < 0 || p.supplied == nil && !slices.Contains(p.ListHoldingPartitions(), group.ID(lowest)):
+		done(errNothingToDo)
+		return
+	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
+		previous.period.sinceUnixNanos <= required.sinceUnixNanos:
+		p.comparison = previous
+	case p.supplied != nil:
+		if err := p.supplied.checkPeriod(required, p.Loop.GetUnixNanos()); err != nil {
+			p.supplied = nil
+			done(fmt.Errorf("discarded the supplied statement: %w", err))
+			return
+		}
+		p.comparison = &comparison{epochs: p.epochs, period: required, supplied: p.supplied}
+	case p.gateway.ListURL == "":
+		done(errors.New("the gateway has no list_url; supply its statement with 'quorate effects match'"))
+		return
+	default:
+		// The hold may be younger than its epoch, as after an upgrade, so calls may have begun until now.
+		required.untilUnixNanos = max(required.untilUnixNanos, p.Loop.GetUnixNanos()+int64(GetSettlingTime(p.gateway)))
+		p.comparison = &comparison{epochs: p.epochs, period: required}
+	}
+	done(nil)
+}
+
+func (p *pass) readRecords(done func(error)) {
+	p.records = map[string]*wire.LostPayment{}
+	p.scanPartition(RecordPartition, wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, func(page *wire.MatchingPage) {
+		for _, record := range page.LostPayments {
+			p.records[record.Key] = record
+		}
+	}, done)
+}
+
+func (p *pass) recordPayments(done func(error)) {
+	var added []*wire.LostPayment
+	for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
+		if payment := p.comparison.candidates[key]; p.records[key] == nil && (!payment.hasSameBody || payment.isRepeated) {
+			p.records[key] = &wire.LostPayment{Key: key, Body: payment.body, HasOtherBody: payment.hasOtherBody}
+			added = append(added, p.records[key].CloneVT())
+		}
+	}
+	p.writeRecords(added, done)
+}
+
+func (p *pass) writeRecords(records []*wire.LostPayment, done func(error)) {
+	batches := splitBatches(records)
+	p.runForEach(len(batches), func(index int, done func(error)) {
+		step := &wire.MatchingStep{Step: &wire.MatchingStep_Record{Record: &wire.LostPaymentList{Payments: batches[index]}}}
+		p.commitStep(RecordPartition, step, done, func(*wire.Response) { done(nil) })
+	}, done)
+}
+
+// listOpenRecords returns them in order of key.
+func (p *pass) listOpenRecords() (open []*wire.LostPayment) {
+	for _, key := range slices.Sorted(maps.Keys(p.records)) {
+		if p.records[key].State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
+			open = append(open, p.records[key])
+		}
+	}
+	return open
+}
+
+func (p *pass) requireAllClosed(done func(error)) {
+	if openCount := len(p.listOpenRecords()); openCount > 0 {
+		done(fmt.Errorf("%d lost payments are open; see 'quorate effects lost'", openCount))
+		return
+	}
+	done(nil)
+}
+
+// declineHeldIntents runs after every lost payment was closed, so an intent that it misses was emitted with knowledge of them all.
+func (p *pass) declineHeldIntents(done func(error)) {
+	// closedTimes has, for each effect or "" for all, the last time at which its held intents were to be declined.
+	closedTimes := map[string]int64{}
+	for _, record := range p.records {
+		if record.DeclinesHeld {
+			closedTimes[record.Effect] = max(closedTimes[record.Effect], record.ClosedUnixNanos+int64(clockSkewMargin))
+		}
+	}
+	p.runForEach(len(p.holds), func(partition int, done func(error)) {
+		if p.holds[partition] == nil || len(closedTimes) == 0 {
+			done(nil)
+			return
+		}
+		var declined []*wire.ScannedIntent
+		selectIntents := func(page *wire.MatchingPage) {
+			for _, intent := range page.Intents {
+				// An older intent may have been paid before the listing begins. So has a listed one, unless it is booked as lost.
+				isUnpaid := p.comparison.candidates[intent.Key] == nil || p.isBookedAsLost(intent.Key)
+				if intent.IsPending && isUnpaid && intent.CreatedUnixNanos >= p.holds[partition].SinceUnixNanos &&
+					intent.CreatedUnixNanos <= max(closedTimes[""], closedTimes[intent.Effect]) {
+					declined = append(declined, &wire.ScannedIntent{Sequence: intent.Sequence, Key: intent.Key})
+				}
+			}
+		}
+		runSteps(done,
+			func(done func(error)) {
+				p.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, selectIntents, done)
+			},
+			func(done func(error)) { p.declineIntents(partition, declined, done) })
+	}, done)
+}
+
+// isBookedAsLost reports whether a module has the payment of key from its lost-payment handler. An intent's callback would repeat it.
+func (p *pass) isBookedAsLost(key string) bool {
+	return p.records[key].GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED
+}
+
+func (p *pass) declineIntents(partition int, intents []*wire.ScannedIntent, done func(error)) {
+	batches := splitBatches(intents)
+	p.runForEach(len(batches), func(index int, done func(error)) {
+		list := &wire.HeldIntentList{Epoch: p.epochs[partition], Intents: batches[index]}
+		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: list}}, done, func(*wire.Response) { done(nil) })
+	}, done)
+}
+
+func (p *pass) releaseHolds(done func(error)) {
+	p.runForEach(len(p.holds), func(partition int, done func(error)) {
+		if p.holds[partition] == nil {
+			done(nil)
+			return
+		}
+		release := &wire.HoldRelease{Epoch: p.epochs[partition], ClusterId: p.ClusterConfig.ID}
+		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}}, done, func(*wire.Response) {
+			p.Logger.Info("payments are matched and resume", "gateway", p.gateway.Name, "partition", partition)
+			done(nil)
+		})
+	}, done)
+}

@@ -1,0 +1,123 @@
+package partition
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/matching"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// paymentHolds lists the gateways that the leader does not call until their payments have been matched.
+type paymentHolds struct {
+	// list is empty unless this replica leads.
+	list []*wire.PaymentHold
+	// isHolding publishes whether list has elements.
+	isHolding atomic.Bool
+}
+
+// IsHoldingPayments reports whether this replica leads and has a payment hold. It is safe for concurrent use.
+func (p *Partition) IsHoldingPayments() bool { return p.paymentHolds.isHolding.Load() }
+
+// listPaymentHolds derives the holds from the replicated state and the config. A
+// cold start cannot tell an old disk from a current one, so each is matched if the
+// gateway can list its payments. Otherwise only a known loss waits for an operator.
+func listPaymentHolds(machine *core.Machine, cluster *config.Cluster) (holds []*wire.PaymentHold) {
+	for index := range cluster.Gateways {
+		gateway := &cluster.Gateways[index]
+		loss, found := machine.FindPossibleLoss(gateway.Name)
+		isRestored := cluster.IsRestored && loss.ReleasedClusterID != cluster.ID
+		if !found || gateway.ListURL == "" && !isRestored && !loss.IsForced {
+			continue
+		}
+		until := loss.UntilUnixNanos + int64(matching.GetSettlingTime(gateway))
+		if isRestored {
+			until += int64(supersededStopTime)
+		}
+		holds = append(holds, &wire.PaymentHold{
+			Gateway: gateway.Name, SinceUnixNanos: loss.SinceUnixNanos, NeedsStatement: gateway.ListURL == "",
+			StatementSinceUnixNanos: max(loss.SinceUnixNanos-int64(matching.ClockMargin), 1), StatementUntilUnixNanos: until,
+		})
+	}
+	return holds
+}
+
+// supersededStopTime is the time within which a node of the old cluster stops after a restore.
+const supersededStopTime = 5 * time.Second
+
+// replace reports whether the held gateways have changed.
+func (h *paymentHolds) replace(holds []*wire.PaymentHold) bool {
+	hasChanged := !slices.EqualFunc(h.list, holds, func(a, b *wire.PaymentHold) bool { return a.Gateway == b.Gateway })
+	if h.list = holds; hasChanged {
+		h.isHolding.Store(len(holds) > 0)
+	}
+	return hasChanged
+}
+
+func (h *paymentHolds) isHeld(gateway string) bool {
+	return slices.ContainsFunc(h.list, func(hold *wire.PaymentHold) bool { return hold.Gateway == gateway })
+}
+
+// omitHeld hides the held outboxes from the executor.
+func (h *paymentHolds) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxState {
+	if len(h.list) == 0 {
+		return outboxes
+	}
+	return slices.DeleteFunc(slices.Clone(outboxes), func(outbox *wire.OutboxState) bool { return h.isHeld(outbox.Gateway) })
+}
+
+// addToStatus also adds the held outboxes that have never had an intent.
+func (h *paymentHolds) addToStatus(status *wire.PartitionStatus) {
+	for _, hold := range h.list {
+		index := slices.IndexFunc(status.Outboxes, func(outbox *wire.OutboxState) bool { return outbox.Gateway == hold.Gateway })
+		if index < 0 {
+			index = len(status.Outboxes)
+			status.Outboxes = append(status.Outboxes, &wire.OutboxState{Gateway: hold.Gateway, ReconcileSinceUnixNanos: hold.SinceUnixNanos})
+		}
+		status.Outboxes[index].Hold = hold.CloneVT()
+	}
+}
+
+// updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.
+func (l *leader) updatePaymentHolds() {
+	if !l.paymentHolds.replace(l.listCurrentHolds()) || l.executor == nil {
+		return
+	}
+	l.stopExecutor()
+	l.executor = l.config.NewExecutor(l.loop, l)
+}
+
+// listCurrentHolds returns none under protocol version 1, which cannot release one.
+func (p *Partition) listCurrentHolds() []*wire.PaymentHold {
+	holds := listPaymentHolds(p.machine, p.config.Cluster)
+	if len(holds) > 0 && max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) < version.Second {
+		return nil
+	}
+	return holds
+}
+
+func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsRequest) {
+	p.runWhenCurrent(r, func() {
+		list := &wire.EffectList{Page: p.machine.ScanForMatching(operation.Gateway, operation.Scan)}
+		if p.checkMachine() {
+			p.answer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
+		}
+	})
+}
+
+// refuseForMatching reports whether it has refused r.
+func (l *leader) refuseForMatching(r *request) bool {
+	switch operation := r.GetEffectOperation(); {
+	case operation.GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && l.paymentHolds.isHeld(operation.Gateway):
+		l.refuse(r, wire.Code_CODE_INVALID_REQUEST, "the payments of gateway %s have not been matched yet", operation.Gateway)
+	case operation.GetAction() == wire.EffectAction_EFFECT_ACTION_MATCH && l.getProtocolVersion() < version.Second:
+		l.refuse(r, wire.Code_CODE_UNAVAILABLE, "the protocol version is %d, expected %d", l.getProtocolVersion(), version.Second)
+	default:
+		return false
+	}
+	return true
+}
