@@ -1,11 +1,11 @@
 package client
 
 import (
-	"bytes"
-	"encoding/json"
+	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+
+	"github.com/nivara-health/quorate/internal/jsonfile"
 )
 
 // ClusterFile is the cluster.json that "quorate dev" writes.
@@ -34,29 +34,34 @@ type ClusterNode struct {
 	PID           int    `json:"pid"`
 	DataDirectory string `json:"data_dir"`
 	// Command starts the node again.
-	Command []string `json:"command"`
+	Command []string `json:"command,omitempty"`
 }
 
 // LoadClusterFile reads a cluster.json.
 func LoadClusterFile(path string) (*ClusterFile, error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("read cluster file: %w", err)
-	}
 	file := &ClusterFile{}
-	if err := json.Unmarshal(bytes.TrimPrefix(encoded, []byte("\uFEFF")), file); err != nil {
-		return nil, fmt.Errorf("parse cluster file %s: %w", path, err)
-	}
-	if file.FormatVersion > 1 {
-		return nil, fmt.Errorf("cluster file %s: format_version is %d, expected 1", path, file.FormatVersion)
-	}
-	if len(file.Nodes) == 0 {
-		return nil, fmt.Errorf(`cluster file %s: "nodes" is required`, path)
+	if err := jsonfile.Load(path, file, file.validate); err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
 	if file.CertificateAuthority != "" && !filepath.IsAbs(file.CertificateAuthority) {
 		file.CertificateAuthority = filepath.Join(filepath.Dir(path), file.CertificateAuthority)
 	}
 	return file, nil
+}
+
+func (f *ClusterFile) validate() error {
+	if f.FormatVersion > 1 {
+		return fmt.Errorf("format_version is %d, expected 1", f.FormatVersion)
+	}
+	if len(f.Nodes) == 0 {
+		return errors.New(`"nodes" is required`)
+	}
+	for index, node := range f.Nodes {
+		if node.URL == "" {
+			return fmt.Errorf("nodes[%d].url is empty", index)
+		}
+	}
+	return nil
 }
 
 // GetConfig returns a Config for every node of the cluster.

@@ -71,6 +71,7 @@ func runCommandLine(arguments []string) (exitCode int) {
 		kong.Description("Quorate runs Go modules as replicated deterministic state machines."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
+		decimalMapper,
 		getDefaultVariables(),
 		kong.Vars(getCheckVariables()),
 	)
@@ -78,6 +79,9 @@ func runCommandLine(arguments []string) (exitCode int) {
 		arguments = []string{"--help"}
 	}
 	invocation, err := parser.Parse(arguments)
+	if err == nil {
+		err = checkCreationFlags(invocation)
+	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "quorate: %v\nAdd --help for usage.\n", err)
 		return exitUsage

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,13 +41,9 @@ func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (
 	if err != nil {
 		return nil, err
 	}
-	node := &config.Node{}
-	content, err := os.ReadFile(paths[0])
-	if err == nil {
-		err = json.Unmarshal(content, node)
-	}
+	node, err := config.ReadNode(paths[0])
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", paths[0], err)
+		return nil, err
 	}
 	if node.DataDirectory == node.ID.String() {
 		node.DataDirectory = self.ID.String()

@@ -2,7 +2,6 @@ package localcluster
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/jsonfile"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 )
@@ -32,6 +32,18 @@ type savedState struct {
 	FormatVersion int    `json:"format_version"`
 	Token         string `json:"token"`
 	BasePort      int    `json:"base_port"`
+}
+
+func (s *savedState) validate() error {
+	switch {
+	case s.FormatVersion != stateFormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", s.FormatVersion, stateFormatVersion)
+	case s.Token == "":
+		return errors.New("token is empty")
+	case s.BasePort < 2 || s.BasePort > maxPort:
+		return fmt.Errorf("base_port is %d, expected 2 to %d", s.BasePort, maxPort)
+	}
+	return nil
 }
 
 func (c *Cluster) getPath(elements ...string) string {
@@ -71,18 +83,12 @@ func (c *Cluster) prepareFiles() error {
 	if err := os.Remove(c.GetClusterFilePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	content, err := os.ReadFile(c.getPath(stateFileName))
+	err := jsonfile.Load(c.getPath(stateFileName), &c.state, c.state.validate)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.createFiles()
 	}
-	if err == nil {
-		err = json.Unmarshal(content, &c.state)
-	}
 	if err != nil {
-		return fmt.Errorf("read %s: %w", c.getPath(stateFileName), err)
-	}
-	if c.state.FormatVersion != stateFormatVersion {
-		return fmt.Errorf("%s has format_version %d, expected %d", c.getPath(stateFileName), c.state.FormatVersion, stateFormatVersion)
+		return err
 	}
 	return c.resumeFiles()
 }

@@ -4,7 +4,6 @@ package membership
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/jsonfile"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/group"
@@ -134,12 +134,8 @@ func ForgetNodes(clusterFilePath string, names []string) error {
 // editClusterFile keeps the file's relative paths, which client.LoadClusterFile would resolve.
 func editClusterFile(path string, edit func(*client.ClusterFile)) error {
 	file := &client.ClusterFile{}
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal([]byte(strings.TrimPrefix(string(content), "\uFEFF")), file)
-	}
-	if err != nil {
-		return fmt.Errorf("update %s: %w", path, err)
+	if err := jsonfile.Load(path, file, nil); err != nil {
+		return fmt.Errorf("update cluster file: %w", err)
 	}
 	edit(file)
 	return config.WriteJSONFile(path, file)
