@@ -6,6 +6,7 @@ package e2e
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -13,6 +14,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -57,11 +59,19 @@ func (f fixtureCluster) startNode(address string, overrides map[string]any) (*ba
 	}
 	require.NoError(f, config.WriteJSONFile(f.getPath("n1.json"), fields))
 	process := startInBackground(f.T, newCommand(f.T, "node", "--config", f.getPath("n1.json")))
+	return process, f.connect("", []string{address}, process)
+}
 
+// connect returns a client of addresses alone, once both partitions serve. An empty token selects that of cluster.json.
+func (f fixtureCluster) connect(token string, addresses []string, process *backgroundProcess) *client.Client {
+	var urls []string
+	for _, address := range addresses {
+		urls = append(urls, "http://"+address)
+	}
 	file, err := client.LoadClusterFile(f.getPath("cluster.json"))
 	require.NoError(f, err)
 	connection, err := client.New(client.Config{
-		URLs: []string{"http://" + address}, Token: file.Token, TrustRootFile: f.getPath("trust-root"), DisableDirectRouting: true,
+		URLs: urls, Token: cmp.Or(token, file.Token), TrustRootFile: f.getPath("trust-root"), DisableDirectRouting: true,
 	})
 	require.NoError(f, err)
 	f.Cleanup(connection.Close)
@@ -72,7 +82,7 @@ func (f fixtureCluster) startNode(address string, overrides map[string]any) (*ba
 		}
 		return nil
 	})
-	return process, connection
+	return connection
 }
 
 func (f fixtureCluster) replayArchive(expectedRoots []client.Hash) error {
@@ -119,13 +129,43 @@ func startDevBinary(t *testing.T, binaryPath, directory string, flags ...string)
 
 func reserveAddress(t *testing.T) string { return fmt.Sprintf("127.0.0.1:%d", reserveBasePort(t)) }
 
+// writeClockOffset puts log time in 2021, so that no reader's clock is behind it and every timer is due.
+func (f fixtureCluster) writeClockOffset() {
+	offset := time.Until(time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC))
+	require.NoError(f, config.WriteFileAtomically(f.getPath("offset"), []byte(offset.String())))
+}
+
+func (f fixtureCluster) readRoots() (roots []client.Hash) {
+	content, err := os.ReadFile(f.getPath("roots.json"))
+	require.NoError(f, errors.Join(err, json.Unmarshal(content, &roots)))
+	require.Len(f, roots, 2)
+	return roots
+}
+
+// restoreBackup restores the fixture's backup and archive into a new directory.
+func (f fixtureCluster) restoreBackup(flags ...string) fixtureCluster {
+	restored := fixtureCluster{f.T, filepath.Join(f.TempDir(), "restored")}
+	runCommand(f.T, 0, slices.Concat([]string{
+		"backup", "restore", restored.directory, "--archive", f.getPath("archive"), "--archive-keys", f.getPath("archive-keys"),
+		"--audit-authority-key", f.getPath("audit-authority-key"),
+	}, f.listBackupFlags(), flags)...)
+	return restored
+}
+
+func (f fixtureCluster) verifyReceipts(connection *client.Client, receipts []fixtureReceipt) {
+	for _, expected := range receipts {
+		found, err := connection.FindReceipt(f.Context(), expected.Receipt.CommandID, expected.Home)
+		require.NoError(f, err)
+		require.Equal(f, expected.Receipt, *found)
+		require.NoError(f, connection.VerifyReceipt(f.Context(), expected.Receipt))
+	}
+}
+
 func writeFormatFixture(t *testing.T, path string) {
 	require.NoFileExists(t, path, "a fixture is never replaced")
 	f, address := fixtureCluster{t, t.TempDir()}, reserveAddress(t)
 	runCommand(t, 0, "cluster", "create", f.directory, "--partitions", "2", "--node-url", "http://"+address)
-	// Log time is in 2021, so that no reader's clock is behind it and the timer is due.
-	offset := time.Until(time.Date(2021, 1, 1, 0, 0, 0, 0, time.UTC))
-	require.NoError(t, config.WriteFileAtomically(f.getPath("offset"), []byte(offset.String())))
+	f.writeClockOffset()
 	process, connection := f.startNode(address, map[string]any{"wall_offset_file": "offset"})
 	clusterFlag := "--cluster=" + f.getPath("cluster.json")
 	runCommand(t, 0, "module", "deploy", clusterFlag, "../examples/transfers")
@@ -148,7 +188,18 @@ func writeFormatFixture(t *testing.T, path string) {
 	submit("r00/A", "transfer", `"transfer_id": "in the archive", `+payments)
 	roots := f.waitForArchive(connection)
 	process.stopWithSignal(syscall.SIGKILL)
-	require.NoError(t, errors.Join(os.Remove(f.getPath("offset")), os.RemoveAll(f.getPath("n1.json.clock")),
+	f.packFixture(path, receipts, roots)
+}
+
+// packFixture writes the directory of a cluster whose nodes have ended to path.
+func (f fixtureCluster) packFixture(path string, receipts []fixtureReceipt, roots []client.Hash) {
+	t := f.T
+	clockPaths, err := filepath.Glob(f.getPath("n*.json.clock"))
+	require.NoError(t, err)
+	for _, clockPath := range append(clockPaths, f.getPath("offset")) {
+		require.NoError(t, os.Remove(clockPath))
+	}
+	require.NoError(t, errors.Join(
 		config.WriteJSONFile(f.getPath("receipts.json"), receipts), config.WriteJSONFile(f.getPath("roots.json"), roots)))
 
 	var packed bytes.Buffer
@@ -184,12 +235,12 @@ func unpackFormatFixture(t *testing.T, path string) (f fixtureCluster, receipts 
 // verifyState starts the node, and requires every receipt, row, send and timer that writeFormatFixture has left.
 func (f fixtureCluster) verifyState(address string, receipts []fixtureReceipt) {
 	_, connection := f.startNode(address, map[string]any{})
-	for _, expected := range receipts {
-		found, err := connection.FindReceipt(f.Context(), expected.Receipt.CommandID, expected.Home)
-		require.NoError(f, err)
-		require.Equal(f, expected.Receipt, *found)
-		require.NoError(f, connection.VerifyReceipt(f.Context(), expected.Receipt))
-	}
+	f.verifyReceipts(connection, receipts)
+	f.verifyTransfers(connection)
+}
+
+// verifyTransfers requires two transfers of 300 cents, the release of the hold, and the sends that have no receiver.
+func (f fixtureCluster) verifyTransfers(connection *client.Client) {
 	submitAccepted(f.T, connection, "transfers", "transfer", `{"account_id": "r01/B", "transfer_id": "new", "payments": [{"payee_id": "r00/A", "amount_cents": 601}]}`)
 	waitUntil(f.T, func() error {
 		var account struct {
@@ -225,17 +276,9 @@ func TestStoredFormatsStayReadable(t *testing.T) {
 		})
 		t.Run(filepath.Base(path)+"/archive and backup", func(t *testing.T) {
 			f, receipts := unpackFormatFixture(t, path)
-			var roots []client.Hash
-			content, err := os.ReadFile(f.getPath("roots.json"))
-			require.NoError(t, errors.Join(err, json.Unmarshal(content, &roots)))
-			require.Len(t, roots, 2)
-			require.NoError(t, f.replayArchive(roots))
-			restored, address := fixtureCluster{t, filepath.Join(t.TempDir(), "restored")}, reserveAddress(t)
-			runCommand(t, 0, append([]string{
-				"backup", "restore", restored.directory, "--archive", f.getPath("archive"), "--archive-keys", f.getPath("archive-keys"),
-				"--audit-authority-key", f.getPath("audit-authority-key"), "--node-url", "http://" + address,
-			}, f.listBackupFlags()...)...)
-			restored.verifyState(address, receipts)
+			require.NoError(t, f.replayArchive(f.readRoots()))
+			address := reserveAddress(t)
+			f.restoreBackup("--node-url", "http://"+address).verifyState(address, receipts)
 		})
 	}
 }

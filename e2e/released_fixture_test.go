@@ -1,0 +1,195 @@
+package e2e
+
+// The fixture holds a cluster of three nodes and two partitions, with its archive, a backup and its gateway's
+// call log, as the first release wrote them. released_fixture_writer_test.go has its history.
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/workload/model"
+)
+
+const releasedFixturePath = "testdata/formats/replicated/10794c2.tar.zst"
+
+// releasedLedgers are the ledgers of r00/P and r01/P at the end of the fixture's history.
+var releasedLedgers = [2]model.Ledger{
+	{ClaimCount: 2, PayableCents: 2300, PayoutIssuedCents: 2300, PayoutSettledCents: 2000},
+	{
+		ClaimCount: 4, PayableCents: 51900, PayoutIssuedCents: 52300, PayoutSettledCents: 50700,
+		PayoutFailedCents: 400, OverpaymentCents: 400,
+	},
+}
+
+func listLoopbackAddresses(basePort, count int) (addresses []string) {
+	for index := range count {
+		addresses = append(addresses, fmt.Sprintf("127.0.0.1:%d", basePort+index))
+	}
+	return addresses
+}
+
+func (f fixtureCluster) startBinary(binaryPath string, arguments ...string) *backgroundProcess {
+	command := newCommand(f.T, arguments...)
+	command.Path = binaryPath
+	return startInBackground(f.T, command)
+}
+
+// startNodes moves the nodes to addresses and the gateway to gatewayURL, and keeps the configs' other fields as they are.
+func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewayURL string) (processes []*backgroundProcess) {
+	dialAddresses, cacheDirectory := map[int]string{}, f.TempDir()
+	for index, address := range addresses {
+		dialAddresses[index+1] = address
+	}
+	for index, address := range addresses {
+		path := f.getPath(fmt.Sprintf("n%d.json", index+1))
+		var fields map[string]any
+		content, err := os.ReadFile(path)
+		require.NoError(f, errors.Join(err, json.Unmarshal(content, &fields)))
+		fields["listen_address"], fields["dial_addresses"], fields["cache_directory"] = address, dialAddresses, cacheDirectory
+		fields["wall_offset_file"], fields["use_huge_pages"] = "offset", false
+		gateway := fields["cluster"].(map[string]any)["gateways"].([]any)[0].(map[string]any)
+		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
+		require.NoError(f, config.WriteJSONFile(path, fields))
+		processes = append(processes, f.startBinary(binaryPath, "node", "--config", path))
+	}
+	return processes
+}
+
+func (f fixtureCluster) waitForLedgers(connection *client.Client, expected [2]model.Ledger) {
+	waitUntil(f.T, func() error {
+		var ledgers [2]model.Ledger
+		for index := range ledgers {
+			request := fmt.Sprintf(`{"provider_id": "r%02d/P"}`, index)
+			result, err := connection.Query(f.Context(), client.Query{Module: "claims", Name: "get_ledger", Request: request})
+			if err != nil {
+				return err
+			}
+			require.NoError(f, result.Decode(&ledgers[index]))
+		}
+		if ledgers != expected {
+			return fmt.Errorf("the ledgers are %+v, expected %+v", ledgers, expected)
+		}
+		return nil
+	})
+}
+
+// waitForReview returns the one intent that needs review.
+func (f fixtureCluster) waitForReview(connection *client.Client) (intent client.Intent) {
+	waitUntil(f.T, func() error {
+		intents, err := connection.ListEffects(f.Context(), client.EffectFilter{Partition: 1, Gateway: "bank"})
+		if err != nil || len(intents) != 1 || intents[0].State != "needs_review" {
+			return errors.Join(err, fmt.Errorf("the intents that are not pending are %+v, expected one in review", intents))
+		}
+		intent = intents[0]
+		return nil
+	})
+	return intent
+}
+
+func formatFixtureClaim(claimID, providerID, procedureCode string, billedCents int) string {
+	return fmt.Sprintf(`{"claim_id": %q, "member_id": "r00/M", "provider_id": %q, "service_date": "2020-06-01",
+		"lines": [{"procedure_code": %q, "billed_cents": %d}]}`, claimID, providerID, procedureCode, billedCents)
+}
+
+// verifyReleasedState requires the fixture's receipts, proofs, ledgers and review queue. The gateway must be down.
+func (f fixtureCluster) verifyReleasedState(connection *client.Client, receipts []fixtureReceipt) client.Intent {
+	f.verifyReceipts(connection, receipts)
+	f.waitForLedgers(connection, releasedLedgers)
+	f.verifyTransfers(connection)
+	return f.waitForReview(connection)
+}
+
+func (f fixtureCluster) verifyTokens(addresses []string) {
+	for name, expectedCode := range map[string]client.Code{"reader": client.CodeForbidden, "revoked": client.CodeUnauthenticated} {
+		token, err := os.ReadFile(f.getPath(name + ".token"))
+		require.NoError(f, err)
+		connection, err := client.New(client.Config{URLs: []string{"http://" + addresses[0]}, Token: string(token), DisableDirectRouting: true})
+		require.NoError(f, err)
+		f.Cleanup(connection.Close)
+		command := client.Command{Module: "claims", Name: "reissue_payouts", Request: `{"provider_id": "r00/P"}`}
+		_, err = connection.Submit(f.Context(), command)
+		require.Equal(f, expectedCode, client.GetCode(err), "%s: %v", name, err)
+		if name == "reader" {
+			f.waitForLedgers(connection, releasedLedgers)
+		}
+	}
+}
+
+// verifyTodaysClaimsModule deploys it, and applies its rules to the claims that the released one stored.
+func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client) {
+	artifact, err := modulebuild.BuildClaims(f.Context())
+	require.NoError(f, err)
+	_, err = connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
+	require.NoError(f, err)
+	for claimID, expectedCode := range map[string]string{"Ab1": "duplicate_claim", "r1": "duplicate_claim", "X1 ": "invalid_claim"} {
+		command := client.Command{Module: "claims", Name: "submit_claim", Request: formatFixtureClaim(claimID, "r01/P", "TEST", 1)}
+		result, err := connection.Submit(f.Context(), command)
+		require.NoError(f, err)
+		require.NotNil(f, result.Rejection, claimID)
+		require.Equal(f, expectedCode, result.Rejection.Code, claimID)
+	}
+	submitAccepted(f.T, connection, "claims", "reverse_claim", `{"claim_id": "X1 ", "member_id": "r00/M", "provider_id": "r01/P"}`)
+	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("n1", "r01/P", "99213-25", 50000))
+	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("N2", "r00/P", "TEST", 50))
+}
+
+func TestReleasedClusterOpensAndContinues(t *testing.T) {
+	t.Parallel()
+	f, receipts := unpackFormatFixture(t, releasedFixturePath)
+	require.NoError(t, f.replayArchive(f.readRoots()))
+	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
+	nodeAddresses, gatewayAddress := addresses[:3], addresses[3]
+	connection := f.connect("", nodeAddresses, f.startNodes(executable, nodeAddresses, "http://"+gatewayAddress)[0])
+	reviewed := f.verifyReleasedState(connection, receipts)
+	f.verifyTokens(nodeAddresses)
+
+	waitUntil(t, func() error { return connection.RaiseProtocolVersion(t.Context(), version.Supported.Newest) })
+	f.verifyTodaysClaimsModule(connection)
+	f.startBinary(executable, "gateway-stub", "--listen", gatewayAddress, "--data-dir", f.getPath("gateway"))
+	require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
+		Partition: 1, Gateway: "bank", Sequence: reviewed.Sequence, Action: client.EffectResolveDeclined,
+	}))
+	// The 9,200 cents of n1 are recovered from the 50,000 of the reversed claim.
+	f.waitForLedgers(connection, [2]model.Ledger{
+		{ClaimCount: 3, PayableCents: 2350, PayoutIssuedCents: 2350, PayoutSettledCents: 2350},
+		{
+			ClaimCount: 4, PayableCents: 11100, PayoutIssuedCents: 52300, PayoutSettledCents: 51400,
+			PayoutFailedCents: 900, OverpaymentCents: 41200,
+		},
+	})
+	var paidClaimIDs []string
+	require.NoError(t, gatewaystub.ReadCallLog(filepath.Join(f.getPath("gateway"), gatewaystub.CallLogName), func(call *gatewaystub.Call) error {
+		if call.Outcome != "applied" {
+			return nil
+		}
+		var claim model.Claim
+		err := json.Unmarshal(call.Body, &claim)
+		paidClaimIDs = append(paidClaimIDs, claim.ClaimID)
+		return err
+	}))
+	require.ElementsMatch(t, []string{"aB1", "X1 ", "R1", "LOST_REPLY", "UNSENT", "N2"}, paidClaimIDs)
+	f.verifyReceipts(connection, receipts)
+	f.waitForArchive(connection)
+}
+
+func TestReleasedBackupRestores(t *testing.T) {
+	t.Parallel()
+	f, receipts := unpackFormatFixture(t, releasedFixturePath)
+	addresses := listLoopbackAddresses(reserveBasePort(t), 2)
+	restored := f.restoreBackup("--node-url", "http://"+addresses[0])
+	connection := restored.connect("", addresses[:1], restored.startNodes(executable, addresses[:1], "http://"+addresses[1])[0])
+	restored.verifyReleasedState(connection, receipts)
+	restored.verifyTodaysClaimsModule(connection)
+}
