@@ -159,7 +159,7 @@ func TestReleasedClusterOpensAndContinues(t *testing.T) {
 	f.verifyTodaysClaimsModule(connection)
 	f.startBinary(executable, "gateway-stub", "--listen", gatewayAddress, "--data-dir", f.getPath("gateway"))
 	require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
-		Partition: 1, Gateway: "bank", Sequence: reviewed.Sequence, Action: client.EffectResolveDeclined,
+		Partition: 1, Gateway: "bank", Sequence: reviewed.Sequence, Key: reviewed.Key, Action: client.EffectResolveDeclined,
 	}))
 	// The 9,200 cents of n1 are recovered from the 50,000 of the reversed claim.
 	f.waitForLedgers(connection, [2]model.Ledger{
