@@ -1,14 +1,11 @@
 package config
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"path/filepath"
 
 	"github.com/nivara-health/quorate/internal/group"
@@ -78,18 +75,9 @@ func LoadNode(path string) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("resolve node config path: %w", err)
 	}
-	content, err := os.ReadFile(path)
+	node, err := ReadNode(path)
 	if err != nil {
-		return nil, fmt.Errorf("read node config: %w", err)
-	}
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(content, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
-	node := &Node{}
-	if err := decoder.Decode(node); err != nil {
-		return nil, fmt.Errorf("parse node config %s: %w", path, err)
-	}
-	if err := node.Validate(); err != nil {
-		return nil, fmt.Errorf("node config %s: %w", path, err)
+		return nil, err
 	}
 	pathFields := node.Cluster.listGatewayPaths()
 	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,

@@ -91,11 +91,11 @@ func (p Peer) Validate() error {
 func (c *Cluster) validatePlacement() error {
 	partitionCount := c.Placement.PartitionCount
 	if partitionCount < 1 || partitionCount > MaxPartitionCount {
-		return fmt.Errorf("partition_count is %d, expected 1 to %d", partitionCount, MaxPartitionCount)
+		return fmt.Errorf("placement.partition_count is %d, expected 1 to %d", partitionCount, MaxPartitionCount)
 	}
 	for name, partition := range c.Placement.NamedGroups {
 		if int(partition) >= partitionCount {
-			return fmt.Errorf("named_groups[%q] is %d, expected below %d", name, partition, partitionCount)
+			return fmt.Errorf("placement.named_groups.%s is %d, expected below %d", name, partition, partitionCount)
 		}
 	}
 	if c.PartitionReplicas == nil && c.ControlReplicas == nil {
