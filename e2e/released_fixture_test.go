@@ -61,6 +61,9 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		fields["wall_offset_file"], fields["use_huge_pages"] = "offset", false
 		gateway := fields["cluster"].(map[string]any)["gateways"].([]any)[0].(map[string]any)
 		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
+		if binaryPath == executable { // The stub has another URL, and the same keys.
+			gateway["key_scope"], gateway["assume_unchanged_scope"] = "stub", true
+		}
 		require.NoError(f, config.WriteJSONFile(path, fields))
 		processes = append(processes, f.startBinary(binaryPath, "node", "--config", path))
 	}
