@@ -3,19 +3,27 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
 )
 
 type archiveCommand struct {
-	AddKey archiveAddKeyCommand `cmd:"" help:"Add a new key to a key file, and make it the one that encrypts."`
-	Rekey  archiveRekeyCommand  `cmd:"" help:"Put every object under the newest key, so that older keys can be removed."`
+	AddKey    archiveAddKeyCommand    `cmd:"" help:"Add a new key to a key file, and make it the one that encrypts."`
+	Rekey     archiveRekeyCommand     `cmd:"" help:"Put every object under the newest key, so that older keys can be removed."`
+	AcceptGap archiveAcceptGapCommand `cmd:"" help:"Let a partition continue an archive that has lost entries for good."`
 }
 
 // archiveFlags name an archive.
@@ -47,7 +55,7 @@ func countHosts(nodeURLs []string) int {
 
 // archiveSourceFlags find an existing archive.
 type archiveSourceFlags struct {
-	Cluster string `type:"existingfile" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"Use the archive in the config of node n1, which is beside this cluster file. The cluster need not run."`
+	Cluster string `type:"existingfile" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"Use the archive in the node configs beside this cluster file. The cluster need not run."`
 	Config  string `type:"existingfile" placeholder:"FILE" help:"Use the archive in this node config."`
 	archiveFlags
 }
@@ -61,7 +69,7 @@ func (f archiveSourceFlags) useStore(ctx context.Context, use func(*blobstore.St
 		if f.Config == "" && f.Cluster == "" {
 			return newUsageError("expected --cluster, --config, or both --archive and --archive-keys")
 		}
-		node, err := config.LoadNode(cmp.Or(f.Config, filepath.Join(filepath.Dir(f.Cluster), "n1.json")))
+		node, err := f.loadNodeConfig()
 		if err != nil {
 			return err
 		}
@@ -70,12 +78,43 @@ func (f archiveSourceFlags) useStore(ctx context.Context, use func(*blobstore.St
 			location = node.Archive.BlobStore
 		}
 	}
-	store, err := blobstore.OpenExisting(ctx, location)
+	return usePinnedStore(ctx, location, false, use)
+}
+
+// loadNodeConfig returns the given config, or else that of the first node of the cluster file that has one beside it.
+func (f archiveSourceFlags) loadNodeConfig() (*config.Node, error) {
+	if f.Config != "" {
+		return config.LoadNode(f.Config)
+	}
+	file, err := client.LoadClusterFile(f.Cluster)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	for _, node := range file.Nodes {
+		path := filepath.Join(filepath.Dir(f.Cluster), node.ID+".json")
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return config.LoadNode(path)
+		}
+	}
+	return nil, newUsageError("no node's config is beside %s, expected --config, or --archive and --archive-keys",
+		f.Cluster)
+}
+
+// usePinnedStore gives use one view of location for the whole command. Only mayCreate permits a missing directory.
+func usePinnedStore(
+	ctx context.Context, location blobstore.Config, mayCreate bool, use func(*blobstore.Store) error,
+) error {
+	store, err := blobstore.Open(ctx, location)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", location.URL, err)
 	}
 	defer store.Close()
-	return use(store)
+	if mayCreate {
+		if err := store.Create(ctx); err != nil {
+			return err
+		}
+	}
+	return store.UsePinned(ctx, use)
 }
 
 type archiveAddKeyCommand struct {
@@ -94,8 +133,57 @@ type archiveRekeyCommand struct{ archiveSourceFlags }
 
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *blobstore.Store) error {
-		objectCount, rewrittenCount, err := store.RekeyAll(ctx)
+		objectCount, rewrittenCount, err := store.RekeyAll(ctx, func(name string) bool {
+			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || daemon.IsRestoreMarkerName(name)
+			if !isOwned {
+				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
+			}
+			return isOwned
+		})
 		fmt.Printf("Rewrote %d of %d objects.\n", rewrittenCount, objectCount)
+		if err == nil {
+			err = c.checkComplete(ctx, store)
+		}
+		if err != nil {
+			return fmt.Errorf("keep the older keys: %w", err)
+		}
+		return nil
+	})
+}
+
+// checkComplete requires that the listings, from which the objects were taken, lack nothing that is known to exist.
+func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *blobstore.Store) error {
+	err := ledger.NewArchive(store).CheckComplete(ctx, nil)
+	// With --archive, the location may hold only backups.
+	if errors.Is(err, ledger.ErrEmpty) && c.Archive != "" && backup.CheckLocation(ctx, store) == nil {
+		err = nil
+	}
+	if err != nil {
 		return err
+	}
+	names, _, err := backup.ListNames(ctx, store)
+	for index := 0; index < len(names) && err == nil; index++ {
+		var manifest *backup.Manifest
+		if manifest, err = backup.ReadManifest(ctx, store, names[index]); err == nil {
+			err = manifest.CheckParts(ctx, store)
+		}
+	}
+	return err
+}
+
+type archiveAcceptGapCommand struct {
+	archiveSourceFlags
+	Partition group.ID `required:"" placeholder:"N" help:"The partition whose entries are lost."`
+	LogIndex  uint64   `required:"" placeholder:"INDEX" help:"The last lost entry, as the error names it."`
+}
+
+func (c *archiveAcceptGapCommand) Run(ctx context.Context) error {
+	return c.useStore(ctx, func(store *blobstore.Store) error {
+		if err := ledger.NewArchive(store).AcceptGap(ctx, c.Partition, c.LogIndex); err != nil {
+			return err
+		}
+		fmt.Printf("Partition %d continues after log index %d. Create a backup now: none rolls forward across a gap.\n",
+			c.Partition, c.LogIndex)
+		return nil
 	})
 }

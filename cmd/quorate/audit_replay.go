@@ -71,8 +71,11 @@ func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Repo
 	var total replay.Report
 	for _, report := range reports {
 		fmt.Fprintf(output, "Partition %d: matches the archive up to log index %d, tree size %d, root %x\n", report.Partition, report.LogIndex, report.TreeSize, report.AuditRoot)
-		if report.SignedTreeSize > 0 {
-			fmt.Fprintf(output, "Partition %d: a majority has signed the first %d leaves\n", report.Partition, report.SignedTreeSize)
+		fmt.Fprintf(output, "Partition %d: %s\n", report.Partition, describeCheckpoint(report))
+		if report.Err == nil && !report.HasRecordedEnd {
+			fmt.Fprintf(output,
+				"Partition %d: the archive records no end; compare the tree size with a recent receipt\n",
+				report.Partition)
 		}
 		if report.Err != nil {
 			total.Err = errors.Join(total.Err, fmt.Errorf("partition %d: %w", report.Partition, report.Err))
@@ -87,4 +90,17 @@ func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Repo
 		fmt.Fprintf(output, "The candidate would change %d of %d outcomes; %d are undetermined.\n", total.ChangedCount, total.ComparedCount, total.UndeterminedCount)
 	}
 	return total.Err
+}
+
+func describeCheckpoint(report replay.Report) string {
+	switch {
+	case report.SignedTreeSize > 0:
+		return fmt.Sprintf("a majority has signed the first %d leaves; %d follow that checkpoint",
+			report.SignedTreeSize, report.TreeSize-report.SignedTreeSize)
+	case report.CheckpointTreeSize > 0:
+		return fmt.Sprintf("checked up to the signed checkpoint of %d leaves, without a trust root; %d follow it",
+			report.CheckpointTreeSize, report.TreeSize-report.CheckpointTreeSize)
+	default:
+		return "no signed checkpoint was checked"
+	}
 }

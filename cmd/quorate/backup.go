@@ -2,12 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
 )
 
 const (
@@ -28,19 +33,25 @@ type backupLocationFlags struct {
 	KeyFile string `required:"" env:"QUORATE_BACKUP_KEY_FILE" placeholder:"FILE" help:"Encryption keys of the backups. Keep a copy away from the cluster."`
 }
 
+// useStore refuses a location that has never held a backup.
 func (f *backupLocationFlags) useStore(ctx context.Context, action func(*blobstore.Store) error) error {
-	store, err := blobstore.Open(ctx, blobstore.Config{URL: f.URL, KeyFile: f.KeyFile})
-	if err != nil {
-		return fmt.Errorf("open the backup location: %w", err)
-	}
-	defer store.Close()
-	return action(store)
+	return usePinnedStore(ctx, f.getLocation(), false, func(store *blobstore.Store) error {
+		if err := backup.CheckLocation(ctx, store); err != nil {
+			return fmt.Errorf("%s: %w", f.URL, err)
+		}
+		return action(store)
+	})
+}
+
+func (f *backupLocationFlags) getLocation() blobstore.Config {
+	return blobstore.Config{URL: f.URL, KeyFile: f.KeyFile}
 }
 
 type backupCreateCommand struct {
 	backupLocationFlags
 	Cluster     string `required:"" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"A cluster.json with an admin token."`
 	NewKey      bool   `help:"First add a new key to the key file, creating the file if necessary. Older backups stay readable."`
+	NewLocation bool   `help:"Accept an empty location, although this key file has been used with it before."`
 	Concurrency int    `default:"4" help:"Groups that are read at a time."`
 	MaxRate     uint32 `name:"max-mib-per-second" default:"100" help:"Limit of the reads from all nodes together; 0 is no limit."`
 }
@@ -58,7 +69,7 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.useStore(ctx, func(store *blobstore.Store) error {
+	return c.useWritableStore(ctx, func(store *blobstore.Store) error {
 		start := time.Now()
 		options := backup.CreateOptions{Store: store, Concurrency: c.Concurrency, MaxBytesPerSecond: int64(c.MaxRate) * bytesPerMiB}
 		manifest, err := backup.CreateFromCluster(ctx, file, options, func(err error) { fmt.Fprintf(os.Stderr, "Starting again: %v\n", err) })
@@ -72,29 +83,77 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	})
 }
 
+// useWritableStore initializes an empty location, unless a file beside the key file records that it has held backups.
+func (c *backupCreateCommand) useWritableStore(ctx context.Context, action func(*blobstore.Store) error) error {
+	location, recordPath := c.getLocation(), c.KeyFile+".locations"
+	directory, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	location.ResolvePaths(directory)
+	record, err := os.ReadFile(recordPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	isKnown := slices.Contains(strings.Split(string(record), "\n"), location.URL)
+	mayBeEmpty := c.NewLocation || !isKnown
+	return usePinnedStore(ctx, location, mayBeEmpty, func(store *blobstore.Store) error {
+		if err := backup.CheckLocation(ctx, store); errors.Is(err, backup.ErrNoLocation) && !mayBeEmpty {
+			return fmt.Errorf("%s has held backups and is now empty: mount it, or add --new-location", c.URL)
+		} else if err != nil && !errors.Is(err, backup.ErrNoLocation) {
+			return err
+		}
+		if err := backup.InitializeLocation(ctx, store); err != nil {
+			return err
+		}
+		if !isKnown {
+			// A key file on a read-only volume must not prevent a backup.
+			if err := config.WriteFileAtomically(recordPath, append(record, location.URL+"\n"...)); err != nil {
+				fmt.Fprintf(os.Stderr, "A missing mount of %s will go unnoticed: %v\n", c.URL, err)
+			}
+		}
+		return action(store)
+	})
+}
+
 type backupListCommand struct {
 	backupLocationFlags
 }
 
 func (c *backupListCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error {
-		complete, incomplete, err := backup.ListNames(ctx, store)
-		if err != nil {
+	return c.useStore(ctx, func(store *blobstore.Store) error { return printBackups(ctx, store) })
+}
+
+// printBackups returns an error if a backup's manifest cannot be read, or one of its parts is missing.
+func printBackups(ctx context.Context, store *blobstore.Store) error {
+	complete, incomplete, err := backup.ListNames(ctx, store)
+	if err != nil {
+		return err
+	}
+	rows, unusableCount := newTable("NAME", "CLUSTER", "MIB", "STATE"), 0
+	for _, name := range complete {
+		manifest, err := backup.ReadManifest(ctx, store, name)
+		if err == nil {
+			err = manifest.CheckParts(ctx, store)
+		}
+		switch {
+		case errors.Is(err, blobstore.ErrTimeout):
 			return err
+		case err != nil:
+			unusableCount++
+			rows.addRow(name, "-", "-", err)
+		default:
+			size := fmt.Sprintf("%.1f", float64(manifest.GetByteCount())/bytesPerMiB)
+			rows.addRow(name, manifest.Cluster.ID, size, "complete")
 		}
-		rows := newTable("NAME", "CLUSTER", "MIB", "STATE")
-		for _, name := range complete {
-			if manifest, err := backup.ReadManifest(ctx, store, name); err != nil {
-				rows.addRow(name, "-", "-", err)
-			} else {
-				rows.addRow(name, manifest.Cluster.ID, fmt.Sprintf("%.1f", float64(manifest.GetByteCount())/bytesPerMiB), "complete")
-			}
-		}
-		for _, name := range incomplete {
-			rows.addRow(name, "-", "-", "incomplete")
-		}
-		return rows.Flush()
-	})
+	}
+	for _, name := range incomplete {
+		rows.addRow(name, "-", "-", "incomplete")
+	}
+	if err := rows.Flush(); err != nil || unusableCount == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d backups cannot be read", unusableCount, len(complete))
 }
 
 type backupDeleteCommand struct {

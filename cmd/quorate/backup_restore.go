@@ -24,6 +24,7 @@ type backupRestoreCommand struct {
 	ArchiveKeys       string    `required:"" placeholder:"FILE" help:"Encryption keys of the archive."`
 	Until             time.Time `xor:"end" placeholder:"TIME" help:"Roll forward only to this RFC 3339 time."`
 	NoRollForward     bool      `xor:"end" help:"Restore the backup alone, and discard what the archive has after it."`
+	NewArchive        bool      `help:"With --no-roll-forward: the old archive is lost for good, and --archive names a new one."`
 	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
 	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
 	KeepTokens        bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
@@ -40,6 +41,9 @@ type backupRestoreCommand struct {
 func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	if len(c.NodeURL) == 0 && c.DevGatewayDir == "" && !c.DryRun {
 		return newUsageError("expected one of --node-url, --dev-gateway-dir and --dry-run")
+	}
+	if c.NewArchive && !c.NoRollForward {
+		return newUsageError("--new-archive requires --no-roll-forward")
 	}
 	var authorityKey []byte
 	if c.AuditAuthorityKey != "" {
@@ -59,6 +63,7 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
 			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
+			NewArchive: c.NewArchive,
 		}
 		err = c.restoreCluster(ctx, options)
 		if errors.Is(err, backup.ErrArchive) || errors.Is(err, backup.ErrNoConsistentCut) {

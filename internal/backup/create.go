@@ -174,6 +174,10 @@ func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Man
 	if err == nil {
 		err = c.Store.Write(ctx, manifestPrefix+c.manifest.Name, encoded)
 	}
+	if err == nil {
+		// The location may have changed between two writes.
+		err = manifest.CheckParts(ctx, c.Store)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("store the manifest: %w", err)
 	}

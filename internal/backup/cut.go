@@ -28,6 +28,7 @@ var (
 
 // Archive is the part of ledger.Archive that a restore uses.
 type Archive interface {
+	CheckEnd(ctx context.Context, end ledger.End) error
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
 	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
 }
@@ -52,6 +53,8 @@ type CutOptions struct {
 // Cut is a consistent state of all groups, in the scratch store.
 type Cut struct {
 	Report *Report
+	// ArchiveEnds has, for each partition, where the restored cluster continues the archive.
+	ArchiveEnds []ledger.End
 
 	// mutex guards the states of groups.
 	mutex  sync.Mutex
@@ -98,6 +101,9 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		return nil, fmt.Errorf("%w: %w of any partition", ErrArchive, ledger.ErrEmpty)
 	}
 	if err := rollForward(ctx, partitions, untilUnixNanos, options.Concurrency); err != nil {
+		return nil, err
+	}
+	if cut.ArchiveEnds, err = checkArchiveEnds(ctx, partitions, options.Archive); err != nil {
 		return nil, err
 	}
 	cut.Report = buildReport(manifest, partitions)

@@ -34,9 +34,10 @@ const (
 	manifestPrefix = "backups/manifests/"
 	partPrefix     = "backups/parts/"
 	nameTimeLayout = "20060102T150405.000Z"
+	nameExpression = `\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{16}`
 )
 
-var namePattern = regexp.MustCompile(`^\d{8}T\d{6}\.\d{3}Z-[0-9a-f]{16}$`)
+var namePattern = regexp.MustCompile("^" + nameExpression + "$")
 
 // ObjectStore is the part of blobstore.Store that backups use.
 type ObjectStore interface {
@@ -84,6 +85,29 @@ func validateName(name string) error {
 	return nil
 }
 
+var objectNamePattern = regexp.MustCompile(strings.ReplaceAll(
+	`^backups/(identity|manifests/(NAME)?|parts/(NAME/(\d{5,}/(\d{8})?)?)?)?$`, "NAME", nameExpression))
+
+// IsObjectName reports whether name is that of an object of backups or, ending with "/", of a directory of them.
+func IsObjectName(name string) bool { return objectNamePattern.MatchString(name) }
+
+// CheckParts requires that the store lists every part of the backup. It reads none.
+func (m *Manifest) CheckParts(ctx context.Context, store ObjectStore) error {
+	names, err := store.List(ctx, partPrefix+m.Name+"/")
+	if err != nil {
+		return err
+	}
+	for _, described := range m.Groups {
+		for index := range described.PartHashes {
+			name := makePartName(m.Name, described.Group, index)
+			if _, isListed := slices.BinarySearch(names, name); !isListed {
+				return fmt.Errorf("part %s: %w", name, blobstore.ErrNotFound)
+			}
+		}
+	}
+	return nil
+}
+
 // ListNames returns the names of the complete backups and of the incomplete ones, oldest first.
 func ListNames(ctx context.Context, store ObjectStore) (complete, incomplete []string, err error) {
 	if complete, err = listNamesUnder(ctx, store, manifestPrefix); err != nil {
@@ -100,7 +124,7 @@ func listNamesUnder(ctx context.Context, store ObjectStore, prefix string) ([]st
 	}
 	var names []string
 	for _, objectName := range objectNames {
-		if name, _, _ := strings.Cut(strings.TrimPrefix(objectName, prefix), "/"); namePattern.MatchString(name) {
+		if name, _, _ := strings.Cut(strings.TrimPrefix(objectName, prefix), "/"); IsObjectName(objectName) {
 			names = append(names, name)
 		}
 	}
@@ -175,6 +199,7 @@ func Delete(ctx context.Context, store ObjectStore, name string) error {
 	objectCount := 0
 	for _, prefix := range []string{manifestPrefix + name, partPrefix + name + "/"} {
 		objectNames, err := store.List(ctx, prefix)
+		objectNames = slices.DeleteFunc(objectNames, func(name string) bool { return !IsObjectName(name) })
 		for index := 0; err == nil && index < len(objectNames); index++ {
 			err = store.Delete(ctx, objectNames[index])
 		}

@@ -204,6 +204,30 @@ func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNa
 	return nil
 }
 
+// checkArchiveEnds returns how far the restored partitions count as archived. An
+// archive that is not nil must reach as far, or it is truncated or an old copy.
+func checkArchiveEnds(ctx context.Context, partitions []*partitionReplay, archive Archive) ([]ledger.End, error) {
+	ends := make([]ledger.End, len(partitions))
+	for index, p := range partitions {
+		state := p.machine.GetArchiveState()
+		position := ledger.Position{Index: state.ArchivedIndex, TreeSize: state.ArchivedTreeSize}
+		ends[index] = ledger.End{Partition: p.id, Epochs: p.machine.ListEpochs(), Position: position}
+		if position.Index == 0 {
+			continue
+		}
+		var err error
+		if ends[index].AuditRoot, err = p.machine.GetTree().ReadRoot(position.TreeSize); err != nil {
+			return nil, describeGroupError(p.id, err)
+		}
+		if archive != nil {
+			if err := archive.CheckEnd(ctx, ends[index]); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrArchive, err)
+			}
+		}
+	}
+	return ends, nil
+}
+
 func describeGroupError(id group.ID, err error) error {
 	if err == nil {
 		return nil

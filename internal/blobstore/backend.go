@@ -2,61 +2,46 @@ package blobstore
 
 import (
 	"context"
-	"fmt"
-	"net/url"
-	"path/filepath"
+	"io"
+	"regexp"
 	"strings"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	awsconfig "github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"gocloud.dev/blob"
-	"gocloud.dev/blob/fileblob"
-	"gocloud.dev/blob/s3blob"
-
-	"github.com/nivara-health/quorate/internal/config"
 )
 
-const defaultRegion = "us-east-1"
+// temporarySuffix ends the names of a directory's unfinished writes.
+const temporarySuffix = ".tmp"
 
-func openDirectory(directory string) (*blob.Bucket, error) {
-	bucket, err := fileblob.OpenBucket(directory, &fileblob.Options{
-		CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("open directory %s: %w", directory, err)
-	}
-	return bucket, config.SyncDirectory(filepath.Dir(directory))
+var namePattern = regexp.MustCompile(`^([0-9A-Za-z][\w.-]*(/|$))+$`)
+
+// Backend stores bytes under names. It never reports what it cannot read as absent.
+type Backend interface {
+	// Create makes the location if it is a directory. No other method does.
+	Create(ctx context.Context) error
+	// Pin returns a Backend that stays with the storage now at the location, even if a mount changes.
+	Pin(ctx context.Context) (Backend, error)
+	// Write is atomic and durable.
+	Write(ctx context.Context, name string, content []byte) error
+	// ReadRange returns ErrNotFound, or fewer than length bytes at the end. A negative length reads to the end.
+	ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
+	// List returns all valid names that begin with prefix, in ascending order. Unless
+	// isRecursive, each is cut after the first "/" that follows prefix.
+	List(ctx context.Context, prefix string, isRecursive bool) ([]string, error)
+	// Delete accepts a name that does not exist.
+	Delete(ctx context.Context, name string) error
+	Close() error
 }
 
-// openS3 consults the AWS default credential chain only without static credentials.
-func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
-	location, err := url.Parse(configuration.URL)
-	if err != nil {
-		return nil, err
+// isValidName excludes unfinished writes, and what other programs leave: .DS_Store, lost+found, name~.
+func isValidName(name string) bool {
+	return namePattern.MatchString(name) && !strings.HasSuffix(name, temporarySuffix)
+}
+
+// readContent reads availableBytes, but at most length unless that is negative.
+func readContent(ctx context.Context, reader io.Reader, availableBytes, length int64) ([]byte, error) {
+	if length >= 0 {
+		availableBytes = min(availableBytes, length)
 	}
-	awsConfig := aws.Config{Credentials: credentials.NewStaticCredentialsProvider(configuration.AccessKeyID, configuration.SecretAccessKey, "")}
-	if configuration.AccessKeyID == "" {
-		if awsConfig, err = awsconfig.LoadDefaultConfig(ctx); err != nil {
-			return nil, fmt.Errorf("load the AWS configuration: %w", err)
-		}
-	}
-	client := s3.NewFromConfig(awsConfig, func(options *s3.Options) {
-		if region := location.Query().Get("region"); region != "" {
-			options.Region = region
-		} else if options.Region == "" {
-			options.Region = defaultRegion
-		}
-		if endpoint := location.Query().Get("endpoint"); endpoint != "" {
-			options.BaseEndpoint, options.UsePathStyle = &endpoint, true
-		}
-		// Every block is authenticated when it is decrypted.
-		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
-	})
-	bucket, err := s3blob.OpenBucket(ctx, client, location.Host, nil)
-	if prefix := strings.Trim(location.Path, "/"); err == nil && prefix != "" {
-		bucket = blob.PrefixedBucket(bucket, prefix+"/")
-	}
-	return bucket, err
+	content := make([]byte, max(availableBytes, 0))
+	extendTimeout(ctx, len(content))
+	_, err := io.ReadFull(reader, content)
+	return content, err
 }

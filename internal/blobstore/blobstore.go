@@ -5,14 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"os"
 	"path/filepath"
-	"strings"
 
 	"gocloud.dev/blob"
-	"gocloud.dev/gcerrors"
 
 	"github.com/nivara-health/quorate/internal/config"
 )
@@ -24,25 +19,18 @@ var (
 	ErrDamaged = errors.New("object is damaged")
 )
 
-const (
-	// temporarySuffix ends the names of a directory's unfinished writes.
-	temporarySuffix = ".tmp"
-	// maxListAttempts bounds the repetitions of a listing during which a temporary file was renamed.
-	maxListAttempts = 8
-)
-
 // Config locates a Store and its keys.
 type Config = config.BlobStore
 
 // Store is safe for concurrent use. Object names are paths with the separator "/".
 type Store struct {
-	bucket *blob.Bucket
-	// directory is empty unless the bucket is one.
-	directory string
-	keys      KeySource
+	backend Backend
+	keys    KeySource
+	// limits is nil for a backend in memory.
+	limits *callLimits
 }
 
-// Open reads the key file and prepares a client. It makes no request.
+// Open reads the key file and prepares a client. It does not access the location. Every later call has a timeout.
 func Open(ctx context.Context, configuration Config) (*Store, error) {
 	keys := func() ([]Key, error) { return ReadKeys(configuration.KeyFile) }
 	if _, err := keys(); err != nil {
@@ -51,33 +39,40 @@ func Open(ctx context.Context, configuration Config) (*Store, error) {
 	if err := configuration.Validate(); err != nil {
 		return nil, err
 	}
+	limits := &callLimits{timeout: defaultCallTimeout, semaphore: make(chan struct{}, maxCallCount)}
 	if configuration.IsS3() {
 		bucket, err := openS3(ctx, configuration)
-		return &Store{bucket: bucket, keys: keys}, err
+		return &Store{NewBucketBackend(bucket), keys, limits}, err
 	}
 	directory, err := filepath.Abs(configuration.URL)
-	if err != nil {
-		return nil, err
-	}
-	bucket, err := openDirectory(directory)
-	return &Store{bucket: bucket, directory: directory, keys: keys}, err
+	return &Store{directoryBackend{path: directory}, keys, limits}, err
 }
 
-// OpenExisting is Open for a reader: it refuses a directory that does not exist, instead of creating it.
-func OpenExisting(ctx context.Context, configuration Config) (*Store, error) {
-	if configuration.Validate() == nil && !configuration.IsS3() {
-		if _, err := os.Stat(configuration.URL); err != nil {
-			return nil, err
-		}
-	}
-	return Open(ctx, configuration)
+// New returns a Store over a bucket in memory.
+func New(bucket *blob.Bucket, keys KeySource) *Store {
+	return NewWithBackend(NewBucketBackend(bucket), keys)
 }
 
-// New returns a Store over bucket.
-func New(bucket *blob.Bucket, keys KeySource) *Store { return &Store{bucket: bucket, keys: keys} }
+// NewWithBackend returns a Store without timeouts, which starts no goroutine.
+func NewWithBackend(backend Backend, keys KeySource) *Store {
+	return &Store{backend: backend, keys: keys}
+}
 
 // Close releases the client.
-func (s *Store) Close() error { return s.bucket.Close() }
+func (s *Store) Close() error { return s.backend.Close() }
+
+// Create makes the directory of a new store, unless it exists. A bucket must exist.
+func (s *Store) Create(ctx context.Context) error { return runAction(ctx, s.limits, s.backend.Create) }
+
+// UsePinned gives use a Store whose calls all reach the same directory, even if a mount changes meanwhile.
+func (s *Store) UsePinned(ctx context.Context, use func(*Store) error) error {
+	backend, err := runCall(ctx, s.limits, s.backend.Pin)
+	if err != nil {
+		return err
+	}
+	defer backend.Close()
+	return use(&Store{backend, s.keys, s.limits})
+}
 
 // Write atomically creates or replaces an object of one or more blocks, each of
 // at most MaxBlockBytes. The object is durable when Write returns.
@@ -94,32 +89,13 @@ func (s *Store) Write(ctx context.Context, name string, blocks ...[]byte) error 
 }
 
 func (s *Store) writeContent(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// fileblob does not sync, so the file and its directories are synced here.
-	var file *os.File
-	writer, err := s.bucket.NewWriter(ctx, name, &blob.WriterOptions{
-		ContentType: "application/octet-stream",
-		BeforeWrite: func(as func(any) bool) error {
-			as(&file)
-			return nil
-		},
-	})
-	if err != nil {
-		return describeError("write", name, err)
+	if !isValidName(name) {
+		return fmt.Errorf("object name is %q, expected a match of %s", name, namePattern)
 	}
-	if _, err = writer.Write(content); err == nil && file != nil {
-		err = file.Sync()
-	}
-	if err != nil {
-		cancel() // Close then discards the object.
-	}
-	err = errors.Join(err, writer.Close())
-	for path := filepath.FromSlash(name); err == nil && file != nil && path != "."; {
-		path = filepath.Dir(path)
-		err = config.SyncDirectory(filepath.Join(s.directory, path))
-	}
-	return describeError("write", name, err)
+	return describeError("write", name, runAction(ctx, s.limits, func(ctx context.Context) error {
+		extendTimeout(ctx, len(content))
+		return s.backend.Write(ctx, name, content)
+	}))
 }
 
 // Read returns the first block of an object.
@@ -131,70 +107,39 @@ func (s *Store) Read(ctx context.Context, name string) ([]byte, error) {
 	return object.ReadBlock(ctx, 0)
 }
 
-// readRange returns fewer than length bytes at the end of the object. A negative length reads to the end.
 func (s *Store) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	reader, err := s.bucket.NewRangeReader(ctx, name, offset, length, nil)
-	if err != nil {
-		return nil, describeError("read", name, err)
-	}
-	defer reader.Close()
-	available := max(reader.Size()-offset, 0)
-	if length >= 0 {
-		available = min(available, length)
-	}
-	content := make([]byte, available)
-	_, err = io.ReadFull(reader, content)
+	content, err := runCall(ctx, s.limits, func(ctx context.Context) ([]byte, error) {
+		return s.backend.ReadRange(ctx, name, offset, length)
+	})
 	return content, describeError("read", name, err)
 }
 
-// List returns the names that begin with prefix, in ascending order.
+// List returns all names that begin with prefix, in ascending order, or an error.
 func (s *Store) List(ctx context.Context, prefix string) ([]string, error) {
-	return s.list(ctx, &blob.ListOptions{Prefix: prefix})
+	return s.listNames(ctx, prefix, true)
 }
 
 // ListDirectories is List with each name cut after the first "/" that follows prefix, and without duplicates.
 func (s *Store) ListDirectories(ctx context.Context, prefix string) ([]string, error) {
-	return s.list(ctx, &blob.ListOptions{Prefix: prefix, Delimiter: "/"})
+	return s.listNames(ctx, prefix, false)
 }
 
-func (s *Store) list(ctx context.Context, options *blob.ListOptions) ([]string, error) {
-	for attempt := 1; ; attempt++ {
-		names, err := s.listOnce(ctx, options)
-		if !errors.Is(err, fs.ErrNotExist) || attempt == maxListAttempts {
-			return names, describeError("list", options.Prefix, err)
-		}
-	}
-}
-
-func (s *Store) listOnce(ctx context.Context, options *blob.ListOptions) ([]string, error) {
-	var names []string
-	for objects := s.bucket.List(options); ; {
-		object, err := objects.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return names, nil
-		} else if err != nil {
-			return nil, err
-		}
-		if !strings.HasSuffix(object.Key, temporarySuffix) {
-			names = append(names, object.Key)
-		}
-	}
+func (s *Store) listNames(ctx context.Context, prefix string, isRecursive bool) ([]string, error) {
+	names, err := runCall(ctx, s.limits, func(ctx context.Context) ([]string, error) {
+		return s.backend.List(ctx, prefix, isRecursive)
+	})
+	return names, describeError("list", prefix, err)
 }
 
 // Delete removes an object, if it exists.
 func (s *Store) Delete(ctx context.Context, name string) error {
-	if err := describeError("delete", name, s.bucket.Delete(ctx, name)); !errors.Is(err, ErrNotFound) {
-		return err
-	}
-	return nil
+	err := runAction(ctx, s.limits, func(ctx context.Context) error { return s.backend.Delete(ctx, name) })
+	return describeError("delete", name, err)
 }
 
 func describeError(operation, name string, err error) error {
 	if err == nil {
 		return nil
-	}
-	if gcerrors.Code(err) == gcerrors.NotFound {
-		err = ErrNotFound
 	}
 	return fmt.Errorf("%s %s: %w", operation, name, err)
 }

@@ -177,6 +177,22 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 	return object, nil
 }
 
+// checkLength returns an error if the stored object ends before its last block does.
+func (o *Object) checkLength(ctx context.Context) error {
+	byteCount := int64(getHeaderBytes(len(o.header.blockSizes)))
+	for _, size := range o.header.blockSizes {
+		byteCount += int64(size)
+	}
+	if byteCount <= int64(len(o.initialContent)) {
+		return nil
+	}
+	lastByte, err := o.store.readRange(ctx, o.name, byteCount-1, 1)
+	if err == nil && len(lastByte) == 0 {
+		err = fmt.Errorf("read %s: %w: it has fewer than %d bytes", o.name, ErrDamaged, byteCount)
+	}
+	return err
+}
+
 // ReadBlock returns the block at index, as it was passed to Write.
 func (o *Object) ReadBlock(ctx context.Context, index int) ([]byte, error) {
 	sizes := o.header.blockSizes

@@ -17,6 +17,9 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 		return false, err
 	}
 	object, err := s.OpenObject(ctx, name)
+	if err == nil {
+		err = object.checkLength(ctx)
+	}
 	if err != nil || object.header.keyID == keys[0].GetID() {
 		return false, err
 	}
@@ -28,7 +31,10 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 }
 
 // RekeyAll calls Rekey for every object, until the first error. It may be repeated after an interruption.
-func (s *Store) RekeyAll(ctx context.Context) (objectCount, rewrittenCount int64, err error) {
+// It skips each object and each directory, whose name ends with "/", for which isOwned is false.
+func (s *Store) RekeyAll(
+	ctx context.Context, isOwned func(string) bool,
+) (objectCount, rewrittenCount int64, err error) {
 	var rewritten atomic.Int64
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(maxParallelRekeyCount + 1)
@@ -37,6 +43,9 @@ func (s *Store) RekeyAll(ctx context.Context) (objectCount, rewrittenCount int64
 	visitDirectory = func(prefix string) error {
 		names, err := s.ListDirectories(ctx, prefix)
 		for index := 0; index < len(names) && err == nil; index++ {
+			if !isOwned(names[index]) {
+				continue
+			}
 			if strings.HasSuffix(names[index], "/") {
 				err = visitDirectory(names[index])
 				continue

@@ -290,6 +290,7 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		Partition:           uint32(m.config.Partition),
 		Epoch:               m.GetEpoch(),
 		AppliedIndex:        m.appliedIndex,
+		ArchivedIndex:       m.metadata.Archive.ArchivedIndex,
 		TreeSize:            m.tree.GetSize(),
 		AuditRoot:           m.tree.GetRoot(),
 		LogUnixNanos:        m.metadata.LogUnixNanos,

@@ -37,6 +37,8 @@ type RestoreOptions struct {
 	// Archive is the old cluster's, which the new nodes continue. With RollForward it also extends the backup.
 	Archive     config.BlobStore
 	RollForward bool
+	// NewArchive permits an Archive that lacks the history before the backup.
+	NewArchive bool
 	// DryRun ends once the cut is verified, and creates no cluster.
 	DryRun bool
 }
@@ -71,7 +73,11 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		}
 	}
 	if options.RollForward {
-		options.Cut.Archive = ledger.NewArchive(archiveStore)
+		archive := ledger.NewArchive(archiveStore)
+		if err := archive.CheckBegun(ctx, original.Placement.PartitionCount); err != nil {
+			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
+		}
+		options.Cut.Archive = archive
 	}
 	scratchDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".quorate-restore-")
 	if err != nil {
@@ -88,6 +94,9 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	err = useOfflineStore(scratchDirectory, func(scratch *storage.Store) (err error) {
 		options.Cut.Scratch, options.Cut.Loader, options.Cut.Concurrency = scratch, loader, runtime.GOMAXPROCS(0)
 		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil || options.DryRun {
+			return err
+		}
+		if err := continueArchive(ctx, archiveStore, options, cut); err != nil {
 			return err
 		}
 		if err := os.Mkdir(directory, 0o700); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
@@ -13,7 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
 )
 
-// ErrGap means that the archive lacks entries that precede others that it has.
+// ErrGap means that the archive lacks entries that it once had.
 var ErrGap = errors.New("the archive has a gap")
 
 // errStopped ends the iteration of ReadEntries at the caller's request.
@@ -52,15 +53,18 @@ type entryReader struct {
 	partition group.ID
 	// position is the end of the last entry that was yielded or skipped.
 	position Position
-	yield    func(*Entry, error) bool
+	// yield is nil to check only the segments' names, and only then may acceptedGaps hold the last indexes of gaps.
+	yield        func(*Entry, error) bool
+	acceptedGaps []uint64
 }
 
 func (r *entryReader) readLineage(ctx context.Context, lineage *Lineage) error {
 	for index, epoch := range lineage.Epochs {
 		// What the parent has archived beyond its successor's ArchivedIndex may have been discarded.
-		endIndex := uint64(math.MaxUint64)
+		requiredIndex, endIndex := lineage.LastIndex, uint64(math.MaxUint64)
 		if index+1 < len(lineage.Epochs) {
-			endIndex = lineage.Epochs[index+1].ArchivedIndex + 1
+			requiredIndex = lineage.Epochs[index+1].ArchivedIndex
+			endIndex = requiredIndex + 1
 		}
 		if r.position.Index+1 >= endIndex {
 			continue
@@ -68,36 +72,39 @@ func (r *entryReader) readLineage(ctx context.Context, lineage *Lineage) error {
 		if err := r.readEpoch(ctx, getEpochPrefix(r.partition, epoch.Id), endIndex); err != nil {
 			return err
 		}
+		if err := r.skipGap(requiredIndex); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endIndex uint64) error {
-	directories, err := r.archive.store.ListDirectories(ctx, epochPrefix)
-	if err != nil {
-		return err
+// skipGap requires the position to have reached index, unless the gap up to there is accepted.
+func (r *entryReader) skipGap(index uint64) error {
+	if index > r.position.Index && !slices.Contains(r.acceptedGaps, index) {
+		return fmt.Errorf("%w: partition %d lacks the entries from index %d to %d",
+			ErrGap, r.partition, r.position.Index+1, index)
 	}
-	firstDirectory := getDirectory(epochPrefix, r.position.TreeSize-min(r.position.TreeSize, core.MaxSegmentLeafCount))
-	for _, directory := range directories {
-		if directory < firstDirectory {
+	r.position.Index = max(r.position.Index, index)
+	return nil
+}
+
+func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endIndex uint64) error {
+	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, core.MaxSegmentLeafCount)
+	for extent, err := range r.archive.scanSegments(ctx, epochPrefix, firstLeafIndex) {
+		switch {
+		case err != nil || extent.afterIndex+1 >= endIndex:
+			return err
+		case extent.lastIndex <= r.position.Index:
 			continue
 		}
-		segments, err := r.archive.listSegments(ctx, epochPrefix, directory)
-		if err != nil {
+		if err := r.skipGap(extent.afterIndex); err != nil {
 			return err
 		}
-		for _, extent := range segments {
-			switch {
-			case extent.afterIndex+1 >= endIndex:
-				return nil
-			case extent.lastIndex <= r.position.Index:
-				continue
-			case extent.afterIndex > r.position.Index:
-				return fmt.Errorf("%w: partition %d lacks the entries from index %d to %d", ErrGap, r.partition, r.position.Index+1, extent.afterIndex)
-			}
-			if err := r.readSegment(ctx, epochPrefix, extent, endIndex); err != nil {
-				return err
-			}
+		if r.yield == nil {
+			r.position.Index = min(extent.lastIndex, endIndex-1)
+		} else if err := r.readSegment(ctx, epochPrefix, extent, endIndex); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -43,6 +43,7 @@ type testPartition struct {
 func newTestPartition(t testing.TB, configuration blobstore.Config, store kv.Store) *testPartition {
 	p := &testPartition{TB: t, blobs: blobtest.Open(t, configuration), unixNanos: 1_798_761_600 * int64(time.Second)}
 	p.archive = ledger.NewArchive(p.blobs)
+	require.NoError(t, p.archive.Initialize(t.Context()))
 	p.openMachine(store)
 	p.beginEpoch(1)
 	stage, activation := coretest.NewDeployment("v1", 1)

@@ -27,10 +27,9 @@ type segmentLocation struct {
 
 // treeFetcher performs one FetchTree.
 type treeFetcher struct {
-	archive   *Archive
+	segmentFinder
 	partition group.ID
 	epochs    []*corepb.Epoch
-	listings  map[string][]segmentRange
 	// mutex guards archived while segments are read.
 	mutex    sync.Mutex
 	archived *audit.Archived
@@ -49,7 +48,8 @@ func (a *Archive) FetchTree(ctx context.Context, partition group.ID, epochs []*c
 			missing = append(missing, compact.NewNodeID(0, index))
 		}
 	}
-	f := &treeFetcher{archive: a, partition: partition, epochs: epochs, listings: map[string][]segmentRange{}, archived: archived}
+	f := &treeFetcher{partition: partition, epochs: epochs, archived: archived}
+	f.segmentFinder = segmentFinder{a, map[string][]segmentRange{}}
 	idsBySegment := map[segmentLocation][]compact.NodeID{}
 	for _, id := range missing {
 		location, err := f.findSegment(ctx, getLastLeafIndex(id))
@@ -78,7 +78,21 @@ func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmen
 			epoch = candidate
 		}
 	}
-	epochPrefix := getEpochPrefix(f.partition, epoch.Id)
+	return f.searchSegments(ctx, getEpochPrefix(f.partition, epoch.Id), leafIndex, func(r segmentRange) bool {
+		return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf
+	})
+}
+
+// segmentFinder lists each directory at most once.
+type segmentFinder struct {
+	archive  *Archive
+	listings map[string][]segmentRange
+}
+
+// searchSegments returns a matching segment from the directory of leafIndex or an earlier one.
+func (f segmentFinder) searchSegments(
+	ctx context.Context, epochPrefix string, leafIndex uint64, isMatch func(segmentRange) bool,
+) (segmentLocation, error) {
 	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
 		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
 		segments, isListed := f.listings[directory]
@@ -89,7 +103,7 @@ func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmen
 			}
 			f.listings[directory] = segments
 		}
-		if index := slices.IndexFunc(segments, func(r segmentRange) bool { return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf }); index >= 0 {
+		if index := slices.IndexFunc(segments, isMatch); index >= 0 {
 			return segmentLocation{epochPrefix, segments[index]}, nil
 		}
 	}

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"path"
 
 	"github.com/transparency-dev/merkle/compact"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
@@ -63,23 +63,49 @@ func (r segmentRange) getBlockIndex(leafIndex uint64) int {
 	return 1 + int(leafIndex>>blockLevel-r.beginLeaf>>blockLevel)
 }
 
-// listSegments returns the segments in a directory, in order of afterIndex.
-func (a *Archive) listSegments(ctx context.Context, epochPrefix, directory string) ([]segmentRange, error) {
-	names, err := a.store.List(ctx, directory)
-	ranges := make([]segmentRange, len(names))
-	for index := 0; index < len(names) && err == nil; index++ {
-		ranges[index], err = parseSegmentName(epochPrefix, names[index])
+// listSegments returns the segments in a directory, in order of afterIndex. It ignores other files.
+func (a *Archive) listSegments(ctx context.Context, epochPrefix, directory string) (ranges []segmentRange, err error) {
+	names, err := a.store.ListDirectories(ctx, directory)
+	for _, name := range names {
+		if extent, err := parseSegmentName(epochPrefix, name); err == nil {
+			ranges = append(ranges, extent)
+		}
 	}
 	return ranges, err
 }
 
-// WriteSegment returns once the archive durably has segment. It refuses leaves that do not lead to the segment's root.
-func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+// scanSegments yields an epoch's segments from the directory of leafIndex on, and then at most one error.
+func (a *Archive) scanSegments(
+	ctx context.Context, epochPrefix string, leafIndex uint64,
+) iter.Seq2[segmentRange, error] {
+	return func(yield func(segmentRange, error) bool) {
+		directories, err := a.store.ListDirectories(ctx, epochPrefix)
+		for _, directory := range directories {
+			if directory < getDirectory(epochPrefix, leafIndex) || !IsArchiveName(directory) {
+				continue
+			}
+			var segments []segmentRange
+			if segments, err = a.listSegments(ctx, epochPrefix, directory); err != nil {
+				break
+			}
+			for _, extent := range segments {
+				if !yield(extent, nil) {
+					return
+				}
+			}
+		}
+		if err != nil {
+			yield(segmentRange{}, err)
+		}
+	}
+}
+
+// encodeSegment returns the blocks of segment. It refuses leaves that do not lead to the segment's root.
+func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error) {
 	mark := segment.Mark
-	extent := segmentRange{mark.AfterIndex, mark.LastIndex, segment.FirstLeafIndex, mark.TreeSize}
 	leaves, err := audit.SplitRun(segment.Leaves)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	header := &ledgerpb.SegmentHeader{Version: formatVersion, Frontier: segment.Frontier}
 	header.AuditRoot, err = audit.HashLeaves(extent.beginLeaf, segment.Frontier, leaves, func(id compact.NodeID, hash []byte) {
@@ -88,7 +114,8 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 		}
 	})
 	if err != nil || !bytes.Equal(header.AuditRoot, mark.AuditRoot) {
-		return fmt.Errorf("the stored leaves in [%d, %d) do not lead to root %x", extent.beginLeaf, extent.endLeaf, mark.AuditRoot)
+		return nil, fmt.Errorf("the stored leaves in [%d, %d) do not lead to root %x",
+			extent.beginLeaf, extent.endLeaf, mark.AuditRoot)
 	}
 
 	blocks, remaining := [][]byte{wire.Marshal(header)}, segment.Leaves
@@ -104,11 +131,7 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 	for _, entry := range segment.Entries {
 		list.Entries = append(list.Entries, &ledgerpb.Entry{Index: entry.Index, Data: entry.Data, Epoch: core.EncodeEpoch(entry.Epoch)})
 	}
-	epochPrefix := getEpochPrefix(segment.Partition, segment.Epochs[len(segment.Epochs)-1].Id)
-	if err := a.store.Write(ctx, extent.formatName(epochPrefix), append(blocks, wire.Marshal(list))...); err != nil {
-		return err
-	}
-	return a.writeLineage(ctx, segment.Partition, segment.Epochs, cluster)
+	return append(blocks, wire.Marshal(list)), nil
 }
 
 // segmentReader reads one stored segment.

@@ -16,8 +16,9 @@ import (
 type checkpointChecker struct {
 	machine *core.Machine
 	// matched is the last checkpoint whose root was compared, or nil.
-	matched  *corepb.SignedNote
-	seenNote string
+	matched         *corepb.SignedNote
+	matchedTreeSize uint64
+	seenNote        string
 }
 
 // compareRoot follows each entry.
@@ -41,7 +42,7 @@ func (c *checkpointChecker) compareRoot(logIndex uint64) error {
 	if checkpoint.TreeSize > tree.GetSize() || audit.Hash(root) != checkpoint.Root {
 		return &Difference{logIndex, checkpoint.TreeSize - 1, fmt.Sprintf("root is %x, but the checkpoint has %x", root, checkpoint.Root)}
 	}
-	c.matched = logged
+	c.matched, c.matchedTreeSize = logged, checkpoint.TreeSize
 	return nil
 }
 

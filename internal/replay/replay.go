@@ -32,6 +32,8 @@ type Options struct {
 	Partitions []group.ID
 	// EpochID selects the history that ends with that epoch; 0 selects the newest.
 	EpochID uint64
+	// RequiredIndexes has log indexes that the partitions are known to have archived.
+	RequiredIndexes map[group.ID]uint64
 	// WorkDirectory receives a temporary directory for the state, which may exceed memory. Empty selects the system's.
 	WorkDirectory string
 	// TrustRoot, if set, must verify each partition's last checkpoint.
@@ -48,6 +50,10 @@ type Report struct {
 	// The last entry that matched the archive, and the tree there.
 	Epoch, LogIndex, TreeSize uint64
 	AuditRoot                 []byte
+	// CheckpointTreeSize is the size of the last checkpoint whose root matched, or 0.
+	CheckpointTreeSize uint64
+	// HasRecordedEnd is false for an archive that does not say how far it reaches, so that a lost end is not detected.
+	HasRecordedEnd bool
 	// SignedTreeSize is the size of the checkpoint that Options.TrustRoot has verified.
 	SignedTreeSize uint64
 	// Err is a *Difference, or why the archive could not be read to its end, or nil.
@@ -142,6 +148,7 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 		return err
 	}
 	checkpoints := &checkpointChecker{machine: machine}
+	report.HasRecordedEnd = lineage.LastIndex > 0
 	for entry, err := range r.Archive.ReadEntries(ctx, report.Partition, lineage.Epochs[len(lineage.Epochs)-1].Id, ledger.Position{}) {
 		if err == nil {
 			_, err = Apply(machine, entry)
@@ -153,7 +160,12 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 			return err
 		}
 		state.FinishEntry(storage.Position{Index: entry.Index})
+		report.CheckpointTreeSize = checkpoints.matchedTreeSize
 		report.Epoch, report.LogIndex, report.TreeSize, report.AuditRoot = machine.GetEpoch(), entry.Index, entry.TreeSize, machine.GetTree().GetRoot()
+	}
+	if requiredIndex := max(r.RequiredIndexes[report.Partition], 1); report.LogIndex < requiredIndex {
+		return fmt.Errorf("%w: it ends at log index %d, expected at least %d",
+			ledger.ErrGap, report.LogIndex, requiredIndex)
 	}
 	if r.TrustRoot == nil {
 		return nil

@@ -25,9 +25,33 @@ const maxArchiveLatency = 40 * time.Millisecond
 
 var errArchiveOutage = errors.New("simulated outage of the archive")
 
+// archiveMount is a location that, like an endpoint, cannot be pinned. While dropped, it shows an empty bucket.
+type archiveMount struct {
+	blobstore.Backend
+	mounted, mountPoint blobstore.Backend
+	// writeCountUntilDrop, if positive, counts down to the write before which the mount drops.
+	writeCountUntilDrop int
+}
+
+func (m *archiveMount) Pin(context.Context) (blobstore.Backend, error) { return m, nil }
+
+func (*archiveMount) Close() error { return nil }
+
+func (m *archiveMount) Write(ctx context.Context, name string, content []byte) error {
+	if m.writeCountUntilDrop > 0 {
+		if m.writeCountUntilDrop--; m.writeCountUntilDrop == 0 {
+			m.Backend = m.mountPoint
+		}
+	}
+	return m.Backend.Write(ctx, name, content)
+}
+
 // archive is the production ledger.Archive over a bucket in memory, with faults.
 type archive struct {
+	// Archive has no faults. The nodes use nodeView, which is behind mount.
 	*ledger.Archive
+	nodeView   *ledger.Archive
+	mount      *archiveMount
 	simulation *simulation
 	// During an outage every call fails, although a write may still take effect.
 	outageCount int
@@ -37,9 +61,23 @@ type archive struct {
 }
 
 func (s *simulation) createArchive() {
-	store := blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) { return []blobstore.Key{{}}, nil })
-	s.archive = &archive{Archive: ledger.NewArchive(store), simulation: s, localLeafCount: drawElement[uint64](s, 20, 100, 10_000)}
+	openArchive := func(backend blobstore.Backend) *ledger.Archive {
+		return ledger.NewArchive(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
+			return []blobstore.Key{{}}, nil
+		}))
+	}
+	mounted := blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+	mount := &archiveMount{Backend: mounted, mounted: mounted}
+	mount.mountPoint = blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+	s.archive = &archive{
+		Archive: openArchive(mounted), nodeView: openArchive(mount), mount: mount,
+		simulation: s, localLeafCount: drawElement[uint64](s, 20, 100, 10_000),
+	}
+	err := s.archive.Initialize(context.Background())
+	s.require(err == nil, "initialize the archive: %v", err)
 }
+
+func (m *archiveMount) isDropped() bool { return m.Backend != m.mounted }
 
 func (a *archive) newClient() *partition.Archive {
 	return &partition.Archive{Client: a, RunTask: a.runTask, LocalLeafCount: a.localLeafCount, MaxBacklogBytes: 64 << 20}
@@ -56,7 +94,10 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 // WriteSegment implements partition.ArchiveClient.
 func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
-		err := a.Archive.WriteSegment(ctx, segment, cluster)
+		err := a.nodeView.WriteSegment(ctx, segment, cluster)
+		if err != nil && a.mount.isDropped() {
+			return err
+		}
 		a.simulation.require(err == nil, "P6: archive a segment of partition %d: %v", segment.Partition, err)
 	}
 	return a.getOutageError()
@@ -64,9 +105,10 @@ func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 
 // FetchTree implements partition.ArchiveClient.
 func (a *archive) FetchTree(ctx context.Context, id group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
-	err := a.Archive.FetchTree(ctx, id, epochs, archived)
-	a.simulation.require(err == nil, "P6: partition %d has deleted leaves that the archive lacks: %v", id, err)
-	return a.getOutageError()
+	err := a.nodeView.FetchTree(ctx, id, epochs, archived)
+	a.simulation.require(err == nil || a.mount.isDropped(),
+		"P6: partition %d has deleted leaves that the archive lacks: %v", id, err)
+	return errors.Join(err, a.getOutageError())
 }
 
 func (a *archive) getOutageError() error {
@@ -80,6 +122,23 @@ func (s *simulation) interruptArchive(*machine) bool {
 	counter := drawElement(s, &s.archive.outageCount, &s.archive.slowdownCount)
 	*counter++
 	s.scheduleRepair(func() { *counter-- })
+	return true
+}
+
+// dropArchiveMount takes effect at once, or after a writer's check: before its segment, or before its lineage.
+func (s *simulation) dropArchiveMount(*machine) bool {
+	mount := s.archive.mount
+	if mount.isDropped() || mount.writeCountUntilDrop > 0 {
+		return false
+	}
+	if mount.writeCountUntilDrop = drawElement(s, 0, 1, 2); mount.writeCountUntilDrop == 0 {
+		mount.Backend = mount.mountPoint
+	}
+	s.scheduleRepair(func() {
+		// What a writer left in the mount point is gone with it.
+		mount.Backend, mount.writeCountUntilDrop = mount.mounted, 0
+		mount.mountPoint = blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+	})
 	return true
 }
 

@@ -687,6 +687,7 @@ func (m *PartitionStatus) CloneVT() *PartitionStatus {
 	r.Activity = m.Activity.CloneVT()
 	r.Sends = m.Sends.CloneVT()
 	r.Activations = m.Activations.CloneVT()
+	r.ArchivedIndex = m.ArchivedIndex
 	if rhs := m.AuditRoot; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2507,6 +2508,13 @@ func (m *PartitionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedIndex))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
+	}
 	if len(m.GatewayErrors) > 0 {
 		for iNdEx := len(m.GatewayErrors) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.GatewayErrors[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4151,6 +4159,9 @@ func (m *PartitionStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ArchivedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchivedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8752,6 +8763,25 @@ func (m *PartitionStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedIndex", wireType)
+			}
+			m.ArchivedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14845,6 +14875,25 @@ func (m *PartitionStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedIndex", wireType)
+			}
+			m.ArchivedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,8 +33,10 @@ type Lineage struct {
 	PlacementGroups map[string]uint32 `protobuf:"bytes,4,rep,name=placement_groups,json=placementGroups,proto3" json:"placement_groups,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The partition's founding membership, signed by the trust root. Later ones are in the entries.
 	FoundingMembership string `protobuf:"bytes,5,opt,name=founding_membership,json=foundingMembership,proto3" json:"founding_membership,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The epoch's segments reach at least this log index. It is 0 if the writer did not record it.
+	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -100,6 +102,13 @@ func (x *Lineage) GetFoundingMembership() string {
 		return x.FoundingMembership
 	}
 	return ""
+}
+
+func (x *Lineage) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 // SegmentHeader is a segment's first block.
@@ -345,13 +354,15 @@ var File_internal_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerpb/ledger.proto\x12\x11quorate.ledger.v1\x1a\x1finternal/core/corepb/core.proto\"\xcd\x02\n" +
+	"%internal/ledger/ledgerpb/ledger.proto\x12\x11quorate.ledger.v1\x1a\x1finternal/core/corepb/core.proto\"\xec\x02\n" +
 	"\aLineage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12.\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x16.quorate.core.v1.EpochR\x06epochs\x12'\n" +
 	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\x12Z\n" +
 	"\x10placement_groups\x18\x04 \x03(\v2/.quorate.ledger.v1.Lineage.PlacementGroupsEntryR\x0fplacementGroups\x12/\n" +
-	"\x13founding_membership\x18\x05 \x01(\tR\x12foundingMembership\x1aB\n" +
+	"\x13founding_membership\x18\x05 \x01(\tR\x12foundingMembership\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x93\x01\n" +

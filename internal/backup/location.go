@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// identityName tells a location whose backups were all deleted from an empty mount point.
+const identityName = "backups/identity"
+
+// ErrNoLocation means that no backup has ever been written to a store.
+var ErrNoLocation = errors.New("the location has never held a backup, or its mount is missing")
+
+// InitializeLocation marks store as a location of backups.
+func InitializeLocation(ctx context.Context, store ObjectStore) error {
+	return store.Write(ctx, identityName, nil)
+}
+
+// CheckLocation returns ErrNoLocation unless store is initialized or holds a backup.
+func CheckLocation(ctx context.Context, store ObjectStore) error {
+	for _, prefix := range []string{identityName, manifestPrefix, partPrefix} {
+		if names, err := store.List(ctx, prefix); err != nil || slices.ContainsFunc(names, IsObjectName) {
+			return err
+		}
+	}
+	return ErrNoLocation
+}

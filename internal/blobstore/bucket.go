@@ -1,0 +1,115 @@
+package blobstore
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awsconfig "github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"gocloud.dev/blob"
+	"gocloud.dev/blob/s3blob"
+	"gocloud.dev/gcerrors"
+)
+
+const defaultRegion = "us-east-1"
+
+// bucketBackend is a Backend over S3, or over a bucket in memory.
+type bucketBackend struct {
+	bucket *blob.Bucket
+	// isShared is set in the result of Pin, which must not close bucket.
+	isShared bool
+}
+
+// NewBucketBackend returns a Backend that owns bucket.
+func NewBucketBackend(bucket *blob.Bucket) Backend { return bucketBackend{bucket: bucket} }
+
+func (bucketBackend) Create(context.Context) error { return nil }
+
+func (b bucketBackend) Pin(context.Context) (Backend, error) {
+	return bucketBackend{b.bucket, true}, nil
+}
+
+func (b bucketBackend) Close() error {
+	if b.isShared {
+		return nil
+	}
+	return b.bucket.Close()
+}
+
+func (b bucketBackend) Write(ctx context.Context, name string, content []byte) error {
+	return b.bucket.WriteAll(ctx, name, content, &blob.WriterOptions{ContentType: "application/octet-stream"})
+}
+
+func (b bucketBackend) ReadRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	reader, err := b.bucket.NewRangeReader(ctx, name, offset, length, nil)
+	if gcerrors.Code(err) == gcerrors.NotFound {
+		return nil, ErrNotFound
+	} else if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return readContent(ctx, reader, reader.Size()-offset, length)
+}
+
+func (b bucketBackend) List(ctx context.Context, prefix string, isRecursive bool) (names []string, err error) {
+	options := &blob.ListOptions{Prefix: prefix}
+	if !isRecursive {
+		options.Delimiter = "/"
+	}
+	for objects := b.bucket.List(options); ; {
+		object, err := objects.Next(ctx)
+		// The iterator returns io.EOF itself at the end. A broken connection wraps it.
+		if err == io.EOF { //nolint:errorlint // See above.
+			return names, nil
+		} else if err != nil {
+			return nil, err
+		}
+		extendTimeout(ctx, 0)
+		if isValidName(object.Key) && (object.IsDir || !strings.HasSuffix(object.Key, "/")) {
+			names = append(names, object.Key)
+		}
+	}
+}
+
+func (b bucketBackend) Delete(ctx context.Context, name string) error {
+	if err := b.bucket.Delete(ctx, name); gcerrors.Code(err) != gcerrors.NotFound {
+		return err
+	}
+	return nil
+}
+
+// openS3 consults the AWS default credential chain only without static credentials.
+func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
+	location, err := url.Parse(configuration.URL)
+	if err != nil {
+		return nil, err
+	}
+	awsConfig := aws.Config{Credentials: credentials.NewStaticCredentialsProvider(configuration.AccessKeyID, configuration.SecretAccessKey, "")}
+	if configuration.AccessKeyID == "" {
+		if awsConfig, err = awsconfig.LoadDefaultConfig(ctx); err != nil {
+			return nil, fmt.Errorf("load the AWS configuration: %w", err)
+		}
+	}
+	client := s3.NewFromConfig(awsConfig, func(options *s3.Options) {
+		if region := location.Query().Get("region"); region != "" {
+			options.Region = region
+		} else if options.Region == "" {
+			options.Region = defaultRegion
+		}
+		if endpoint := location.Query().Get("endpoint"); endpoint != "" {
+			options.BaseEndpoint, options.UsePathStyle = &endpoint, true
+		}
+		// Every block is authenticated when it is decrypted.
+		options.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired
+	})
+	bucket, err := s3blob.OpenBucket(ctx, client, location.Host, nil)
+	if prefix := strings.Trim(location.Path, "/"); err == nil && prefix != "" {
+		bucket = blob.PrefixedBucket(bucket, prefix+"/")
+	}
+	return bucket, err
+}

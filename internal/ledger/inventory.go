@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+// ErrIncomplete means that CheckComplete has not found every segment.
+var ErrIncomplete = errors.New("the archive is incomplete")
+
+var archiveNamePattern = regexp.MustCompile(strings.ReplaceAll(
+	`^ledger/(identity|\d{5}/((epochs|gaps)/(HEX)?|HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?)?)?)?$`, "HEX", "[0-9a-f]{16}"))
+
+// IsArchiveName reports whether name is that of an object of the ledger or, ending with "/", of a directory of them.
+func IsArchiveName(name string) bool { return archiveNamePattern.MatchString(name) }
+
+// listPartitions returns the partitions that have a directory.
+func (a *Archive) listPartitions(ctx context.Context) (partitions []group.ID, err error) {
+	names, err := a.store.ListDirectories(ctx, "ledger/")
+	for _, name := range names {
+		if partition, err := strconv.ParseUint(path.Base(name), 10, 16); err == nil && IsArchiveName(name) {
+			partitions = append(partitions, group.ID(partition))
+		}
+	}
+	return partitions, err
+}
+
+// readAnyLineage returns the newest lineage of the first partition that has one, or ErrEmpty.
+func (a *Archive) readAnyLineage(ctx context.Context) (*Lineage, error) {
+	partitions, err := a.listPartitions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, partition := range partitions {
+		if lineage, err := a.ReadLineage(ctx, partition, 0); !errors.Is(err, ErrEmpty) {
+			return lineage, err
+		}
+	}
+	return nil, fmt.Errorf("%w of any partition", ErrEmpty)
+}
+
+// CheckComplete requires of each partition that the names of its newest history's segments reach the recorded
+// end, with no gap but those accepted. It reads no segment. It also requires each partition
+// in requiredIndexes to reach that log index.
+func (a *Archive) CheckComplete(ctx context.Context, requiredIndexes map[group.ID]uint64) error {
+	first, err := a.readAnyLineage(ctx)
+	if err != nil {
+		return err
+	}
+	for partition := range group.ID(first.Placement.PartitionCount) {
+		reader := &entryReader{archive: a, partition: partition}
+		lineage, err := a.ReadLineage(ctx, partition, 0)
+		if err == nil {
+			reader.acceptedGaps, err = a.listNumbers(ctx, getGapPrefix(partition), "")
+		}
+		if err == nil {
+			lineage.LastIndex = max(lineage.LastIndex, requiredIndexes[partition])
+			err = reader.readLineage(ctx, lineage)
+		}
+		if err != nil {
+			// ErrEmpty is reserved for an archive without any partition.
+			return fmt.Errorf("%w: %s", ErrIncomplete, err.Error())
+		}
+	}
+	return nil
+}
+
+// CheckBegun requires a lineage of each partition, or an accepted gap at index 0. Every partition archives its first
+// entry within seconds, so a partition without a ledger has far more likely lost it.
+func (a *Archive) CheckBegun(ctx context.Context, partitionCount int) error {
+	for partition := range group.ID(partitionCount) {
+		_, err := a.ReadLineage(ctx, partition, 0)
+		if errors.Is(err, ErrEmpty) {
+			if _, gapErr := a.store.OpenObject(ctx, getGapName(partition, 0)); gapErr == nil {
+				continue
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
