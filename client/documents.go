@@ -221,6 +221,7 @@ const (
 	EffectResolveApplied    EffectAction = "resolve_applied"
 	EffectResolveDeclined   EffectAction = "resolve_declined"
 	EffectRetryCallback     EffectAction = "retry_callback"
+	EffectResend            EffectAction = "resend"
 )
 
 // EffectOperation is deduplicated and audited like a command.

@@ -40,6 +40,9 @@ type EffectResult[Payload any] struct {
 	// Applied is true if the gateway applied the intent, and false if it declined it.
 	Applied bool   `quorate:"3,applied"`
 	Detail  string `quorate:"4,detail"`
+	// Body is the gateway's JSON answer to the send or the look-up that gave the result. It is empty
+	// if an operator gave the result, if the answer exceeds 64 KiB, and under protocol version 1.
+	Body []byte `quorate:"6,body"`
 }
 
 // Callback declares the handler that receives each result of the effect once.

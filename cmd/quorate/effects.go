@@ -163,13 +163,14 @@ func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
 
 type effectsResolveCommand struct {
 	Key        string `arg:"" help:"Idempotency key, as 'effects list' shows it."`
-	Resolution string `arg:"" enum:"applied,declined,retry-callback" help:"applied or declined, as the gateway's records show; or retry-callback."`
+	Resolution string `arg:"" enum:"applied,declined,resend,retry-callback" help:"applied or declined, as the gateway's records show; resend, if they lack the key; or retry-callback."`
 	operationFlags
 }
 
 func (c *effectsResolveCommand) Run(ctx context.Context) error {
 	action := map[string]client.EffectAction{
 		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "retry-callback": client.EffectRetryCallback,
+		"resend": client.EffectResend,
 	}[c.Resolution]
 	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
 		var failures []error

@@ -44,7 +44,8 @@ type Gateway struct {
 	// AssumeUnchangedScope states that sends under protocol 1, which recorded no scope, had the present one. It
 	// keeps an upgrade from moving the intents in flight to review. It is off by default, because a wrong
 	// statement pays twice. Set it for an upgrade that changes no URL or credential (journal/key-scope.md).
-	AssumeUnchangedScope bool `json:"assume_unchanged_scope,omitempty"`
+	// A file beside the config sets it, because the first release refuses a config with an unknown field.
+	AssumeUnchangedScope bool `json:"-"`
 }
 
 // GatewayOutcome says how a JSON answer states the outcome. Each zero field has a default.

@@ -94,6 +94,9 @@ func (i *instance) run(ctx context.Context) (err error) {
 	i.transport = i.createTransport()
 	i.gatewayClient = httpgateway.New()
 	defer func() { err = i.closeComponents(err) }()
+	if err := i.openGateways(); err != nil {
+		return err
+	}
 
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	listener, err := i.openListener(self)

@@ -6,8 +6,12 @@ import (
 )
 
 const (
-	// breakerThreshold is the count of consecutive failed calls that opens the breaker.
-	breakerThreshold = 16
+	// A breaker opens once the weights of the failures since the last success reach breakerThreshold.
+	breakerThreshold = 2048
+	// The weights open it after 16 failures, after failures of 128 entities, or of 2,048 intents.
+	fullFailureWeight   = breakerThreshold / 16
+	entityFailureWeight = breakerThreshold / 128
+	intentFailureWeight = 1
 	// The interval between trial calls of an open breaker doubles between these bounds.
 	minTrialInterval = 100 * time.Millisecond
 	maxTrialInterval = 2 * time.Second
@@ -28,18 +32,21 @@ const (
 	// signalNeutral is an orderly reply that does not show whether sends work.
 	signalNeutral healthSignal = iota
 	signalSuccess
+	// signalFailure may be caused by the gateway or by the intent.
 	signalFailure
+	// signalUnreachable is a failure to connect or to authenticate, which no intent causes.
+	signalUnreachable
 	signalThrottled
 )
 
 // breaker is a circuit breaker. While open, it admits one trial call per interval.
 type breaker struct {
-	failureCount  int
+	failureWeight int
 	trialInterval time.Duration
 	nextTrialTime time.Duration
 }
 
-func (b *breaker) isOpen() bool { return b.failureCount >= breakerThreshold }
+func (b *breaker) isOpen() bool { return b.failureWeight >= breakerThreshold }
 
 // getAllowance returns how many calls may start at now.
 func (b *breaker) getAllowance(now time.Duration) int {
@@ -60,17 +67,62 @@ func (b *breaker) recordStart(now time.Duration) {
 	}
 }
 
-func (b *breaker) recordSignal(signal healthSignal, now time.Duration) {
+// recordSignal adds weight if signal is a failure.
+func (b *breaker) recordSignal(signal healthSignal, weight int, now time.Duration) {
 	switch {
 	case signal == signalSuccess:
-		b.failureCount = 0
+		b.failureWeight = 0
 	case signal == signalNeutral:
 		// The trial proved nothing, and the send that a look-up authorized cannot wait an interval.
 		b.nextTrialTime = now
-	case signal == signalFailure && !b.isOpen():
-		b.failureCount++
+	case signal != signalThrottled && !b.isOpen():
+		b.failureWeight += weight
 		b.trialInterval, b.nextTrialTime = minTrialInterval, now+minTrialInterval
+		if b.isOpen() {
+			stepBreakerOpened.Record()
+		}
 	}
+}
+
+// callReport is what a limiter learns from a call. The zero value stands for a call that was not made.
+type callReport struct {
+	signal  healthSignal
+	failure string
+	entity  string
+	// isRetry is true if a call for the same intent has failed before.
+	isRetry bool
+	// isSuspect is true if the intent has failed by itself, or repeatedly.
+	isSuspect bool
+	startTime time.Duration
+}
+
+// gatewayBreaker stops all of a node's calls to a gateway. It weighs a failure by how
+// much it adds to the evidence, so that intents that fail by themselves do not open it.
+type gatewayBreaker struct {
+	breaker
+	// failedEntities have had a failure since the last success. breakerThreshold bounds its size.
+	failedEntities map[string]struct{}
+}
+
+func (b *gatewayBreaker) recordCall(report *callReport, now time.Duration) {
+	if report.signal == signalSuccess {
+		clear(b.failedEntities)
+	}
+	b.recordSignal(report.signal, b.weighFailure(report), now)
+}
+
+func (b *gatewayBreaker) weighFailure(report *callReport) int {
+	if report.signal == signalUnreachable {
+		return fullFailureWeight
+	}
+	if report.signal != signalFailure || report.isRetry || b.isOpen() {
+		return 0
+	}
+	if _, hasFailed := b.failedEntities[report.entity]; hasFailed && report.entity != "" {
+		return intentFailureWeight
+	}
+	b.failedEntities[report.entity] = struct{}{}
+	return entityFailureWeight
 }
 
 // throttle follows a gateway whose real rate limit is below the configured one.

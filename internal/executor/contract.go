@@ -10,6 +10,9 @@
 // after a time at which the key was certainly unused: the intent's creation, or
 // the start of a look-up that found nothing. Every send carries a Not-After
 // within that period.
+//
+// Both hold only within one key scope: a URL and credential. scope.go keeps an
+// intent from being sent in two.
 package executor
 
 import (
@@ -39,11 +42,17 @@ type Outbox interface {
 	// ProposeReservation commits, unless leadership ends, that intents up to
 	// sequence may be sent. It tells later leaders which intents to look up.
 	ProposeReservation(gateway string, sequence uint64)
+	// HasKeyScopes reports whether the log may hold scope changes and response bodies. It never returns to false.
+	HasKeyScopes() bool
+	// ProposeScopeChange commits change, unless leadership ends.
+	ProposeScopeChange(change *wire.ScopeChange)
 }
 
 // Call is one request to a gateway.
 type Call struct {
 	Gateway *config.Gateway
+	// Scope, unless it is 0, is a result of Client.GetScope. The call is made in that scope or not at all.
+	Scope uint64
 	// IsLookup selects a GET of Gateway.LookupURL instead of a POST of Body to Gateway.URL.
 	IsLookup bool
 	// ListQuery, if set with IsLookup, selects a GET of Gateway.ListURL with this encoded query instead.
@@ -66,7 +75,7 @@ type Reply struct {
 	Replayed bool
 	// RetryAfter is the gateway's Retry-After, or 0.
 	RetryAfter time.Duration
-	// Body is the response body of a look-up.
+	// Body is the response body.
 	Body []byte
 	// Err is the cause of Status 0.
 	Err error
@@ -74,6 +83,9 @@ type Reply struct {
 
 // Client makes calls to gateways.
 type Client interface {
+	// GetScope returns the fingerprint of the URLs and credentials of a call to gateway, which is
+	// above wire.ScopeUnused. It never blocks and is safe for concurrent use.
+	GetScope(gateway *config.Gateway) uint64
 	// StartCall never blocks and is safe for concurrent use. It transmits call at
 	// most once, and calls done exactly once within call.Timeout, from any
 	// goroutine. done must not block.

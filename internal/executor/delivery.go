@@ -1,8 +1,7 @@
 package executor
 
 import (
-	"container/heap"
-	"fmt"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/wire"
@@ -14,33 +13,30 @@ const (
 	retentionMarginDivisor = 4
 	// authorizationSlack is how long a send that a look-up has authorized may wait for a permit.
 	authorizationSlack = 20 * time.Second
-	// The backoff doubles between these bounds; each delay is 50% to 100% of it.
-	minBackoff = 100 * time.Millisecond
-	maxBackoff = 30 * time.Second
-	// maxIsolatedErrors is the count of errors specific to one intent after which it needs review.
-	maxIsolatedErrors = 12
+	// maxDetailBytes bounds wire.EffectResult.Detail.
+	maxDetailBytes = 256
 )
 
 // delivery is a pending intent in memory.
 type delivery struct {
 	sequence, leafIndex uint64
-	key                 string
+	key, entity         string
 	body                []byte
 	isMalformed         bool
 	createdTime         instant
 
 	// mayBeApplied is true once a send by any leader may have had an effect.
 	mayBeApplied bool
+	// scope is that of every send that may have had an effect, or wire.ScopeUnrecorded if it is unknown.
+	scope uint64
+	// isForeign is true if the latest call was a look-up outside that scope.
+	isForeign bool
 	// isAuthorized is true from a look-up that found nothing until the next send with an unknown outcome.
 	isAuthorized bool
 	lookupTime   instant
 
-	failureCount int
-	retryTime    time.Duration
-	// isolatedErrorCount counts error statuses that other intents did not share.
-	isolatedErrorCount int
-	// observedSuccessCount is limiter.successCount at the previous failure.
-	observedSuccessCount uint64
+	failures  failureHistory
+	retryTime time.Duration
 }
 
 // getSendTimeout returns how long from now a send of d cannot apply it a second
@@ -55,6 +51,7 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 
 	var remaining time.Duration
 	switch {
+	case d.isForeign:
 	case d.isAuthorized && d.lookupTime.elapsed >= e.stallTime:
 		remaining = e.now.getTimeUntil(d.lookupTime.addDuration(min(safePeriod, 2*requestTimeout+authorizationSlack)))
 	case isOutcomeUnknown && gateway.LookupURL != "":
@@ -74,14 +71,16 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 }
 
 // startCall spends one permit on d.
-func (w *window) startCall(d *delivery, reconcileSinceUnixNanos int64) {
+func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	e, gateway := w.executor, w.limiter.gateway
 	e.readClocks()
-	call := Call{Gateway: gateway, Key: d.key, Timeout: w.getSendTimeout(d, reconcileSinceUnixNanos)}
+	d.isForeign = w.scopes.isForeign(d, state)
+	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
+	call.Timeout = w.getSendTimeout(d, state.ReconcileSinceUnixNanos)
 	switch {
 	case !e.dispatcher.config.IsClockTrusted():
 		// Checked after the reading, so that no step of the clock comes between the two.
-		w.limiter.releasePermit(signalNeutral, &Reply{})
+		w.limiter.releasePermit(&callReport{})
 		w.due = append(w.due, d)
 		return
 	case d.isMalformed:
@@ -89,7 +88,11 @@ func (w *window) startCall(d *delivery, reconcileSinceUnixNanos int64) {
 		return
 	case call.Timeout > 0:
 		stepSent.Record()
-		call.Body = d.body
+		call.Body, d.scope = d.body, call.Scope
+		w.scopes.recordSend(d.sequence)
+	case gateway.LookupURL == "" && d.isForeign:
+		w.cancelCall(d, foreignScopeReason)
+		return
 	case gateway.LookupURL == "":
 		w.cancelCall(d, "the gateway may have expired the key and has no lookup_url")
 		return
@@ -98,25 +101,27 @@ func (w *window) startCall(d *delivery, reconcileSinceUnixNanos int64) {
 		d.isAuthorized, d.lookupTime = false, e.now
 	}
 	call.NotAfterUnixNanos = e.now.unixNanos + int64(call.Timeout)
-	isLookup := call.IsLookup
+	w.transmitCall(d, call)
+}
+
+// transmitCall classifies the reply off the loop, where it reads only the immutable fields of d.
+func (w *window) transmitCall(d *delivery, call Call) {
+	e, isLookup := w.executor, call.IsLookup
+	report := callReport{
+		entity: d.entity, isRetry: d.failures.count > 0, isSuspect: d.failures.isSuspect(), startTime: e.now.elapsed,
+	}
 	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
-		var result verdict
-		if isLookup {
-			result = classifyLookupReply(&reply, d.key, d.body)
-		} else {
-			result = classifySendReply(&reply)
-		}
-		if result.signal != signalSuccess && !result.isAbsent {
-			result.failure = describeFailure(&reply, isLookup)
-		}
-		w.limiter.releasePermit(result.signal, &reply)
+		result := classifyReply(&w.limiter.outcome, &reply, d, isLookup)
+		result.startTime = report.startTime
+		report.signal, report.failure = result.signal, result.failure
+		w.limiter.releasePermit(&report)
 		e.postCompletion(completion{w, d, result})
 	})
 }
 
 func (w *window) cancelCall(d *delivery, reason string) {
-	w.limiter.releasePermit(signalNeutral, &Reply{})
-	w.resolveDelivery(d, wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, reason)
+	w.limiter.releasePermit(&callReport{})
+	w.requestReview(d, reason)
 }
 
 func (w *window) handleVerdict(d *delivery, result verdict) {
@@ -125,45 +130,49 @@ func (w *window) handleVerdict(d *delivery, result verdict) {
 	}
 	switch {
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
-		w.resolveDelivery(d, result.outcome, result.detail)
+		w.resolveDelivery(d, &result)
+	case result.isAbsent && d.isForeign:
+		w.requestReview(d, foreignScopeReason)
 	case result.isAbsent:
 		d.isAuthorized = true
 		w.authorized = append(w.authorized, d)
 	default:
-		w.retryDelivery(d, result)
+		w.retryDelivery(d, &result)
 	}
 }
 
-func (w *window) retryDelivery(d *delivery, result verdict) {
+func (w *window) retryDelivery(d *delivery, result *verdict) {
+	e := w.executor
 	if result.mayBeApplied {
 		d.mayBeApplied, d.isAuthorized = true, false
 	}
-	// An outage or a misconfiguration fails every intent, and must move none to review.
-	successCount := w.limiter.successCount.Load()
-	if result.errorStatus != 0 && (result.isReplayed || d.failureCount > 0 && successCount != d.observedSuccessCount) {
-		d.isolatedErrorCount++
-	}
-	d.observedSuccessCount = successCount
-	if d.isolatedErrorCount >= maxIsolatedErrors {
-		detail := fmt.Sprintf("the gateway keeps answering status %d for this key", result.errorStatus)
-		w.resolveDelivery(d, wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, detail)
+	d.failures.recordFailure(result, w.limiter.getLastSuccess(), w.limiter.isBreakerOpen())
+	if d.failures.needsReview() {
+		w.requestReview(d, "calls for this key keep failing; "+result.failure)
 		return
 	}
 	stepRetried.Record()
-	backoff := min(minBackoff<<min(d.failureCount, 16), maxBackoff)
-	delay := backoff/2 + time.Duration(w.executor.loop.GetRandom().Int64N(int64(backoff/2)))
-	d.failureCount++
-	d.retryTime = w.executor.now.elapsed + delay + min(result.retryAfter, maxBackoff)
-	heap.Push(&w.delayed, d)
+	d.retryTime = e.now.elapsed + d.failures.drawBackoff(e.loop.GetRandom()) + min(result.retryAfter, maxBackoff)
+	w.retries.recordSignal(d, result.signal, e.now.elapsed)
+	w.retries.addDelivery(d)
 }
 
-func (w *window) resolveDelivery(d *delivery, outcome wire.EffectOutcome, detail string) {
-	if outcome == wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW {
-		w.limiter.logger.Warn("intent needs review", "key", d.key, "reason", detail)
+func (w *window) requestReview(d *delivery, reason string) {
+	w.resolveDelivery(d, &verdict{outcome: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, detail: reason})
+}
+
+func (w *window) resolveDelivery(d *delivery, result *verdict) {
+	if result.outcome == wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW {
+		w.limiter.logger.Warn("intent needs review", "key", d.key, "reason", result.detail)
 	}
 	w.byteCount -= len(d.body)
 	w.resultCount++
-	w.executor.addResult(&wire.EffectResult{
-		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: outcome, Detail: detail,
-	})
+	resolved := &wire.EffectResult{
+		Gateway: w.limiter.gateway.Name, Sequence: d.sequence, Key: d.key, Outcome: result.outcome,
+		Detail: strings.ToValidUTF8(result.detail[:min(len(result.detail), maxDetailBytes)], ""),
+	}
+	if w.executor.outbox.HasKeyScopes() {
+		resolved.ResponseBody = result.body
+	}
+	w.executor.addResult(resolved)
 }

@@ -83,7 +83,7 @@ func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
 	e.scheduleRun = loop.NewTrigger(applyLoop, e.runWindows)
 	for _, state := range outbox.ListOutboxes() {
 		if w := e.getWindow(state.Gateway); w != nil {
-			w.inheritedSequence = min(state.LastSequence, w.getSendLimit(state))
+			w.scopes.inheritIntents(state, min(state.LastSequence, w.getSendLimit(state)))
 			w.initialResolvedCount = getResolvedCount(state)
 		}
 	}

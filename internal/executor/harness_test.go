@@ -72,7 +72,17 @@ func newTestCluster(t testing.TB, seed uint64, nodeCount int, configure func(*co
 	return c
 }
 
-func (c *testCluster) StartCall(call executor.Call, done func(executor.Reply)) {
+// GetScope implements executor.Client.
+func (n *testNode) GetScope(*config.Gateway) uint64 {
+	return simgateway.DefaultScope + n.credentialIndex
+}
+
+// StartCall implements executor.Client.
+func (n *testNode) StartCall(call executor.Call, done func(executor.Reply)) {
+	n.cluster.startCall(call, done)
+}
+
+func (c *testCluster) startCall(call executor.Call, done func(executor.Reply)) {
 	c.callCount++
 	c.inFlightCount++
 	c.peakInFlightCount = max(c.peakInFlightCount, c.inFlightCount)
@@ -146,13 +156,14 @@ type testNode struct {
 	dispatcher       *executor.Dispatcher
 	isClockUntrusted bool
 	isDead           bool
+	credentialIndex  uint64
 	sentMessageCount int
 }
 
 func (n *testNode) startProcess() {
 	n.Process, n.isDead = n.cluster.NewProcess(), false
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
-		NodeID: n.id, Cluster: n.cluster.config, Loop: n.NewLoop("budget"), Network: n, Client: n.cluster,
+		NodeID: n.id, Cluster: n.cluster.config, Loop: n.NewLoop("budget"), Network: n, Client: n,
 		IsClockTrusted: func() bool { return !n.isClockUntrusted }, Logger: slog.New(slog.DiscardHandler),
 	})
 }
@@ -187,12 +198,17 @@ type testPartition struct {
 	unconfirmedCount  uint64
 	malformedSequence uint64
 	scannedCount      int
-	leader            *testLeader
+	isProtocolOne     bool
+	// getEntity, if set, names the entity of each intent.
+	getEntity func(sequence uint64) string
+	// lastResult is the newest committed one.
+	lastResult *wire.EffectResult
+	leader     *testLeader
 }
 
 // addPartition returns a partition with intentCount intents and no leader.
 func (c *testCluster) addPartition(intentCount int) *testPartition {
-	p := &testPartition{cluster: c, id: len(c.partitions), state: &wire.OutboxState{Gateway: gatewayName}}
+	p := &testPartition{cluster: c, id: len(c.partitions), state: &wire.OutboxState{Gateway: gatewayName, KeyScope: simgateway.DefaultScope}}
 	c.partitions = append(c.partitions, p)
 	p.addIntents(intentCount)
 	return p
@@ -265,7 +281,12 @@ func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit fu
 			continue
 		}
 		l.view.scannedCount++
+		entity := ""
+		if l.view.getEntity != nil {
+			entity = l.view.getEntity(sequence)
+		}
 		if !visit(&wire.Intent{
+			Entity:   entity,
 			Sequence: sequence, Key: l.view.getKey(sequence), LeafIndex: sequence - 1, CreatedUnixNanos: l.view.createdUnixNanos[sequence-1],
 		}) {
 			return
@@ -286,6 +307,7 @@ func (l *testLeader) ProposeResults(results []*wire.EffectResult) {
 			if p.outcomes[result.Sequence-1] == pending && result.Key == p.getKey(result.Sequence) {
 				p.outcomes[result.Sequence-1] = result.Outcome
 				p.state.PendingCount--
+				p.lastResult = result
 			}
 		}
 	})
@@ -295,6 +317,18 @@ func (l *testLeader) ProposeReservation(_ string, sequence uint64) {
 	l.proposeChange(func(p *testPartition) {
 		p.reservedSequence = max(p.reservedSequence, sequence)
 		p.reservationCount++
+	})
+}
+
+func (l *testLeader) HasKeyScopes() bool { return !l.view.isProtocolOne }
+
+func (l *testLeader) ProposeScopeChange(change *wire.ScopeChange) {
+	l.proposeChange(func(p *testPartition) {
+		require.False(p.cluster.t, p.isProtocolOne, "protocol 1 has no scope changes")
+		if p.state.KeyScope > wire.ScopeUnused {
+			p.state.ScopeChangedUnixNanos = p.cluster.GetUnixNanos()
+		}
+		p.state.KeyScope, p.state.ForeignSequence = change.KeyScope, max(p.state.ForeignSequence, change.ForeignSequence)
 	})
 }
 

@@ -30,7 +30,7 @@ func describeFailure(reply *Reply, isLookup bool) string {
 	case reply.Status == 0:
 		return fmt.Sprintf("%s: no response: %v", kind, reply.Err)
 	case reply.Status/100 == 2 || reply.Status == http.StatusPaymentRequired:
-		return fmt.Sprintf("%s: status %d with a body that states no outcome", kind, reply.Status)
+		return fmt.Sprintf("%s: status %d with a body that does not settle the intent", kind, reply.Status)
 	default:
 		return fmt.Sprintf("%s: status %d", kind, reply.Status)
 	}

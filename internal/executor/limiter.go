@@ -29,6 +29,8 @@ type consumer struct {
 	// notifyGrant schedules a call of acquirePermits. It runs with the mutex held.
 	notifyGrant func()
 	backlog     uint64
+	// retryCount of the backlog have failed, and do not lengthen the consumer's turn. It needs no mutex.
+	retryCount atomic.Uint64
 	// requestedCount is not zero exactly while the consumer is in limiter.waiting.
 	requestedCount int
 	// urgentCount of the requested permits are for sends that a look-up has authorized.
@@ -47,8 +49,7 @@ type limiter struct {
 	loop     loop.Loop
 	logger   *slog.Logger
 	fallback share
-	// successCount counts replies with signalSuccess.
-	successCount atomic.Uint64
+	outcome  config.GatewayOutcome
 
 	mutex           sync.Mutex
 	lease           share
@@ -59,7 +60,8 @@ type limiter struct {
 	inFlightCount   int
 	backlog         uint64
 	waiting         []*consumer
-	breaker         breaker
+	breaker         gatewayBreaker
+	lastSuccess     successMark
 	throttle        throttle
 
 	// These describe the current reportPeriod.
@@ -74,6 +76,7 @@ func newLimiter(gateway *config.Gateway, nodeCount int, l loop.Loop, logger *slo
 	return &limiter{
 		gateway: gateway, loop: l, logger: logger.With("gateway", gateway.Name),
 		fallback: getFallbackShare(gateway, nodeCount), throttle: throttle{maxRate: math.Inf(1)},
+		outcome: gateway.GetOutcome(), breaker: gatewayBreaker{failedEntities: map[string]struct{}{}},
 	}
 }
 
@@ -98,28 +101,40 @@ func (l *limiter) acquirePermits(c *consumer, count, urgentCount int, backlog ui
 	return grantedCount
 }
 
-// releasePermit ends a call. reply is logged if it opens the breaker.
-func (l *limiter) releasePermit(signal healthSignal, reply *Reply) {
-	if signal == signalSuccess {
-		l.successCount.Add(1)
-	}
+// releasePermit ends a call.
+func (l *limiter) releasePermit(report *callReport) {
 	l.mutex.Lock()
+	if report.signal == signalSuccess {
+		l.lastSuccess = successMark{l.lastSuccess.count + 1, max(l.lastSuccess.startTime, report.startTime)}
+	}
 	l.inFlightCount--
 	wasOpen := l.breaker.isOpen()
-	l.breaker.recordSignal(signal, l.loop.GetElapsed())
+	l.breaker.recordCall(report, l.loop.GetElapsed())
 	isOpen := l.breaker.isOpen()
-	l.throttle.wasThrottled = l.throttle.wasThrottled || signal == signalThrottled
+	// A recurring 429 may come from a limit on that intent alone.
+	l.throttle.wasThrottled = l.throttle.wasThrottled || report.signal == signalThrottled && !report.isSuspect
 	// A pending refill serves the waiting consumers in one batch.
 	if !l.refillScheduled {
 		l.distributePermits(nil)
 	}
 	l.mutex.Unlock()
 	if isOpen && !wasOpen {
-		stepBreakerOpened.Record()
-		l.logger.Warn("gateway circuit breaker opened", "last_status", reply.Status, "last_error", reply.Err)
+		l.logger.Warn("gateway circuit breaker opened", "last_error", report.failure)
 	} else if wasOpen && !isOpen {
 		l.logger.Info("gateway circuit breaker closed")
 	}
+}
+
+func (l *limiter) getLastSuccess() successMark {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lastSuccess
+}
+
+func (l *limiter) isBreakerOpen() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.breaker.isOpen()
 }
 
 func (l *limiter) setLease(lease share, expiry time.Duration) {
@@ -225,7 +240,12 @@ func (l *limiter) selectConsumer(available int) (*consumer, int) {
 	if head.quantum == 0 {
 		// A round lasts about reportPeriod at most, so a small backlog never waits long for its turn.
 		roundSize := min(permitsPerRound, uint64(float64(l.gateway.RequestsPerSecond)*reportPeriod.Seconds()))
-		head.quantum = int(1 + roundSize*head.backlog/max(l.backlog, 1))
+		weight := head.backlog - min(head.retryCount.Load(), head.backlog)
+		head.quantum = int(1 + roundSize*weight/max(l.backlog, 1))
+	}
+	if l.breaker.isOpen() {
+		// Each consumer makes one trial call in turn.
+		head.quantum = 1
 	}
 	count := min(head.quantum, head.requestedCount, available)
 	head.quantum -= count

@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+// maxCallbackBodyBytes bounds the answer that the log holds for a callback. A longer one is left out.
+const maxCallbackBodyBytes = 64 << 10
 
 // verdict is the meaning of a Reply.
 type verdict struct {
@@ -17,89 +22,101 @@ type verdict struct {
 	// gateway, whose response may contain patient data.
 	outcome wire.EffectOutcome
 	detail  string
+	// body is the answer that stated the outcome.
+	body []byte
 	// isAbsent is true if a look-up found nothing under the key.
 	isAbsent bool
 	// mayBeApplied is true if a send may have had an effect.
 	mayBeApplied bool
-	// errorStatus is the status of an error that may be specific to this intent, or 0.
-	errorStatus int
-	isReplayed  bool
-	retryAfter  time.Duration
-	signal      healthSignal
+	// isAboutKey is true if the failure concerns this key, whatever happens to others.
+	isAboutKey bool
+	status     int
+	retryAfter time.Duration
+	signal     healthSignal
 	// failure is the Text of a CallError, or empty if the reply was definite.
 	failure string
+	// startTime is the elapsed time at which the call started.
+	startTime time.Duration
 }
 
+// classifyReply resolves d only by an answer that states the outcome and names no other key.
+func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, isLookup bool) verdict {
+	result := verdict{status: reply.Status, retryAfter: reply.RetryAfter, signal: signalFailure}
+	stated := parseAnswer(outcome, reply.Body, d.key)
+	switch status := reply.Status; {
+	case status == http.StatusTooManyRequests:
+		result.signal = signalThrottled
+	case status == http.StatusConflict:
+		result.mayBeApplied, result.isAboutKey, result.signal = !isLookup, true, signalNeutral
+	case status == http.StatusUnauthorized || reply.NotSent:
+		result.signal = signalUnreachable
+	case isLookup:
+		result.classifyLookup(&stated, d.body)
+	default:
+		result.classifySend(&stated, reply.Replayed)
+	}
+	switch {
+	case result.signal == signalSuccess && len(reply.Body) <= maxCallbackBodyBytes:
+		result.body = reply.Body
+	case result.signal != signalSuccess && !result.isAbsent:
+		result.failure = describeFailure(reply, isLookup)
+	}
+	return result
+}
+
+func (v *verdict) setOutcome(stated statement) {
+	v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, signalSuccess
+	if stated == statementDeclined {
+		v.outcome, v.detail = wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, "declined by the gateway"
+	}
+}
+
+// The 4xx statuses of a send that are not a refusal of its body.
 var (
-	verdictApplied  = verdict{outcome: wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, signal: signalSuccess}
-	verdictDeclined = verdict{outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, detail: "declined by the gateway", signal: signalSuccess}
+	timeoutStatuses = []int{http.StatusRequestTimeout, http.StatusTooEarly}
+	// These usually mean a wrong URL or credential.
+	configurationStatuses = []int{
+		http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed,
+		http.StatusProxyAuthRequired, http.StatusGone, http.StatusMisdirectedRequest,
+	}
 )
 
-func classifySendReply(reply *Reply) verdict {
-	result := verdict{retryAfter: reply.RetryAfter, signal: signalFailure}
-	switch status := reply.Status; status {
-	case http.StatusOK, http.StatusCreated, http.StatusNoContent:
-		return verdictApplied
-	case http.StatusPaymentRequired:
-		return verdictDeclined
-	case http.StatusTooManyRequests:
-		result.signal = signalThrottled
-	case http.StatusConflict, http.StatusAccepted:
-		result.mayBeApplied, result.signal = true, signalNeutral
-	case 0, http.StatusRequestTimeout, http.StatusTooEarly:
-		result.mayBeApplied = !reply.NotSent
-	case http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed,
-		http.StatusProxyAuthRequired, http.StatusGone, http.StatusMisdirectedRequest:
-		// Usually a wrong URL or credential, which says nothing about the intent.
-		result.errorStatus = status
-	default:
-		if status/100 == 4 {
-			// signalFailure lets the breaker protect the backlog from a gateway that refuses every body.
-			result.outcome = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW
-			result.detail = fmt.Sprintf("the gateway refused the request with status %d", status)
-			break
-		}
-		result.mayBeApplied, result.errorStatus, result.isReplayed = true, status, reply.Replayed
-		if reply.Replayed {
-			result.signal = signalNeutral
-		}
-	}
-	return result
-}
-
-// lookupResponse is the body of a gateway's answer to a look-up.
-type lookupResponse struct {
-	Key    string          `json:"idempotency_key"`
-	Status string          `json:"status"`
-	Body   json.RawMessage `json:"body"`
-}
-
-// classifyLookupReply accepts only an answer that repeats key. A bare 404, as a
-// wrong lookup_url produces, must never authorize a send.
-func classifyLookupReply(reply *Reply, key string, body []byte) verdict {
-	result := verdict{retryAfter: reply.RetryAfter, signal: signalFailure}
-	var response lookupResponse
-	isValid := json.Unmarshal(reply.Body, &response) == nil && response.Key == key
-	isFound := isValid && reply.Status == http.StatusOK && (response.Status == "applied" || response.Status == "declined")
+func (v *verdict) classifySend(stated *answer, isReplayed bool) {
+	isSuccess := v.status/100 == 2
+	isRefusal := v.status/100 == 4 && !slices.Contains(timeoutStatuses, v.status)
 	switch {
-	case reply.Status == http.StatusTooManyRequests:
-		result.signal = signalThrottled
-	case reply.Status == http.StatusConflict:
-		result.signal = signalNeutral
-	case isValid && reply.Status == http.StatusNotFound && response.Status == "not_found":
-		stepLookupNotFound.Record()
-		result.isAbsent, result.signal = true, signalNeutral
-	case isFound && !IsEqualJSON(response.Body, body):
-		result.outcome, result.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
-		result.detail = "the gateway has another body under this key"
-	case isFound:
-		stepLookupFound.Record()
-		if response.Status == "applied" {
-			return verdictApplied
-		}
-		return verdictDeclined
+	case slices.Contains(configurationStatuses, v.status):
+	case stated.statement == statementApplied && isSuccess,
+		stated.statement == statementDeclined && (isSuccess || isRefusal):
+		v.setOutcome(stated.statement)
+	case isRefusal && v.status != http.StatusPaymentRequired:
+		v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
+		v.detail = fmt.Sprintf("the gateway refused the request with status %d", v.status)
+	case isReplayed || isRefusal || v.status == http.StatusAccepted:
+		v.mayBeApplied, v.isAboutKey, v.signal = true, true, signalNeutral
+	default:
+		v.mayBeApplied, v.isAboutKey = true, isSuccess && stated.statement != statementNone
 	}
-	return result
+}
+
+// classifyLookup accepts only an answer that repeats the key. A bare 404, as a
+// wrong lookup_url produces, must never authorize a send.
+func (v *verdict) classifyLookup(stated *answer, body []byte) {
+	switch {
+	case !stated.hasKey:
+	case v.status == http.StatusNotFound && stated.statement == statementNotFound:
+		stepLookupNotFound.Record()
+		v.isAbsent, v.signal = true, signalNeutral
+	case v.status != http.StatusOK:
+	case stated.statement != statementApplied && stated.statement != statementDeclined:
+		v.isAboutKey, v.signal = true, signalNeutral
+	case !IsEqualJSON(stated.body, body):
+		v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
+		v.detail = "the gateway has another body under this key"
+	default:
+		stepLookupFound.Record()
+		v.setOutcome(stated.statement)
+	}
 }
 
 // IsEqualJSON ignores key order and white space, and compares numbers as text.

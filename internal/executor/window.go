@@ -1,8 +1,6 @@
 package executor
 
 import (
-	"container/heap"
-	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -45,16 +43,18 @@ type window struct {
 	unsent []*delivery
 	// authorized were not found by a look-up, and must be sent soon.
 	authorized []*delivery
-	// delayed wait for their backoff, and then move to due.
-	delayed deliveryHeap
+	// retries wait for their backoff, and then move to due.
+	retries retryQueue
 	due     []*delivery
-	// preferDue alternates, so that neither due nor unsent can starve the other.
+	// preferDue alternates, so that neither due nor unsent can starve the other. The trial
+	// call of an open breaker prefers unsent, because an intent in due may fail by itself.
 	preferDue bool
 
-	// inheritedSequence is the last intent that an earlier leader may have sent.
-	inheritedSequence uint64
-	nextSequence      uint64
-	loadedCount       uint64
+	scopes scopeTracker
+	// lastLeafIndex is the greatest loaded one. An intent that an operator has resent has an earlier leaf.
+	lastLeafIndex uint64
+	nextSequence  uint64
+	loadedCount   uint64
 	// resultCount counts this window's results, committed or not.
 	resultCount          uint64
 	initialResolvedCount uint64
@@ -71,6 +71,7 @@ type window struct {
 
 func newWindow(e *Executor, target *limiter) *window {
 	w := &window{executor: e, limiter: target, nextSequence: 1}
+	w.scopes = newScopeTracker(target.gateway, e.dispatcher.config.Client.GetScope(target.gateway))
 	w.consumer.notifyGrant = func() { e.loop.Post(e.runWindows) }
 	return w
 }
@@ -86,7 +87,8 @@ func (w *window) getSendLimit(state *wire.OutboxState) uint64 {
 
 func (w *window) startCalls(state *wire.OutboxState) {
 	e := w.executor
-	if state.Paused || state.PendingCount == 0 || !e.dispatcher.config.IsClockTrusted() {
+	isScopeRecorded := w.scopes.recordScope(e.outbox, state, e.dispatcher.config.Client.GetScope(w.limiter.gateway))
+	if !isScopeRecorded || state.Paused || state.PendingCount == 0 || !e.dispatcher.config.IsClockTrusted() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
 		}
@@ -95,17 +97,15 @@ func (w *window) startCalls(state *wire.OutboxState) {
 	}
 	w.hasBacklog = true
 	w.loadIntents(state)
-	for len(w.delayed) > 0 && w.delayed[0].retryTime <= e.now.elapsed {
-		next, _ := heap.Pop(&w.delayed).(*delivery)
-		w.due = append(w.due, next)
-	}
+	w.due = w.retries.appendDue(w.due, e.now.elapsed, w.limiter.getLastSuccess())
 	sendLimit := w.getSendLimit(state)
 	w.advancePeriod(sendLimit)
 	unsentCount := w.countSendable(sendLimit)
 	requestedCount := len(w.authorized) + len(w.due) + unsentCount
+	w.consumer.retryCount.Store(uint64(w.countRetries()))
 	permitCount := w.limiter.acquirePermits(&w.consumer, requestedCount, len(w.authorized), state.PendingCount)
 	for range permitCount {
-		w.startCall(w.popDelivery(&unsentCount), state.ReconcileSinceUnixNanos)
+		w.startCall(w.popDelivery(&unsentCount), state)
 	}
 	w.extendReservation(state, sendLimit)
 	if permitCount > 0 && len(w.unsent) < readAheadCount/2 && w.nextSequence <= state.LastSequence {
@@ -115,6 +115,8 @@ func (w *window) startCalls(state *wire.OutboxState) {
 
 func (w *window) loadIntents(state *wire.OutboxState) {
 	size := uint64(min(max(2*w.limiter.gateway.MaxConcurrency, minWindowSize), maxWindowSize))
+	// Intents that wait for a retry have room of their own, so that they keep no other out.
+	size += uint64(min(w.countRetries(), maxWindowSize))
 	committedCount := w.countCommitted(state)
 	hasCapacity := func() bool {
 		return len(w.unsent) < readAheadCount && w.loadedCount < committedCount+size && w.byteCount < maxWindowBytes
@@ -130,13 +132,15 @@ func (w *window) loadIntents(state *wire.OutboxState) {
 
 func (w *window) loadIntent(intent *wire.Intent) {
 	now := w.executor.now
+	w.lastLeafIndex = max(w.lastLeafIndex, intent.LeafIndex)
 	loaded := &delivery{
-		sequence: intent.Sequence, leafIndex: intent.LeafIndex, key: strings.Clone(intent.Key),
+		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
+		entity:      strings.Clone(intent.Entity),
 		createdTime: now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
-	if intent.Sequence <= w.inheritedSequence {
+	if intent.Sequence <= w.scopes.inheritedSequence {
 		stepInherited.Record()
-		loaded.mayBeApplied = true
+		loaded.mayBeApplied, loaded.scope = true, w.scopes.getInheritedScope(intent.Sequence)
 	}
 	body, err := w.executor.outbox.EncodePayload(intent)
 	loaded.body, loaded.isMalformed = body, err != nil
@@ -148,6 +152,8 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	w.byteCount += len(loaded.body)
 	w.unsent = append(w.unsent, loaded)
 }
+
+func (w *window) countRetries() int { return w.retries.getLength() + len(w.due) }
 
 // countSendable returns the length of the prefix of unsent that is confirmed and reserved.
 func (w *window) countSendable(sendLimit uint64) int {
@@ -162,7 +168,7 @@ func (w *window) popDelivery(unsentCount *int) *delivery {
 	if len(w.authorized) == 0 {
 		w.preferDue = !w.preferDue
 		queue = &w.due
-		if *unsentCount > 0 && (len(w.due) == 0 || !w.preferDue) {
+		if *unsentCount > 0 && (len(w.due) == 0 || !w.preferDue || w.limiter.isBreakerOpen()) {
 			queue = &w.unsent
 			*unsentCount--
 			w.currentStartCount++
@@ -210,22 +216,4 @@ func (w *window) advancePeriod(sendLimit uint64) {
 // countCommitted counts the committed results of this window.
 func (w *window) countCommitted(state *wire.OutboxState) uint64 {
 	return getResolvedCount(state) - w.initialResolvedCount
-}
-
-// deliveryHeap orders deliveries by retryTime.
-type deliveryHeap []*delivery
-
-func (h deliveryHeap) Len() int           { return len(h) }
-func (h deliveryHeap) Less(i, j int) bool { return h[i].retryTime < h[j].retryTime }
-func (h deliveryHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-
-func (h *deliveryHeap) Push(value any) {
-	pushed, _ := value.(*delivery)
-	*h = append(*h, pushed)
-}
-
-func (h *deliveryHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	return last
 }

@@ -25,6 +25,8 @@ type Request struct {
 	IsLookup bool
 	Key      string
 	Body     []byte
+	// KeySpace separates the keys of different credentials in a simulation. The log does not hold it.
+	KeySpace string
 	// NotAfter is the zero Time if the call has no deadline.
 	NotAfter time.Time
 	// Fault, if set, says why the transport found the request invalid.
@@ -110,7 +112,7 @@ func ParseRequest(request Request) *PendingCall {
 	if request.Fault != "" {
 		request.Key, request.Body = request.Key[:min(len(request.Key), maxKeyBytes)], nil
 	}
-	return &PendingCall{request: request, hash: hashKey(request.Key)}
+	return &PendingCall{request: request, hash: hashKey(request.KeySpace + request.Key)}
 }
 
 // BeginCall admits or refuses call on arrival. FinishCall must follow.

@@ -40,6 +40,14 @@ func (l *leader) GetReservedSequence(gateway string) uint64 {
 	return 0
 }
 
+// HasKeyScopes implements executor.Outbox.
+func (l *leader) HasKeyScopes() bool { return l.machine.HasKeyScopes() }
+
+// ProposeScopeChange implements executor.Outbox.
+func (l *leader) ProposeScopeChange(change *wire.ScopeChange) {
+	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScopeChange{ScopeChange: change}})
+}
+
 // ProposeReservation implements executor.Outbox.
 func (l *leader) ProposeReservation(gateway string, sequence uint64) {
 	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_Reservation{Reservation: &corepb.Reservation{Gateway: gateway, Sequence: sequence}}})

@@ -143,7 +143,7 @@ func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (an
 		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note,
 	}
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED || operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD {
-		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined or retry_callback")
+		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, resend or retry_callback")
 	}
 	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, operation.Gateway, operation.Sequence)
 	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit/audittest"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv/faultstore"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
@@ -39,6 +40,9 @@ const (
 
 // machine is a host with its disk. It takes the role of package daemon and of its supervisor.
 type machine struct {
+	// credentialIndex stands for the content of the gateway's credential file.
+	credentialIndex uint64
+
 	// hasDiverged is true once the fault divergence has chosen this machine.
 	hasDiverged bool
 	simulation  *simulation
@@ -155,8 +159,9 @@ func (m *machine) startProcess() {
 	if err == nil {
 		m.node, err = node.New(node.Config{
 			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, WrapState: m.wrapState, Signer: s.keys.GetSigner(m.id), Logger: logger,
-			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil }, GatewayClient: s.gateway,
-			Create: !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
+			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil },
+			GatewayClient: simgateway.ScopedClient{Gateway: s.gateway, CredentialIndex: &m.credentialIndex},
+			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: s.wrapOutbox,
 			Workers: serialWorkers(m.id % 2 * 2),

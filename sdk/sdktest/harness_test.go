@@ -39,6 +39,7 @@ func newHarness(t *testing.T, function func(*sdk.Context) error) *Harness {
 		sdk.Query("query", handler, home),
 		mail.Callback("callback", func(ctx *sdk.Context, result sdk.EffectResult[document]) error {
 			documents.Put(ctx, result.EntityID, "result", document{Text: fmt.Sprintln(result.Payload.Text, result.Applied, result.Detail)})
+			documents.Put(ctx, result.EntityID, "body", document{Text: string(result.Body)})
 			return function(ctx)
 		}),
 	}})
@@ -137,6 +138,7 @@ func TestCallbackDelivery(t *testing.T) {
 	callbackError = nil
 	require.NoError(t, harness.Decline(intent, "closed"))
 	require.Contains(t, harness.DumpRows()[`owner:home documents "result"`], "payload false closed")
+	require.Contains(t, harness.DumpRows()[`owner:home documents "body"`], "declined")
 	require.Empty(t, harness.GetPendingIntents())
 	require.ErrorContains(t, harness.Run(emitIntent), "already emitted")
 }

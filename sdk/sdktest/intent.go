@@ -37,16 +37,24 @@ func GetPayload[Payload any](h *Harness, intent Intent) (payload Payload) {
 // Apply delivers the result that the gateway applied intent. If the callback returns an error, the intent stays pending.
 func (h *Harness) Apply(intent Intent) error {
 	h.t.Helper()
-	return h.deliverResult(intent, true, "")
+	return h.DeliverAnswer(intent, Answer{Applied: true, Body: []byte(`{"status":"applied"}`)})
 }
 
 // Decline delivers the result that the gateway declined intent, like [Harness.Apply].
 func (h *Harness) Decline(intent Intent, detail string) error {
 	h.t.Helper()
-	return h.deliverResult(intent, false, detail)
+	return h.DeliverAnswer(intent, Answer{Detail: detail, Body: []byte(`{"status":"declined"}`)})
 }
 
-func (h *Harness) deliverResult(intent Intent, isApplied bool, detail string) error {
+// Answer holds the fields of an sdk.EffectResult that come from the gateway.
+type Answer struct {
+	Applied bool
+	Detail  string
+	Body    []byte
+}
+
+// DeliverAnswer delivers a result with a body of the test's choice, like [Harness.Apply].
+func (h *Harness) DeliverAnswer(intent Intent, answer Answer) error {
 	h.t.Helper()
 	index := slices.Index(h.pendingIntents, intent)
 	if index < 0 {
@@ -54,7 +62,8 @@ func (h *Harness) deliverResult(intent Intent, isApplied bool, detail string) er
 	}
 	if callback := h.getHandler(h.requireEffect(intent).Callback); callback != nil {
 		request := guest.CallbackRequest{
-			Payload: []byte(intent.payload), Key: intent.Key, Applied: isApplied, Detail: detail, EntityID: intent.EntityID,
+			Payload: []byte(intent.payload), Key: intent.Key, EntityID: intent.EntityID,
+			Applied: answer.Applied, Detail: answer.Detail, Body: answer.Body,
 		}
 		plan, err := codec.NewPlan(reflect.TypeOf(request))
 		if err != nil {

@@ -7,11 +7,14 @@ package httpgateway
 
 import (
 	"context"
-	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor"
 )
 
@@ -19,17 +22,18 @@ import (
 // common servers, because a call on a closed connection has an unknown outcome.
 const idleTimeout = 4 * time.Second
 
+// reloadPeriod is the interval between readings of a gateway's files.
+const reloadPeriod = time.Second
+
 // Client is a pool of connections, as large as the count of concurrent calls.
 type Client struct {
-	// TLSConfig, if set before the first call, replaces the system's defaults for https.
-	TLSConfig *tls.Config
-
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mutex     sync.Mutex
-	endpoints map[string]*endpoint
+	mutex sync.Mutex
+	// profiles holds the current profile of each gateway, by name.
+	profiles map[string]*profile
 }
 
 // job is a call with its callback.
@@ -42,7 +46,7 @@ type job struct {
 // New returns a Client without connections.
 func New() *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{ctx: ctx, cancel: cancel, endpoints: map[string]*endpoint{}}
+	return &Client{ctx: ctx, cancel: cancel, profiles: map[string]*profile{}}
 }
 
 // Close aborts the calls in flight and closes every connection.
@@ -53,6 +57,65 @@ func (c *Client) Close() {
 	c.running.Wait()
 }
 
+// AddGateways reads the files of gateways, and reads them again until Close. A
+// file that later becomes unreadable or invalid leaves its last content in use.
+func (c *Client) AddGateways(gateways []config.Gateway, logger *slog.Logger) error {
+	for index := range gateways {
+		gateway := &gateways[index]
+		if _, err := c.reloadProfile(gateway); err != nil {
+			return fmt.Errorf("gateway %s: %w", gateway.Name, err)
+		}
+		if gateway.BearerTokenFile+gateway.HeadersFile+gateway.CertificateFile+gateway.AuthorityFile != "" {
+			c.running.Go(func() { c.watchFiles(gateway, logger.With("gateway", gateway.Name)) })
+		}
+	}
+	return nil
+}
+
+func (c *Client) watchFiles(gateway *config.Gateway, logger *slog.Logger) {
+	ticker := time.NewTicker(reloadPeriod)
+	defer ticker.Stop()
+	for hasFailed := false; ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		isChanged, err := c.reloadProfile(gateway)
+		if err != nil && !hasFailed {
+			logger.Error("cannot load the gateway's credentials; the previous ones stay in use", "error", err)
+		} else if isChanged {
+			logger.Info("loaded new credentials for the gateway")
+		}
+		hasFailed = err != nil
+	}
+}
+
+// reloadProfile replaces the profile of gateway if its files have changed. The old profile's connections time out.
+func (c *Client) reloadProfile(gateway *config.Gateway) (isChanged bool, err error) {
+	files, err := readCredentialFiles(gateway)
+	if current := c.getProfile(gateway); err != nil || current != nil && current.files == files {
+		return false, err
+	}
+	created, err := newProfile(gateway, files)
+	if err != nil {
+		return false, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.profiles[gateway.Name] = created
+	return true, nil
+}
+
+func (c *Client) getProfile(gateway *config.Gateway) *profile {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.profiles[gateway.Name]
+}
+
+// GetScope implements executor.Client, for a gateway that AddGateways has accepted.
+func (c *Client) GetScope(gateway *config.Gateway) uint64 { return c.getProfile(gateway).scope }
+
 // StartCall implements executor.Client.
 func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {
 	next := job{call: call, deadline: time.Now().Add(call.Timeout), done: done}
@@ -62,25 +125,20 @@ func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {
 }
 
 func (c *Client) assignJob(next job) error {
-	address := next.call.Gateway.URL
-	if next.call.IsLookup {
-		address = next.call.Gateway.LookupURL
-	}
-	if next.call.ListQuery != "" {
-		address = next.call.Gateway.ListURL
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.ctx.Err(); err != nil {
 		return err
 	}
-	target := c.endpoints[address]
-	if target == nil {
-		var err error
-		if target, err = parseEndpoint(address); err != nil {
-			return err
-		}
-		c.endpoints[address] = target
+	current := c.profiles[next.call.Gateway.Name]
+	if current == nil || next.call.Scope != 0 && next.call.Scope != current.scope {
+		return errors.New("the call's credentials are not loaded")
+	}
+	target := current.sendEndpoint
+	if next.call.ListQuery != "" {
+		target = current.listEndpoint
+	} else if next.call.IsLookup {
+		target = current.lookupEndpoint
 	}
 	if lastIndex := len(target.idle) - 1; lastIndex >= 0 {
 		target.idle[lastIndex].jobs <- next

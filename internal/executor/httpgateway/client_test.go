@@ -1,9 +1,8 @@
 package httpgateway_test
 
 import (
-	"crypto/tls"
-	"crypto/x509"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -25,10 +24,16 @@ import (
 
 const payoutBody = `{"claim_id":"c1","member_id":"r05/M17","provider_id":"r05/P3","bank_account":"12345678","amount_cents":100}`
 
-func newClient(t testing.TB) *httpgateway.Client {
+func newClient(t testing.TB, url string) *httpgateway.Client {
+	client, err := openClient(t, config.Gateway{URL: url, LookupURL: url})
+	require.NoError(t, err)
+	return client
+}
+
+func openClient(t testing.TB, gateway config.Gateway) (*httpgateway.Client, error) {
 	client := httpgateway.New()
 	t.Cleanup(client.Close)
-	return client
+	return client, client.AddGateways([]config.Gateway{gateway}, slog.New(slog.DiscardHandler))
 }
 
 func newSend(url, key string) executor.Call {
@@ -57,10 +62,12 @@ func startServer(t *testing.T, handler http.HandlerFunc) string {
 }
 
 func TestCallsToTheStubAreNeverRepeated(t *testing.T) {
-	stub, client := stubtest.Start(t, t.TempDir()), newClient(t)
+	stub := stubtest.Start(t, t.TempDir())
 	url := stub.URL + gatewaystub.PayoutsPath
-	require.Equal(t, executor.Reply{Status: 200}, makeCall(client, newSend(url, "a&b")))
-	require.Equal(t, executor.Reply{Status: 200, Replayed: true}, makeCall(client, newSend(url, "a&b")))
+	client := newClient(t, url)
+	answer := []byte(`{"idempotency_key":"a\u0026b","status":"applied"}` + "\n")
+	require.Equal(t, executor.Reply{Status: 200, Body: answer}, makeCall(client, newSend(url, "a&b")))
+	require.Equal(t, executor.Reply{Status: 200, Replayed: true, Body: answer}, makeCall(client, newSend(url, "a&b")))
 	require.Contains(t, string(makeCall(client, newLookup(url, "a&b")).Body), payoutBody)
 	expired := newSend(url, "expired")
 	expired.NotAfterUnixNanos = time.Now().Add(-time.Millisecond).UnixNano()
@@ -87,9 +94,10 @@ func TestConnectionIsReusedAndRedirectsAreNotFollowed(t *testing.T) {
 		http.Redirect(writer, request, "/other", http.StatusTemporaryRedirect)
 		_, _ = io.WriteString(writer, strings.Repeat("chunked ", 10_000))
 	})
-	client := newClient(t)
+	client := newClient(t, url)
 	for range 2 {
-		require.Equal(t, executor.Reply{Status: 307, RetryAfter: 7 * time.Second}, makeCall(client, newSend(url, "k")))
+		expected := executor.Reply{Status: 307, RetryAfter: 7 * time.Second, Body: []byte(strings.Repeat("chunked ", 10_000))}
+		require.Equal(t, expected, makeCall(client, newSend(url, "k")))
 	}
 	require.Len(t, addresses, 2)
 	require.Equal(t, <-addresses, <-addresses)
@@ -103,11 +111,10 @@ func TestTLSWithCredentialsAndQuery(t *testing.T) {
 	}))
 	defer server.Close()
 	url := strings.Replace(server.URL, "://", "://user:secret@", 1) + "/find?account=1"
-	require.True(t, makeCall(newClient(t), newLookup(url, "k")).NotSent, "an unknown certificate must be refused")
+	require.True(t, makeCall(newClient(t, url), newLookup(url, "k")).NotSent, "an unknown certificate must be refused")
 
-	client := newClient(t)
-	client.TLSConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-	client.TLSConfig.RootCAs.AddCert(server.Certificate())
+	client, err := openClient(t, config.Gateway{URL: url, AuthorityFile: writeAuthority(t, server)})
+	require.NoError(t, err)
 	for range 2 {
 		require.Equal(t, "user secret /find?account=1&idempotency_key=k", string(makeCall(client, newLookup(url, "k")).Body))
 	}
@@ -119,7 +126,7 @@ func TestTimeoutAndCloseEndACall(t *testing.T) {
 		arrivals <- struct{}{}
 		<-request.Context().Done()
 	})
-	client := newClient(t)
+	client := newClient(t, url)
 	go func() {
 		<-arrivals
 		client.Close()
@@ -129,7 +136,7 @@ func TestTimeoutAndCloseEndACall(t *testing.T) {
 
 	call := newLookup(url, "k")
 	call.Timeout = 50 * time.Millisecond
-	require.ErrorContains(t, makeCall(newClient(t), call).Err, "timeout")
+	require.ErrorContains(t, makeCall(newClient(t, url), call).Err, "timeout")
 }
 
 func TestInvalidCallsAndOversizedResponsesFail(t *testing.T) {
@@ -137,15 +144,17 @@ func TestInvalidCallsAndOversizedResponsesFail(t *testing.T) {
 		assert.Equal(t, http.MethodGet, request.Method)
 		_, _ = writer.Write(make([]byte, 5<<20))
 	})
-	client := newClient(t)
+	client := newClient(t, url)
 	require.True(t, makeCall(client, newSend(url, "a\r\nb")).NotSent)
-	require.True(t, makeCall(client, newSend("payouts", "k")).NotSent)
+	_, err := openClient(t, config.Gateway{URL: "payouts"})
+	require.ErrorContains(t, err, "not an absolute http or https URL")
 	require.Error(t, makeCall(client, newLookup(url, "k")).Err)
 }
 
 // BenchmarkPayouts sends new payouts to the stub in this process, 256 at a time.
 func BenchmarkPayouts(b *testing.B) {
-	url, client := stubtest.Start(b, b.TempDir()).URL+gatewaystub.PayoutsPath, newClient(b)
+	url := stubtest.Start(b, b.TempDir()).URL + gatewaystub.PayoutsPath
+	client := newClient(b, url)
 	var callCount atomic.Int64
 	var senders sync.WaitGroup
 	b.ResetTimer()

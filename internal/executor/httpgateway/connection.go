@@ -25,7 +25,8 @@ const maxResponseBytes = 4 << 20
 // endpoint is a parsed gateway URL.
 type endpoint struct {
 	address string
-	isTLS   bool
+	// tlsConfig is nil for an http URL.
+	tlsConfig *tls.Config
 	// lookupTarget is target with an idempotency_key parameter that lacks its value.
 	target, lookupTarget string
 	// commonHeaders ends the request line and holds the headers of every call.
@@ -34,7 +35,8 @@ type endpoint struct {
 	idle []*worker
 }
 
-func parseEndpoint(rawURL string) (*endpoint, error) {
+// parseEndpoint takes headers as lines that each end in CRLF.
+func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, error) {
 	parsed, err := url.Parse(rawURL)
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		// The parser's error would quote the URL's password.
@@ -43,13 +45,18 @@ func parseEndpoint(rawURL string) (*endpoint, error) {
 	parsed.RawQuery = parsed.Query().Encode()
 	result := &endpoint{
 		address:       net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
-		isTLS:         parsed.Scheme == "https",
 		target:        parsed.RequestURI(),
-		commonHeaders: " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: quorate\r\n",
+		commonHeaders: " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: quorate\r\n" + headers,
+	}
+	if parsed.Scheme == "https" {
+		result.tlsConfig = tlsConfig
 	}
 	parsed.RawQuery = strings.TrimPrefix(parsed.RawQuery+"&idempotency_key=", "&")
 	result.lookupTarget = parsed.RequestURI()
 	if parsed.User != nil {
+		if strings.Contains("\n"+headers, "\nAuthorization:") {
+			return nil, errors.New("gateway URL has user information, and a file gives another Authorization header")
+		}
 		password, _ := parsed.User.Password()
 		credentials := base64.StdEncoding.EncodeToString([]byte(parsed.User.Username() + ":" + password))
 		result.commonHeaders += "Authorization: Basic " + credentials + "\r\n"
@@ -63,11 +70,12 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 			request = append(request, part...)
 		}
 	}
-	if call.ListQuery != "" {
+	switch {
+	case call.ListQuery != "":
 		appendText("GET ", strings.TrimSuffix(e.lookupTarget, "idempotency_key="), call.ListQuery, e.commonHeaders)
-	} else if call.IsLookup {
+	case call.IsLookup:
 		appendText("GET ", e.lookupTarget, url.QueryEscape(call.Key), e.commonHeaders)
-	} else {
+	default:
 		appendText("POST ", e.target, e.commonHeaders, "Idempotency-Key: ", call.Key,
 			"\r\nContent-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(call.Body)), "\r\n")
 	}
@@ -108,7 +116,7 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	}
 	var reply executor.Reply
 	if err == nil {
-		reply, err = w.readReply(next.call.IsLookup)
+		reply, err = w.readReply()
 	}
 	if err != nil {
 		w.closeConnection()
@@ -120,8 +128,8 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 func (w *worker) openConnection(ctx context.Context, deadline time.Time) error {
 	dialer := &net.Dialer{Deadline: deadline}
 	dial := dialer.DialContext
-	if w.endpoint.isTLS {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: w.client.TLSConfig}).DialContext
+	if w.endpoint.tlsConfig != nil {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: w.endpoint.tlsConfig}).DialContext
 	}
 	connection, err := dial(ctx, "tcp", w.endpoint.address)
 	if err != nil {
@@ -141,7 +149,7 @@ func (w *worker) closeConnection() {
 	}
 }
 
-func (w *worker) readReply(keepBody bool) (executor.Reply, error) {
+func (w *worker) readReply() (executor.Reply, error) {
 	w.limitedReader.N = maxResponseBytes
 	// Closing a body would drain it. Each is read to its end here, or its connection is closed.
 	response, err := http.ReadResponse(w.reader, nil) //nolint:bodyclose // See above.
@@ -156,11 +164,7 @@ func (w *worker) readReply(keepBody bool) (executor.Reply, error) {
 		Replayed:   response.Header.Get("Idempotent-Replayed") == "true",
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After")),
 	}
-	if keepBody {
-		reply.Body, err = io.ReadAll(response.Body)
-	} else {
-		_, err = io.Copy(io.Discard, response.Body)
-	}
+	reply.Body, err = io.ReadAll(response.Body)
 	if err != nil {
 		return executor.Reply{}, redactReadError(err)
 	}

@@ -3,11 +3,14 @@ package simgateway
 
 import (
 	"errors"
+	"strings"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const defaultTransitDelay = 500 * time.Microsecond
@@ -21,6 +24,8 @@ type Gateway struct {
 	Log  *gatewaystub.MemoryLog
 	// GetTransitDelay, if set, returns how long call takes to reach the bank.
 	GetTransitDelay func(call executor.Call) time.Duration
+	// InterceptCall, if set, may answer a call that has arrived in place of the bank.
+	InterceptCall func(call executor.Call) *executor.Reply
 
 	scheduler *simloop.Scheduler
 }
@@ -30,6 +35,22 @@ func New(scheduler *simloop.Scheduler) *Gateway {
 	log := &gatewaystub.MemoryLog{}
 	return &Gateway{Bank: gatewaystub.NewBank(log, scheduler.GetRandom()), Log: log, scheduler: scheduler}
 }
+
+// DefaultScope is the scope of a Gateway's own calls.
+const DefaultScope = wire.ScopeUnused + 1
+
+// GetScope implements executor.Client.
+func (*Gateway) GetScope(*config.Gateway) uint64 { return DefaultScope }
+
+// ScopedClient calls a Gateway with a credential of its own. The bank keeps each credential's keys apart.
+type ScopedClient struct {
+	*Gateway
+	// CredentialIndex is 0 for the Gateway's own credential. It may change between calls.
+	CredentialIndex *uint64
+}
+
+// GetScope implements executor.Client.
+func (c ScopedClient) GetScope(*config.Gateway) uint64 { return DefaultScope + *c.CredentialIndex }
 
 // StartCall implements executor.Client. As over HTTP, a call still executes after its timeout.
 func (g *Gateway) StartCall(call executor.Call, done func(executor.Reply)) {
@@ -50,10 +71,17 @@ func (g *Gateway) StartCall(call executor.Call, done func(executor.Reply)) {
 	if g.GetTransitDelay != nil {
 		delay = g.GetTransitDelay(call)
 	}
-	scheduleTimeout(delay)
+	isDelayed := scheduleTimeout(delay)
 	g.scheduler.Schedule(delay, func() {
+		if g.InterceptCall != nil && !isDelayed {
+			if reply := g.InterceptCall(call); reply != nil {
+				done(*reply)
+				return
+			}
+		}
 		pending := gatewaystub.ParseRequest(gatewaystub.Request{
 			IsLookup: call.IsLookup, Key: call.Key, Body: call.Body, NotAfter: time.Unix(0, call.NotAfterUnixNanos),
+			KeySpace: strings.Repeat("+", int(max(call.Scope, DefaultScope)-DefaultScope)),
 		})
 		g.Bank.BeginCall(pending, g.getTime())
 		isTimedOut := scheduleTimeout(pending.Latency)

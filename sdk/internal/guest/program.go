@@ -95,6 +95,7 @@ type CallbackRequest struct {
 	Applied  bool   `quorate:"3,applied"`
 	Detail   string `quorate:"4,detail"`
 	EntityID string `quorate:"5,entity_id"`
+	Body     []byte `quorate:"6,body"`
 }
 
 // Rejection is an error with a code that clients can act on.

@@ -1,0 +1,15 @@
+package daemon
+
+import "os"
+
+// unchangedScopeSuffix names the file beside a node's config that sets config.Gateway.AssumeUnchangedScope.
+const unchangedScopeSuffix = ".unchanged-scope"
+
+func (i *instance) openGateways() error {
+	_, err := os.Stat(i.configPath + unchangedScopeSuffix)
+	gateways := i.config.Cluster.Gateways
+	for index := range gateways {
+		gateways[index].AssumeUnchangedScope = err == nil
+	}
+	return i.gatewayClient.AddGateways(gateways, i.logger)
+}

@@ -1,0 +1,78 @@
+package executor
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+const (
+	// The backoff doubles between these bounds; each delay is 50% to 100% of it.
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = 30 * time.Second
+	// An intent needs review once the weights of its own failures reach reviewThreshold: after 12 error
+	// answers, or 40 missing answers and 429s, which an overloaded gateway gives to any intent by chance.
+	reviewThreshold = 120
+	errorWeight     = reviewThreshold / 12
+	overloadWeight  = reviewThreshold / 40
+)
+
+// successMark summarizes the calls of a node that a gateway has answered with an outcome.
+type successMark struct {
+	count uint64
+	// startTime is the latest elapsed time at which one of them started.
+	startTime time.Duration
+}
+
+// failureHistory separates the failures that an intent causes from those of an
+// outage or a misconfiguration, which fail every intent and must move none to review.
+type failureHistory struct {
+	count int
+	// status and startTime describe the latest failed call.
+	status    int
+	startTime time.Duration
+	// isOwn is true if that failure was about the key, or if its status has recurred after another intent's success.
+	isOwn     bool
+	ownWeight int
+}
+
+// isGatewayWorking reports whether a call that started no earlier than the latest failed one has succeeded.
+func (h *failureHistory) isGatewayWorking(lastSuccess successMark) bool {
+	return h.count > 0 && lastSuccess.count > 0 && lastSuccess.startTime >= h.startTime
+}
+
+func (h *failureHistory) recordFailure(result *verdict, lastSuccess successMark, isBreakerOpen bool) {
+	isAmongSuccesses, isSameStatus := h.isGatewayWorking(lastSuccess), h.count > 0 && h.status == result.status
+	// A status that an outage gives too needs a new success each time, and any other needs one in all.
+	staysOwn := h.isOwn && isSameStatus && !isBreakerOpen && !isOutageStatus(result.status)
+	h.isOwn = result.isAboutKey || staysOwn || isAmongSuccesses && isSameStatus
+	switch {
+	case result.signal == signalUnreachable && result.status == 0, !h.isOwn && !isAmongSuccesses:
+	case result.status == 0 || result.status == http.StatusRequestTimeout || result.signal == signalThrottled:
+		h.ownWeight += overloadWeight
+	default:
+		h.ownWeight += errorWeight
+	}
+	h.count, h.status, h.startTime = h.count+1, result.status, result.startTime
+}
+
+func isOutageStatus(status int) bool {
+	switch status {
+	case 0, http.StatusUnauthorized, http.StatusRequestTimeout, http.StatusTooManyRequests,
+		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	default:
+		return false
+	}
+}
+
+// isSuspect reports whether the next failure is more likely the intent's own than one of chance.
+func (h *failureHistory) isSuspect() bool { return h.isOwn || h.count >= 2 }
+
+func (h *failureHistory) needsReview() bool { return h.ownWeight >= reviewThreshold }
+
+// drawBackoff requires a recorded failure.
+func (h *failureHistory) drawBackoff(random *rand.Rand) time.Duration {
+	backoff := min(minBackoff<<min(h.count-1, 16), maxBackoff)
+	return backoff/2 + time.Duration(random.Int64N(int64(backoff/2)))
+}

@@ -1,0 +1,86 @@
+package executor
+
+// A gateway may keep idempotency keys apart by URL or credential: by scope. Outside the scope of an
+// earlier send, a repeat pays again, and a look-up that finds nothing proves nothing. So a leader sends
+// only in the scope that its log records, and a change of that record names the intents that may have been
+// sent before it. Such a foreign intent is never sent: a look-up finds it, or it needs review.
+
+import (
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
+
+// scopeTracker knows in which scope each intent of an outbox may have been sent.
+type scopeTracker struct {
+	gateway *config.Gateway
+	// initial and current are the client's scope at the start of the term and now.
+	initial, current uint64
+	// proposed is the scope of this leader's change that has yet to commit, or 0.
+	proposed uint64
+	// An earlier leader may have sent intents up to inheritedSequence, and up to
+	// inheritedForeignSequence it may have done so in a scope other than initial.
+	inheritedSequence, inheritedForeignSequence uint64
+	// Any leader may have sent intents up to sentSequence, and up to foreignSequence in a scope other than current.
+	sentSequence, foreignSequence uint64
+}
+
+func newScopeTracker(gateway *config.Gateway, scope uint64) scopeTracker {
+	return scopeTracker{gateway: gateway, initial: scope, current: scope}
+}
+
+// inheritIntents starts the term from state, in which intents up to reservedSequence were free to be sent.
+func (t *scopeTracker) inheritIntents(state *wire.OutboxState, reservedSequence uint64) {
+	t.inheritedSequence = reservedSequence
+	if state.FirstPausedSequence != 0 {
+		t.inheritedSequence = min(reservedSequence, state.FirstPausedSequence-1)
+	}
+	if state.KeyScope != wire.ScopeUnused {
+		t.sentSequence = t.inheritedSequence
+	}
+	t.foreignSequence = t.sentSequence
+	if state.KeyScope == t.initial || state.KeyScope == wire.ScopeUnrecorded && t.gateway.AssumeUnchangedScope {
+		t.foreignSequence = state.ForeignSequence
+	}
+	t.inheritedForeignSequence = t.foreignSequence
+}
+
+// getInheritedScope returns the delivery.scope of an intent up to inheritedSequence.
+func (t *scopeTracker) getInheritedScope(sequence uint64) uint64 {
+	if sequence <= t.inheritedForeignSequence {
+		return wire.ScopeUnrecorded
+	}
+	return t.initial
+}
+
+// recordScope makes scope the current one, and reports whether the log permits calls in it.
+func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope uint64) bool {
+	if scope != t.current {
+		t.current, t.foreignSequence = scope, t.sentSequence
+	}
+	if t.proposed == state.KeyScope {
+		t.proposed = 0
+	}
+	// No send may follow the proposal of a change before it commits, since its foreign sequence would omit that send.
+	if t.proposed == 0 && state.KeyScope != scope && outbox.HasKeyScopes() {
+		t.proposed = scope
+		outbox.ProposeScopeChange(&wire.ScopeChange{
+			Gateway: t.gateway.Name, KeyScope: scope, ForeignSequence: t.foreignSequence,
+		})
+	}
+	return t.proposed == 0
+}
+
+func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sentSequence, sequence) }
+
+// isForeign reports whether d may have been applied in a scope other than the current one.
+func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState) bool {
+	if d.mayBeApplied && d.scope != t.current {
+		return true
+	}
+	// Under reconciliation, a lost command may have sent any key in the scope of that time.
+	since := state.ReconcileSinceUnixNanos
+	isChangeUnrecorded := state.KeyScope == wire.ScopeUnrecorded && t.current != t.initial
+	return since != 0 && (state.ScopeChangedUnixNanos >= since || isChangeUnrecorded)
+}

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"hash/crc32"
+	"net/http"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+)
+
+// changeCredential loses replies, and meanwhile gives the nodes a new credential, each at its own time.
+// The other modes can lose the record of a credential together with the commands that it paid.
+func (s *simulation) changeCredential(target *machine) bool {
+	if s.mode != ModeMinority {
+		return false
+	}
+	credentialIndex := target.credentialIndex + 1
+	for _, m := range s.machines {
+		s.scheduleRepair(func() { m.credentialIndex = credentialIndex })
+	}
+	s.Schedule(s.drawDuration(time.Second), func() { target.credentialIndex = credentialIndex })
+	return changeGateway(func(g *gatewaystub.Settings) { g.DropResponsePercent = 70 })(s, target)
+}
+
+// answerUnclearly has a proxy answer calls with status 200, and pass none to the bank.
+func (s *simulation) answerUnclearly(*machine) bool {
+	body := []byte(drawElement(s, "<html>Down for maintenance</html>", `{"status":"refused"}`, ""))
+	return s.interceptGatewayCalls(func(executor.Call) *executor.Reply {
+		return &executor.Reply{Status: http.StatusOK, Body: body}
+	})
+}
+
+// failSomeIntents fails every send of a third of the keys.
+func (s *simulation) failSomeIntents(*machine) bool {
+	status := drawElement(s, http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusInternalServerError)
+	return s.interceptGatewayCalls(func(call executor.Call) *executor.Reply {
+		if call.IsLookup || crc32.ChecksumIEEE([]byte(call.Key))%3 != 0 {
+			return nil
+		}
+		return &executor.Reply{Status: status}
+	})
+}
+
+func (s *simulation) interceptGatewayCalls(intercept func(executor.Call) *executor.Reply) bool {
+	s.gateway.InterceptCall = intercept
+	s.scheduleRepair(func() { s.gateway.InterceptCall = nil })
+	return true
+}
