@@ -52,7 +52,9 @@ type RejectedSend[Request any] struct {
 func (t *Target[Request]) OnRejection(
 	name string, function func(*Context, RejectedSend[Request]) error, home EntityDeclaration, others ...EntityDeclaration,
 ) Handler {
-	run := func(ctx *Context, rejected RejectedSend[Request]) (Empty, error) { return Empty{}, function(ctx, rejected) }
+	run := func(ctx *Context, rejected RejectedSend[Request]) (Empty, error) {
+		return Empty{}, function(ctx, rejected)
+	}
 	handler := Command(name, run, home, others...).HideFromClients()
 	handler.compiled.RejectedTarget = t.compiled.Name
 	return handler

@@ -83,6 +83,18 @@ func (b *sendBudget) finishEntry(metadata *corepb.Metadata) {
 	}
 }
 
+// isSendShareFull reports whether the sent commands of module have half of the undecided attempts that route
+// admits. Once the home has half of its own limit, they get one on each route. The rest is left to clients.
+func (t *holdTable) isSendShareFull(module string, route []uint32) bool {
+	attemptCount := 0
+	for _, held := range t.byRoute[formatRoute(route)] {
+		if held.Attempt.Send != nil && held.Attempt.Command.Module == module {
+			attemptCount++
+		}
+	}
+	return attemptCount >= maxAttemptsPerRoute/2 || attemptCount > 0 && t.homeCount >= maxAttemptsPerHome/2
+}
+
 // decideWithinBudget is decide, except that a throttled module's sent command returns to its home without a run.
 func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	if c.send = attempt.Send; c.send == nil {

@@ -79,6 +79,9 @@ func (m *Machine) planRoute(c *call, discovered []*corepb.Read) []uint32 {
 // have discovered. The attempt keeps c's version through every restart.
 func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
 	attempt.Route = m.planRoute(c, attempt.Discovered)
+	if c.send != nil && m.holds.isSendShareFull(c.command.Module, attempt.Route) {
+		return Result{Conflict: true}
+	}
 	if refusal := m.admitAttempt(attempt.Route); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}

@@ -137,7 +137,8 @@ var errRejected = errors.New("rejected")
 // or "declined" of its entity, and fails while row "broken" exists.
 func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
 	script, _ := protowire.ConsumeString(invocation.Request[1:])
-	if invocation.HandlerIndex == 0 {
+	switch invocation.HandlerIndex {
+	case 0:
 		request := &wire.CallbackRequest{}
 		if err := request.UnmarshalVT(invocation.Request); err != nil {
 			return execution.Outcome{}, err
@@ -148,7 +149,7 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 			script += fmt.Sprintf(" put:%s:body:%s", request.EntityId, request.Body)
 		}
 		script += " panic:" + PanickingCallbackVersion + " loop:" + LoopingCallbackVersion
-	} else if invocation.HandlerIndex == rejectionHandlerIndex {
+	case rejectionHandlerIndex:
 		script = makeRejectionScript(invocation.Request)
 	}
 	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10)).Replace(script)
