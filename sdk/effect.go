@@ -46,8 +46,8 @@ type EffectResult[Payload any] struct {
 }
 
 // Callback declares the handler that receives each result of the effect once.
-// It may access only the intent's entity. If it returns an error, the result is
-// kept until an operator runs the callback again.
+// It may access only the intent's entity. If it fails, the result is kept and
+// the callback is retried; after an error from [Reject], only by an operator.
 func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectResult[Payload]) error) Handler {
 	// EffectResult has the field numbers of guest.CallbackRequest.
 	requestPlan, err := codec.NewPlan(reflect.TypeFor[EffectResult[Payload]]())

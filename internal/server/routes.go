@@ -39,6 +39,10 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
 		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard", access.RoleAdmin, s.postSendDiscard},
+		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/{command_id}/discard",
+			access.RoleAdmin, s.postSendDiscard},
+		// A failure's message can quote the request.
+		{"GET /v1/partitions/{partition}/sends", access.RoleAdmin, s.getFailedSends},
 		{"GET /v1/gateways/{gateway}/lost-payments", access.RoleAdmin, s.getLostPayments},
 		{"POST /v1/gateways/{gateway}/lost-payments/acknowledge", access.RoleAdmin, s.postAcknowledgement},
 		{"POST /v1/gateways/{gateway}/statement", access.RoleAdmin, s.postStatement},

@@ -113,7 +113,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		status.Sends = client.SendQueue{
 			QueuedCount: sends.QueuedCount, BlockedCount: sends.BlockedCount, BlockedReason: sends.BlockedReason,
 			ExecutedCount: sends.ExecutedCount, RejectedCount: sends.RejectedCount,
-			QueuedBytes: sends.QueuedBytes, DiscardedCount: sends.DiscardedCount,
+			QueuedBytes: sends.QueuedBytes, DiscardedCount: sends.DiscardedCount, FailedCount: sends.FailedCount,
 		}
 	}
 	for _, last := range report.GatewayErrors {
