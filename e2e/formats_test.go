@@ -6,7 +6,6 @@ package e2e
 import (
 	"archive/tar"
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -59,11 +58,11 @@ func (f fixtureCluster) startNode(address string, overrides map[string]any) (*ba
 	}
 	require.NoError(f, config.WriteJSONFile(f.getPath("n1.json"), fields))
 	process := startInBackground(f.T, newCommand(f.T, "node", "--config", f.getPath("n1.json")))
-	return process, f.connect("", []string{address}, process)
+	return process, f.connect([]string{address}, process)
 }
 
-// connect returns a client of addresses alone, once both partitions serve. An empty token selects that of cluster.json.
-func (f fixtureCluster) connect(token string, addresses []string, process *backgroundProcess) *client.Client {
+// connect returns a client of addresses alone, once both partitions serve.
+func (f fixtureCluster) connect(addresses []string, process *backgroundProcess) *client.Client {
 	var urls []string
 	for _, address := range addresses {
 		urls = append(urls, "http://"+address)
@@ -71,7 +70,7 @@ func (f fixtureCluster) connect(token string, addresses []string, process *backg
 	file, err := client.LoadClusterFile(f.getPath("cluster.json"))
 	require.NoError(f, err)
 	connection, err := client.New(client.Config{
-		URLs: urls, Token: cmp.Or(token, file.Token), TrustRootFile: f.getPath("trust-root"), DisableDirectRouting: true,
+		URLs: urls, Token: file.Token, TrustRootFile: f.getPath("trust-root"), DisableDirectRouting: true,
 	})
 	require.NoError(f, err)
 	f.Cleanup(connection.Close)

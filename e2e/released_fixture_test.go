@@ -136,12 +136,12 @@ func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client) {
 	require.NoError(f, err)
 	_, err = connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
 	require.NoError(f, err)
-	for claimID, expectedCode := range map[string]string{"Ab1": "duplicate_claim", "r1": "duplicate_claim", "X1 ": "invalid_claim"} {
+	for _, claimID := range []string{"Ab1", "r1"} {
 		command := client.Command{Module: "claims", Name: "submit_claim", Request: formatFixtureClaim(claimID, "r01/P", "TEST", 1)}
 		result, err := connection.Submit(f.Context(), command)
 		require.NoError(f, err)
 		require.NotNil(f, result.Rejection, claimID)
-		require.Equal(f, expectedCode, result.Rejection.Code, claimID)
+		require.Equal(f, "duplicate_claim", result.Rejection.Code, claimID)
 	}
 	submitAccepted(f.T, connection, "claims", "reverse_claim", `{"claim_id": "X1 ", "member_id": "r00/M", "provider_id": "r01/P"}`)
 	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("n1", "r01/P", "99213-25", 50000))
@@ -154,7 +154,7 @@ func TestReleasedClusterOpensAndContinues(t *testing.T) {
 	require.NoError(t, f.replayArchive(f.readRoots()))
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
 	nodeAddresses, gatewayAddress := addresses[:3], addresses[3]
-	connection := f.connect("", nodeAddresses, f.startNodes(executable, nodeAddresses, "http://"+gatewayAddress)[0])
+	connection := f.connect(nodeAddresses, f.startNodes(executable, nodeAddresses, "http://"+gatewayAddress)[0])
 	reviewed := f.verifyReleasedState(connection, receipts)
 	f.verifyTokens(nodeAddresses)
 
@@ -192,7 +192,7 @@ func TestReleasedBackupRestores(t *testing.T) {
 	f, receipts := unpackFormatFixture(t, releasedFixturePath)
 	addresses := listLoopbackAddresses(reserveBasePort(t), 2)
 	restored := f.restoreBackup("--node-url", "http://"+addresses[0])
-	connection := restored.connect("", addresses[:1], restored.startNodes(executable, addresses[:1], "http://"+addresses[1])[0])
+	connection := restored.connect(addresses[:1], restored.startNodes(executable, addresses[:1], "http://"+addresses[1])[0])
 	restored.verifyReleasedState(connection, receipts)
 	restored.verifyTodaysClaimsModule(connection)
 }

@@ -1,4 +1,4 @@
-//go:build fixture
+//go:build long
 
 package e2e
 
@@ -61,12 +61,11 @@ type fixtureWriter struct {
 	receipts   []fixtureReceipt
 }
 
-func (w *fixtureWriter) runRelease(arguments ...string) string {
+func (w *fixtureWriter) runRelease(arguments ...string) {
 	command := exec.CommandContext(w.Context(), w.binaryPath, arguments...)
-	command.Env, command.Stderr = append(os.Environ(), "QUORATE_CLUSTER="+w.getPath("cluster.json")), os.Stderr
-	output, err := command.Output()
-	require.NoError(w, err, "%v", arguments)
-	return strings.TrimSpace(string(output))
+	command.Env = append(os.Environ(), "QUORATE_CLUSTER="+w.getPath("cluster.json"))
+	output, err := command.CombinedOutput()
+	require.NoError(w, err, "%v: %s", arguments, output)
 }
 
 func (w *fixtureWriter) submitCommand(home, module, name, request string) {
@@ -126,6 +125,9 @@ func (w *fixtureWriter) writeTransfers() {
 }
 
 func TestWriteReleasedFixture(t *testing.T) {
+	if *releaseDirectory == "" {
+		t.Skip("-release is not set")
+	}
 	require.NoFileExists(t, releasedFixturePath, "a fixture is never replaced")
 	w := &fixtureWriter{fixtureCluster: fixtureCluster{t, t.TempDir()}, binaryPath: filepath.Join(*releaseDirectory, "quorate")}
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
@@ -137,7 +139,7 @@ func TestWriteReleasedFixture(t *testing.T) {
 	w.writeClockOffset()
 	stub := w.startBinary(w.binaryPath, "gateway-stub", "--listen", stubAddress, "--data-dir", w.getPath("gateway"))
 	nodes := w.startNodes(w.binaryPath, nodeAddresses, gatewayURL)
-	w.connection = w.connect("", nodeAddresses, nodes[0])
+	w.connection = w.connect(nodeAddresses, nodes[0])
 	w.writeAnsweredPayouts("http://" + stubAddress)
 	w.writeTokens()
 	// Each module adds encrypted copies of its code to a backup, so the second one is only in the archive.

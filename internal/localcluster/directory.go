@@ -10,9 +10,9 @@ import (
 	"syscall"
 
 	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/jsonfile"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/jsonfile"
 )
 
 // The files of a cluster's directory, besides those of daemon.CreateCluster.
