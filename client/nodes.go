@@ -67,6 +67,15 @@ func (c *Client) AddNode(ctx context.Context, name string, address NodeAddress) 
 	return c.changeNode(ctx, url.PathEscape(name), body)
 }
 
+// SetNodeURL changes the URL at which peers and clients reach a node. The node must be down.
+func (c *Client) SetNodeURL(ctx context.Context, name, nodeURL string) error {
+	body, err := json.Marshal(NodeAddress{URL: nodeURL})
+	if err != nil {
+		return err
+	}
+	return c.changeNode(ctx, url.PathEscape(name)+"/url", body)
+}
+
 // DrainNode begins to move all replicas off a node.
 func (c *Client) DrainNode(ctx context.Context, name string) error {
 	return c.changeNode(ctx, url.PathEscape(name)+"/drain", nil)

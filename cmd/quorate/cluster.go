@@ -20,6 +20,7 @@ type clusterCommand struct {
 	Create          clusterCreateCommand          `cmd:"" help:"Write the config files of a new cluster, without starting it."`
 	Nodes           clusterNodesCommand           `cmd:"" help:"List the nodes and the replicas that are moving."`
 	Add             clusterAddCommand             `cmd:"" help:"Add a node, and write its config beside the cluster file."`
+	SetURL          clusterSetURLCommand          `cmd:"" name:"set-url" help:"Change the URL of a stopped node."`
 	Drain           clusterDrainCommand           `cmd:"" help:"Move all replicas off nodes."`
 	Activate        clusterActivateCommand        `cmd:"" help:"Let a drained node receive replicas again."`
 	Remove          clusterRemoveCommand          `cmd:"" help:"Drain nodes, running or dead, and then refuse them for good."`

@@ -52,6 +52,22 @@ func (c *clusterAddCommand) Run(ctx context.Context) error {
 	})
 }
 
+type clusterSetURLCommand struct {
+	Node string `arg:"" help:"The node, such as n1. Stop it first."`
+	URL  string `arg:"" help:"Its new URL, such as https://10.0.0.6:7100."`
+	clientFlags
+}
+
+func (c *clusterSetURLCommand) Run(ctx context.Context) error {
+	return c.useClient(func(clusterClient *client.Client) error {
+		err := membership.SetNodeURL(ctx, clusterClient, c.Cluster, c.Node, c.URL)
+		if err == nil {
+			fmt.Printf("%s has the URL %s. Copy its config and certificate to its machine, and start it.\n", c.Node, c.URL)
+		}
+		return err
+	})
+}
+
 type evacuationFlags struct {
 	Nodes  []string `arg:"" name:"node" help:"The nodes, such as n1."`
 	NoWait bool     `help:"Return as soon as the control group has recorded the request."`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 
 	"github.com/nivara-health/quorate/internal/daemon"
@@ -20,6 +21,8 @@ type nodeCommand struct {
 }
 
 func (c *nodeCommand) Run(ctx context.Context) error {
+	// A hangup or a request to reload must not cost a voter. Certificates are reloaded without a signal.
+	signal.Ignore(syscall.SIGHUP)
 	// Unlike os.Executable, this does not resolve a symbolic link, which an upgrade may change.
 	executable, _ := exec.LookPath(os.Args[0])
 	logger := c.newLogger()

@@ -115,7 +115,7 @@ func (c *Control) advancePlacement() {
 			if c.handleRepeatedChange(change) {
 				continue
 			}
-			switch err := topology.ChangeNode(next, change.Node); {
+			switch err := topology.ApplyChange(next, change.NodeChange); {
 			case err == nil:
 				p.proposedChanges = append(p.proposedChanges, change)
 			case errors.Is(err, topology.ErrUnknownNode):

@@ -115,6 +115,7 @@ func (i *instance) createTransport() *transport.Transport {
 	transportConfig := transport.Config{
 		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
+	transportConfig.OnFault = i.reportFault
 	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
 	if i.certificates != nil {
 		transportConfig.Certificates = i.certificates
@@ -178,6 +179,9 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	defer host.startSynchronizing()()
+	watchContext, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	go i.watchURLs(watchContext)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),

@@ -125,6 +125,7 @@ func (m *metrics) collect(emit emitter) {
 	emit("peer_sent_bytes_total", "Bytes written to peers.", float64(traffic.SentBytes))
 	emit("peer_flushes_total", "Batches written to peers.", float64(traffic.FlushCount))
 	emit("peer_refused_messages_total", "Messages refused for lack of a connection or of queue space.", float64(traffic.RefusedMessageCount))
+	emit("peer_duplicate_refusals_total", "Refused connections of a second process with a peer's identity.", float64(traffic.DuplicateCount))
 	stored := m.store.GetStatistics()
 	emit("key_filter_bytes", "Size of the key filters.", float64(stored.FilterBytes))
 	emit("read_cache_allocated_bytes_total", "Bytes added to the read cache.", float64(stored.ReadCacheAllocatedBytes))

@@ -7,10 +7,12 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/connlimit"
 )
 
 // CertificateDirectoryName is the subdirectory of a cluster's directory that holds its certificates.
@@ -78,8 +80,20 @@ func loadCertificates(node *config.Node) (*certificate.Store, error) {
 // openListener relies on config.Node.Validate, which allows only loopback addresses without TLS.
 func (i *instance) openListener(self config.Peer) (net.Listener, error) {
 	listener, err := net.Listen("tcp", cmp.Or(i.config.ListenAddress, self.GetAddress()))
-	if err != nil || i.certificates == nil {
-		return listener, err
+	if err != nil {
+		return nil, err
+	}
+	listener = connlimit.NewListener(listener.(*net.TCPListener), getConnectionLimit())
+	if i.certificates == nil {
+		return listener, nil
 	}
 	return tls.NewListener(listener, i.certificates.NewServerConfig()), nil
+}
+
+// getConnectionLimit leaves half of the file descriptors to the store, the archive, and connections to peers and gateways.
+func getConnectionLimit() int {
+	const maxConnectionCount = 65536
+	descriptors := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // It fails only for an invalid argument.
+	return int(min(descriptors.Cur/2, maxConnectionCount))
 }

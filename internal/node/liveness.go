@@ -138,4 +138,6 @@ func (n *Node) GetLiveness() map[group.NodeID]bool {
 }
 
 // HasTokenLease reports whether this node could have learned of a revocation within the last TokenLease.
-func (n *Node) HasTokenLease() bool { return n.gossiper.liveness.hasLease(n.config.Runtime.GetElapsed()) }
+func (n *Node) HasTokenLease() bool {
+	return n.gossiper.liveness.hasLease(n.config.Runtime.GetElapsed())
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/access"
+	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -49,6 +50,7 @@ func (s *Server) authenticate(next http.Handler) http.Handler {
 		}
 		switch {
 		case hasToken && credential != nil:
+			connlimit.MarkAuthenticated(r.Context(), connlimit.RoleClient)
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
 		case hasToken && !s.credentials.IsLoaded():
 			s.newCredentialsNotLoaded().write(w)

@@ -50,3 +50,10 @@ func TestStatusHasNoCountsForSilentPartitionsAndShowsLiveness(t *testing.T) {
 	activity := sendRequest(t, node, "GET /v1/activity", "").document
 	require.Equal(t, map[string]any{"id": 0.0, "error": "unavailable: refused"}, activity["partitions"].([]any)[0])
 }
+
+func TestURLOfARunningNodeIsNotChanged(t *testing.T) {
+	node := servertest.StartCluster(t, 2).Nodes[0]
+	answer := sendRequest(t, node, "POST /v1/nodes/n2/url", `{"url": "http://127.0.0.1:1"}`)
+	requireProblem(t, answer, http.StatusBadRequest, "invalid_request", "the liveness of n2 is up, expected down")
+	require.Zero(t, node.RequestCount.Load())
+}

@@ -48,12 +48,13 @@ func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem
 	return list, nil
 }
 
-func (s *Server) postNode(w http.ResponseWriter, r *http.Request) (any, *problem) {
+// readNodeAddress reads a client.NodeAddress that has only fields.
+func readNodeAddress(w http.ResponseWriter, r *http.Request, fields []*wire.Field) (*wire.TopologyNode, *problem) {
 	body, failure := readBody(w, r, maxNodeAddressBytes)
 	if failure != nil {
 		return nil, failure
 	}
-	if _, err := schema.EncodeJSON(nodeAddressFields, body); err != nil {
+	if _, err := schema.EncodeJSON(fields, body); err != nil {
 		return nil, newInvalidRequest("%v", err)
 	}
 	var address client.NodeAddress
@@ -61,23 +62,47 @@ func (s *Server) postNode(w http.ResponseWriter, r *http.Request) (any, *problem
 		return nil, newInvalidRequest("field url is empty, expected the node's URL")
 	}
 	describeAction(r, "url %q, zone %q", address.URL, address.Zone)
-	return s.changeNode(r, &wire.TopologyNode{Url: address.URL, Zone: address.Zone})
+	return &wire.TopologyNode{Url: address.URL, Zone: address.Zone}, nil
+}
+
+func (s *Server) postNode(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	node, failure := readNodeAddress(w, r, nodeAddressFields)
+	if failure != nil {
+		return nil, failure
+	}
+	return s.changeNode(r, &wire.NodeChange{Node: node})
+}
+
+// postNodeURL refuses a node that runs. The change then commits without it, so a wrong URL costs no majority and can be undone.
+func (s *Server) postNodeURL(w http.ResponseWriter, r *http.Request) (any, *problem) {
+	node, failure := readNodeAddress(w, r, nodeAddressFields[:1])
+	if failure != nil {
+		return nil, failure
+	}
+	members := s.backend.Describe().Nodes
+	for _, member := range members {
+		liveness := s.getLiveness(member.Id)
+		if formatNode(member.Id) == r.PathValue("node") && member.Url != node.Url && liveness != client.LivenessDown && len(members) > 1 {
+			return nil, newInvalidRequest("the liveness of %s is %s, expected down; stop it first", formatNode(member.Id), liveness)
+		}
+	}
+	return s.changeNode(r, &wire.NodeChange{Node: node, ReplacesUrl: true})
 }
 
 func (s *Server) postNodeState(state wire.NodeState) endpoint {
 	return func(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-		return s.changeNode(r, &wire.TopologyNode{State: state})
+		return s.changeNode(r, &wire.NodeChange{Node: &wire.TopologyNode{State: state}})
 	}
 }
 
 // changeNode takes the node's ID from the path.
-func (s *Server) changeNode(r *http.Request, node *wire.TopologyNode) (any, *problem) {
+func (s *Server) changeNode(r *http.Request, change *wire.NodeChange) (any, *problem) {
 	id, err := group.ParseNodeID(r.PathValue("node"))
 	if err != nil {
 		return nil, newInvalidRequest("%v", err)
 	}
-	node.Id = uint32(id)
-	change, input := &wire.NodeChange{Node: node}, parameters{request: r}
+	change.Node.Id = uint32(id)
+	input := parameters{request: r}
 	if r.Header.Get(protocol.HeaderIdempotencyKey) != "" {
 		change.OperationId = input.getIdempotencyKey()
 	}

@@ -50,6 +50,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
 		{"GET /v1/nodes", access.RoleMonitor, s.getNodes},
 		{"POST /v1/nodes/{node}", access.RoleAdmin, s.postNode},
+		{"POST /v1/nodes/{node}/url", access.RoleAdmin, s.postNodeURL},
 		{"POST /v1/nodes/{node}/drain", access.RoleAdmin, s.postNodeState(wire.NodeState_NODE_STATE_DRAINING)},
 		{"POST /v1/nodes/{node}/remove", access.RoleAdmin, s.postNodeState(wire.NodeState_NODE_STATE_LEAVING)},
 		{"POST /v1/nodes/{node}/activate", access.RoleAdmin, s.postNodeState(wire.NodeState_NODE_STATE_ACTIVE)},

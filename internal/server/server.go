@@ -18,6 +18,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -109,6 +110,7 @@ func ConfigureHTTPServer(httpServer *http.Server) {
 	}
 	httpServer.ReadHeaderTimeout, httpServer.IdleTimeout = 10*time.Second, 2*time.Minute
 	httpServer.MaxHeaderBytes = 128 << 10
+	httpServer.ConnContext = connlimit.AddConnection
 }
 
 // ServeHTTP implements http.Handler.

@@ -132,6 +132,24 @@ func ChangeNode(t *wire.Topology, change *wire.TopologyNode) error {
 	return nil
 }
 
+// ApplyChange applies change to t, as ChangeNode does, or else replaces a member's URL.
+func ApplyChange(t *wire.Topology, change *wire.NodeChange) error {
+	if !change.ReplacesUrl {
+		return ChangeNode(t, change.Node)
+	}
+	existing := FindNode(t, change.Node.Id)
+	if existing == nil || existing.State == wire.NodeState_NODE_STATE_REMOVED {
+		return fmt.Errorf("%s %w", group.NodeID(change.Node.Id), ErrUnknownNode)
+	}
+	for _, other := range ListMembers(t) {
+		if other != existing && other.Url == change.Node.Url {
+			return fmt.Errorf("url %s belongs to %s", other.Url, group.NodeID(other.Id))
+		}
+	}
+	existing.Url = change.Node.Url
+	return nil
+}
+
 func addNode(t *wire.Topology, node *wire.TopologyNode) error {
 	members := ListMembers(t)
 	if len(members) >= config.MaxNodeCount {

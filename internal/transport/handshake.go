@@ -24,13 +24,14 @@ import (
 // The handshake is an HTTP Upgrade in which each side proves, over both sides'
 // nonces, that it knows the cluster secret. The secret is never sent:
 //
-//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=
-//	acceptor: 101 with its nonce and proof
+//	dialer:   GET /v1/peer?cluster=&from=&to=&lane=&nonce=&versions=&process=
+//	acceptor: 101 with its nonce, proof and process ID
 //	dialer:   its proof, then frames
 const (
 	upgradeProtocol = "quorate-peer/1"
 	nonceHeader     = "Quorate-Nonce"
 	proofHeader     = "Quorate-Proof"
+	processHeader   = "Quorate-Process"
 	dialerRole      = "dialer"
 	acceptorRole    = "acceptor"
 	// maxHandshakeResponseBytes bounds what a dialer reads from an unauthenticated acceptor.
@@ -39,12 +40,14 @@ const (
 
 var errHandshakeRefused = errors.New("handshake refused")
 
-// handshake holds everything that a proof covers.
+// handshake holds everything that a proof covers, and the process IDs.
 type handshake struct {
 	clusterID                  string
 	from, to                   group.NodeID
 	lane                       network.Lane
 	dialerNonce, acceptorNonce string
+
+	dialerProcessID, acceptorProcessID string
 }
 
 func (h *handshake) computeProof(secret []byte, role string) []byte {
@@ -58,28 +61,44 @@ func (h *handshake) computeProof(secret []byte, role string) []byte {
 func (t *Transport) dialPeer(peer *peer, lane network.Lane) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(peer.ctx, handshakeTimeout)
 	defer cancel()
-	connection, err := t.config.Dial(ctx, peer.address)
+	connection, exchange, err := t.beginHandshake(ctx, peer, lane)
 	if err != nil {
 		return nil, err
 	}
+	// The send buffer is empty, so this does not block.
+	if _, err := connection.Write(exchange.computeProof(t.config.Secret, dialerRole)); err != nil {
+		_ = connection.Close()
+		return nil, err
+	}
+	peer.inbound.setProcess(exchange.acceptorProcessID)
+	return connection, nil
+}
+
+// beginHandshake returns a connection whose acceptor has authenticated, and waits for this node's proof.
+func (t *Transport) beginHandshake(ctx context.Context, peer *peer, lane network.Lane) (net.Conn, *handshake, error) {
+	connection, err := t.config.Dial(ctx, peer.address)
+	if err != nil {
+		return nil, nil, err
+	}
 	connection = t.secureConnection(connection, peer.id)
 	cancelInterrupt := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })
-	err = t.requestUpgrade(connection, peer, lane)
+	exchange := &handshake{clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text()}
+	err = t.requestUpgrade(connection, peer, exchange)
 	if !cancelInterrupt() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		_ = connection.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return connection, nil
+	return connection, exchange, nil
 }
 
-func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, lane network.Lane) error {
-	exchange := handshake{clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text()}
+func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *handshake) error {
 	query := url.Values{
 		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce}, "versions": {t.getVersions().String()},
-		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))}, "lane": {strconv.Itoa(int(lane))},
+		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))},
+		"lane": {strconv.Itoa(int(exchange.lane))}, "process": {t.processID},
 	}
 	request := &http.Request{
 		Method: http.MethodGet,
@@ -99,13 +118,12 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, lane network
 		reason, _ := io.ReadAll(response.Body)
 		return fmt.Errorf("%w with status %d: %s", errHandshakeRefused, response.StatusCode, strings.TrimSpace(string(reason)))
 	}
-	exchange.acceptorNonce = response.Header.Get(nonceHeader)
+	exchange.acceptorNonce, exchange.acceptorProcessID = response.Header.Get(nonceHeader), response.Header.Get(processHeader)
 	proof, _ := hex.DecodeString(response.Header.Get(proofHeader))
 	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, acceptorRole)) {
 		return fmt.Errorf("%w: the peer has a different cluster_secret", errHandshakeRefused)
 	}
-	_, err = connection.Write(exchange.computeProof(t.config.Secret, dialerRole))
-	return err
+	return nil
 }
 
 func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, error) {
@@ -126,7 +144,7 @@ func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, erro
 	}
 	return &handshake{
 		clusterID: t.config.ClusterID, from: group.NodeID(from), to: t.config.NodeID, lane: network.Lane(lane),
-		dialerNonce: query.Get("nonce"), acceptorNonce: rand.Text(),
+		dialerNonce: query.Get("nonce"), acceptorNonce: rand.Text(), dialerProcessID: query.Get("process"),
 	}, nil
 }
 
@@ -135,8 +153,9 @@ func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) erro
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
-		upgradeProtocol, nonceHeader, exchange.acceptorNonce, proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
+		upgradeProtocol, processHeader, t.processID, nonceHeader, exchange.acceptorNonce,
+		proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"time"
@@ -141,7 +142,9 @@ func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
 	failed := make(chan struct{})
 	go func() {
 		defer close(failed)
-		readAcknowledgements(connection)
+		if isDuplicate := readAcknowledgements(connection); isDuplicate && s.transport.config.OnFault != nil {
+			s.transport.config.OnFault(fmt.Errorf("%w, as %s has found; stop the copy for good", ErrDuplicateNode, s.peer.id))
+		}
 	}()
 	defer func() {
 		_ = connection.Close()
@@ -172,14 +175,15 @@ func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
 }
 
 // readAcknowledgements closes connection, which interrupts a blocked write, once the peer stops acknowledging.
-func readAcknowledgements(connection net.Conn) {
+func readAcknowledgements(connection net.Conn) (isDuplicate bool) {
 	defer connection.Close()
 	buffer := make([]byte, 64)
 	for connection.SetReadDeadline(time.Now().Add(acknowledgementTimeout)) == nil {
-		if _, err := connection.Read(buffer); err != nil {
-			return
+		if _, err := connection.Read(buffer); err != nil || buffer[0] == duplicateByte {
+			return err == nil
 		}
 	}
+	return false
 }
 
 func (s *sender) swapQueue(spare []network.Message) []network.Message {

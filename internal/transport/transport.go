@@ -8,6 +8,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"net"
@@ -16,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 )
@@ -48,20 +50,25 @@ type Config struct {
 	// Certificates is nil without TLS.
 	Certificates Certificates
 	// Dial opens a connection; nil selects TCP.
-	Dial   func(ctx context.Context, address string) (net.Conn, error)
-	Logger *slog.Logger
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// OnFault, if set, receives ErrDuplicateNode. It must not block.
+	OnFault func(err error)
+	Logger  *slog.Logger
 }
 
 // Statistics counts a Transport's traffic since its creation.
 type Statistics struct {
 	SentMessageCount, SentBytes, FlushCount, RefusedMessageCount uint64
+	// DuplicateCount counts the refused connections of second processes with a peer's identity.
+	DuplicateCount uint64
 }
 
 // Transport implements network.Network, and http.Handler for Path.
 type Transport struct {
-	config   Config
-	peers    atomic.Pointer[map[group.NodeID]*peer]
-	receiver network.Receiver
+	config    Config
+	peers     atomic.Pointer[map[group.NodeID]*peer]
+	receiver  network.Receiver
+	processID string
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -69,7 +76,7 @@ type Transport struct {
 	closeMutex sync.Mutex
 	running    sync.WaitGroup
 
-	sentMessageCount, sentBytes, flushCount, refusedMessageCount atomic.Uint64
+	sentMessageCount, sentBytes, flushCount, refusedMessageCount, duplicateCount atomic.Uint64
 }
 
 type peer struct {
@@ -80,10 +87,10 @@ type peer struct {
 	cancel  context.CancelFunc
 	senders [network.LaneCount]*sender
 	// isReachable suppresses repeated logs and disconnect notifications.
-	isReachable     atomic.Bool
-	isRefusalLogged atomic.Bool
-	// inbound holds the newest accepted connection of each lane.
-	inbound [network.LaneCount]atomic.Pointer[net.Conn]
+	isReachable       atomic.Bool
+	isRefusalLogged   atomic.Bool
+	isDuplicateLogged atomic.Bool
+	inbound           inboundConnections
 }
 
 // New returns a Transport. Call SetReceiver before any other method.
@@ -93,7 +100,7 @@ func New(config Config) *Transport {
 			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{config: config}
+	t := &Transport{config: config, processID: rand.Text()}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.SetAddresses(config.Addresses)
 	return t
@@ -118,7 +125,9 @@ func (t *Transport) Send(to group.NodeID, lane network.Lane, message network.Mes
 
 // GetStatistics is safe for concurrent use.
 func (t *Transport) GetStatistics() Statistics {
-	return Statistics{t.sentMessageCount.Load(), t.sentBytes.Load(), t.flushCount.Load(), t.refusedMessageCount.Load()}
+	return Statistics{
+		t.sentMessageCount.Load(), t.sentBytes.Load(), t.flushCount.Load(), t.refusedMessageCount.Load(), t.duplicateCount.Load(),
+	}
 }
 
 // Close discards queued messages, closes every connection and waits for their goroutines.
@@ -160,12 +169,13 @@ func (t *Transport) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		return
 	}
 	connection = disableCloseNotify(connection)
-	if !t.startGoroutine(func() { t.serveConnection(connection, exchange) }) {
+	if !t.startGoroutine(func() { t.serveConnection(request.Context(), connection, exchange) }) {
 		_ = connection.Close()
 	}
 }
 
-func (t *Transport) serveConnection(connection net.Conn, exchange *handshake) {
+// serveConnection uses only the values of requestContext, which has ended.
+func (t *Transport) serveConnection(requestContext context.Context, connection net.Conn, exchange *handshake) {
 	defer connection.Close()
 	source := t.getPeers()[exchange.from]
 	if source == nil {
@@ -175,9 +185,12 @@ func (t *Transport) serveConnection(connection net.Conn, exchange *handshake) {
 	if t.acceptUpgrade(connection, exchange) != nil {
 		return
 	}
-	if previous := source.inbound[exchange.lane].Swap(&connection); previous != nil {
-		_ = (*previous).Close()
+	if t.isDuplicate(source, exchange.dialerProcessID) {
+		t.refuseDuplicate(source, connection)
+		return
 	}
+	connlimit.MarkAuthenticated(requestContext, connlimit.RolePeer)
+	source.inbound.replaceConnection(exchange.lane, connection, exchange.dialerProcessID)
 	for _, sender := range source.senders {
 		sender.resumeAccepting()
 	}

@@ -258,7 +258,9 @@ type NodeChange struct {
 	// url and zone are set only to add the node.
 	Node *TopologyNode `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// If set, a repeat does not undo a later change either.
-	OperationId   []byte `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	OperationId []byte `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	// Gives an existing node that url, and changes nothing else. An older leader refuses it as a conflicting addition.
+	ReplacesUrl   bool `protobuf:"varint,3,opt,name=replaces_url,json=replacesUrl,proto3" json:"replaces_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,6 +309,13 @@ func (x *NodeChange) GetOperationId() []byte {
 	return nil
 }
 
+func (x *NodeChange) GetReplacesUrl() bool {
+	if x != nil {
+		return x.ReplacesUrl
+	}
+	return false
+}
+
 var File_internal_wire_topology_proto protoreflect.FileDescriptor
 
 const file_internal_wire_topology_proto_rawDesc = "" +
@@ -323,11 +332,12 @@ const file_internal_wire_topology_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\"D\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
-	"\x06target\x18\x02 \x03(\rR\x06target\"]\n" +
+	"\x06target\x18\x02 \x03(\rR\x06target\"\x80\x01\n" +
 	"\n" +
 	"NodeChange\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node\x12!\n" +
-	"\foperation_id\x18\x02 \x01(\fR\voperationId*k\n" +
+	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12!\n" +
+	"\freplaces_url\x18\x03 \x01(\bR\vreplacesUrl*k\n" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +

@@ -137,7 +137,7 @@ test("a gateway's last error is shown", async (t) => {
 });
 
 test("a command is found by its ID, and a wrong receipt is refused", async (t) => {
-  const { receipt } = submitCommand("register_provider", { provider_id: "r02/a&b=c #d", bank_account: "1" });
+  const { receipt } = submitCommand("register_provider", { provider_id: "r02/a&b=c+#d", bank_account: "1" });
   const page = await openConsole(t);
   for (const [text, expectedError] of /** @type {const} */ ([
     ["{", "not JSON"], [{ receipt: {} }, "field command_id is missing"],
@@ -148,7 +148,7 @@ test("a command is found by its ID, and a wrong receipt is refused", async (t) =
     assert.equal(await page.getByText("verified").count(), 0);
   }
   await page.getByLabel("Command ID").fill(receipt.command_id);
-  await page.getByLabel("Home entity").fill("provider:r02/a&b=c #d");
+  await page.getByLabel("Home entity").fill("provider:r02/a&b=c+#d");
   await page.getByRole("button", { name: "Find receipt" }).click();
   await waitForText(page, "Proof", receipt.audit_root);
   await waitForText(page, EFFECTS, "No effect found.");
@@ -156,7 +156,7 @@ test("a command is found by its ID, and a wrong receipt is refused", async (t) =
 });
 
 test("an operator pauses, resumes and resolves, and markup in an ID stays text", async (t) => {
-  const name = '<img src="icon.svg"><b>bold</b>';
+  const name = '<img/src="icon.svg"><b>bold</b>';
   const claim = prepareClaim(name);
   const page = await openConsole(t);
   submitCommand("submit_claim", prepareClaim("first-intent"));

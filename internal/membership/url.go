@@ -1,0 +1,61 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+// stopDetectionTimeout exceeds the time for which a node that has stopped still counts as up.
+const stopDetectionTimeout = 6 * time.Second
+
+// SetNodeURL registers a stopped node's new URL, and updates the files beside the cluster file. It can be repeated.
+func SetNodeURL(ctx context.Context, clusterClient *client.Client, clusterFilePath, name, url string) error {
+	id, err := group.ParseNodeID(name)
+	if err != nil {
+		return err
+	}
+	changed := config.Peer{ID: id, URL: strings.TrimSuffix(url, "/")}
+	if err := changed.ValidateURL(); err != nil {
+		return err
+	}
+	if err := waitUntilStopped(ctx, clusterClient, changed); err != nil {
+		return err
+	}
+	if err := clusterClient.SetNodeURL(ctx, name, changed.URL); err != nil {
+		return err
+	}
+	if err := daemon.SaveNodeURL(filepath.Dir(clusterFilePath), changed); err != nil {
+		return fmt.Errorf("the URL of %s is registered, but its files are incomplete; repeat the command: %w", name, err)
+	}
+	return editClusterFile(clusterFilePath, func(file *client.ClusterFile) {
+		if index := slices.IndexFunc(file.Nodes, func(node client.ClusterNode) bool { return node.ID == name }); index >= 0 {
+			file.Nodes[index].URL = changed.URL
+		}
+	})
+}
+
+// waitUntilStopped returns nil after stopDetectionTimeout too. The cluster then refuses the change, with the reason.
+func waitUntilStopped(ctx context.Context, clusterClient *client.Client, changed config.Peer) error {
+	isRunning := func(node client.NodePlacement) bool {
+		return node.ID == changed.ID.String() && node.URL != changed.URL && node.Liveness != client.LivenessDown
+	}
+	for deadline := time.Now().Add(stopDetectionTimeout); ; {
+		list, err := clusterClient.ListNodes(ctx)
+		if err != nil || len(list.Nodes) == 1 || !slices.ContainsFunc(list.Nodes, isRunning) || time.Now().After(deadline) {
+			return err
+		}
+		if !delay.SleepFor(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}

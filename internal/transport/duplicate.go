@@ -1,0 +1,100 @@
+package transport
+
+// Two processes with one node ID, as after the cloning of a machine, could vote twice. The one that answers at
+// the node's registered address is the node: a peer refuses any other, and tells it why. Each handshake carries
+// random process IDs for this. A build that sends none is not checked.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/network"
+)
+
+const (
+	// probeTimeout is well below acknowledgementTimeout, since the dialer waits meanwhile.
+	probeTimeout = 500 * time.Millisecond
+	// duplicateByte replaces an acknowledgement, which is 0, to a process that is refused.
+	duplicateByte = 1
+)
+
+// ErrDuplicateNode means that a peer has found another process at this node's registered address.
+var ErrDuplicateNode = errors.New("another process with this node's identity answers at its registered URL")
+
+// inboundConnections holds the newest accepted connection of each lane, all from one process.
+type inboundConnections struct {
+	mutex sync.Mutex
+	// processID is empty before the first handshake.
+	processID string
+	byLane    [network.LaneCount]net.Conn
+}
+
+// isOtherProcess reports whether processID contradicts the known one.
+func (c *inboundConnections) isOtherProcess(processID string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return processID != "" && c.processID != "" && processID != c.processID
+}
+
+// setProcess closes the connections of any other process.
+func (c *inboundConnections) setProcess(processID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replaceProcess(processID)
+}
+
+// replaceProcess requires mutex.
+func (c *inboundConnections) replaceProcess(processID string) {
+	for lane, connection := range c.byLane {
+		if connection != nil && processID != c.processID {
+			_ = connection.Close()
+			c.byLane[lane] = nil
+		}
+	}
+	c.processID = processID
+}
+
+// replaceConnection closes the lane's previous connection, and those of any other process.
+func (c *inboundConnections) replaceConnection(lane network.Lane, connection net.Conn, processID string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.replaceProcess(processID)
+	if previous := c.byLane[lane]; previous != nil {
+		_ = previous.Close()
+	}
+	c.byLane[lane] = connection
+}
+
+// isDuplicate asks source's address which process runs there, once for each restart. Without an answer
+// the dialer counts as the node, so that a one-way partition does not become a full one.
+func (t *Transport) isDuplicate(source *peer, processID string) bool {
+	if !source.inbound.isOtherProcess(processID) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(source.ctx, probeTimeout)
+	defer cancel()
+	// The probe never sends its proof, so it replaces none of this node's connections.
+	connection, exchange, err := t.beginHandshake(ctx, source, network.LaneUrgent)
+	if err != nil {
+		return false
+	}
+	_ = connection.Close()
+	return cmp.Or(exchange.acceptorProcessID, processID) != processID
+}
+
+// refuseDuplicate reads until the dialer closes, since closing first would reset the connection and lose duplicateByte.
+func (t *Transport) refuseDuplicate(source *peer, connection net.Conn) {
+	t.duplicateCount.Add(1)
+	if !source.isDuplicateLogged.Swap(true) {
+		t.config.Logger.Error("refusing a second process with a peer's identity",
+			"peer", source.id.String(), "address", source.address, "refused_address", connection.RemoteAddr().String())
+	}
+	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+	_, _ = connection.Write([]byte{duplicateByte})
+	_, _ = io.Copy(io.Discard, connection)
+}
