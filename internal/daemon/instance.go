@@ -21,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/server"
 	"github.com/nivara-health/quorate/internal/storage"
@@ -55,6 +56,7 @@ type instance struct {
 	faults        chan error
 	runtime       *systemloop.Runtime
 	loader        *sandbox.Loader
+	restartMarker *restartmarker.Marker
 	store         *storage.Store
 	transport     *transport.Transport
 	gatewayClient *httpgateway.Client
@@ -81,9 +83,13 @@ func (i *instance) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer stopWatching()
+	defer i.openRestartMarker()()
 	i.runtime = systemloop.New()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
-	if i.store, err = storage.Open(storage.Options{Limits: storage.Limits{LogBytes: i.config.LogBytes}, Disk: i.disk, Runtime: i.runtime, Logger: i.logger, OnFault: i.reportFault}); err != nil {
+	if i.store, err = storage.Open(storage.Options{
+		Limits: storage.Limits{LogBytes: i.config.LogBytes}, Disk: i.disk, Runtime: i.runtime, Logger: i.logger,
+		OnFault: i.reportFault, RestartMarker: i.restartMarker,
+	}); err != nil {
 		i.runtime.Stop()
 		return err
 	}
@@ -195,6 +201,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 
 	select {
 	case err := <-i.faults:
+		i.restartMarker.Invalidate()
 		i.logger.Error("stopping all replicas after a fault of this host", "error", err)
 		return fmt.Errorf("node %s stopped: %w", i.config.ID, err)
 	case <-ctx.Done():
@@ -248,6 +255,7 @@ func (i *instance) closeComponents(cause error) error {
 	case err := <-closed:
 		return cmp.Or(cause, err)
 	case <-time.After(closeTimeout):
+		i.restartMarker.Invalidate()
 		return fmt.Errorf("the store did not close within %s; start the node again", closeTimeout)
 	}
 }

@@ -214,7 +214,7 @@ func (c *Cluster) CheckProcesses() error {
 	return errors.Join(failures...)
 }
 
-// KillNodes kills nodes at the same time.
+// KillNodes kills nodes at the same time, and deletes their restart markers.
 func KillNodes(nodes ...*Node) {
 	runConcurrently(nodes, func(node *Node) { node.Kill() })
 }
@@ -229,7 +229,10 @@ func StartNodes(nodes ...*Node) error {
 }
 
 // KillAll kills the nodes and the gateway stub.
-func (c *Cluster) KillAll() { runConcurrently(c.GetProcesses(), (*Process).Kill) }
+func (c *Cluster) KillAll() {
+	runConcurrently(c.GetProcesses(), (*Process).Kill)
+	KillNodes(c.Nodes...) // Deletes the restart markers.
+}
 
 // Close stops every process. It removes a temporary directory, and otherwise only cluster.json.
 func (c *Cluster) Close() error {

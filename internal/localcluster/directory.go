@@ -209,6 +209,7 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 		}
 		peer, _ := nodeConfig.Cluster.GetPeer(nodeConfig.ID)
 		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
+		node.RestartMarkerPath = daemon.GetRestartMarkerPath(nodeConfig)
 		node.Process = c.newProcess(nodeConfig.ID.String(), "node", "--config", configPath)
 		if c.options.LogHandlers {
 			if err := c.enableHandlerLog(node); err != nil {

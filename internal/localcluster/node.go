@@ -11,6 +11,15 @@ type Node struct {
 	URL           string
 	ConfigPath    string
 	DataDirectory string
+	// RestartMarkerPath is the file in memory that lets the next process keep the node's votes.
+	RestartMarkerPath string
+}
+
+// Kill is a crash of the node's machine, as far as the next start can tell: it also
+// deletes the restart marker. Process.Kill and Stop keep the marker.
+func (n *Node) Kill() {
+	n.Process.Kill()
+	_ = os.Remove(n.RestartMarkerPath) // Fails only if there is none.
 }
 
 // WipeData deletes the data directory of a node that is not running.

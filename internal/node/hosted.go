@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 // hostedGroup is this node's replica of a group, with its application.
@@ -45,7 +46,7 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, ReadTrustedClock: n.guard.ReadTrustedClock,
-		OnCreated: n.recordCreation, OnFault: n.config.OnFault,
+		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
 	})}
 	defer entry.hosted.Store(hosted)

@@ -15,6 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 )
@@ -55,6 +56,8 @@ type machine struct {
 	isDamaged bool
 	// fault is what the replica or its storage reported.
 	fault error
+	// markerRegion is nil unless the test enables restart markers, so each start is like one after a reboot.
+	markerRegion []byte
 
 	// The remaining fields are nil while the process is down.
 	process     *simloop.Process
@@ -104,10 +107,14 @@ func (m *machine) startProcess() {
 	process := c.NewProcess()
 	m.process, m.fault = process, nil
 	recordFault := func(err error) { m.fault = err }
-	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: process, Logger: logger, Limits: storage.GetSmallLimits(), OnFault: recordFault})
+	options := storage.Options{Disk: m.disk, Runtime: process, Logger: logger, Limits: storage.GetSmallLimits(), OnFault: recordFault}
+	if m.markerRegion != nil {
+		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
+	}
+	store, err := storage.Open(options)
 	require.NoError(c.t, err)
 	config := Config{
-		NodeID: m.id, Create: !m.isCreated, Network: m, Logger: logger, SnapshotChunkBytes: 512,
+		NodeID: m.id, Create: !m.isCreated, MayResume: true, Network: m, Logger: logger, SnapshotChunkBytes: 512,
 		RaftLoop: process.NewLoop("raft"), ApplyLoop: process.NewLoop("apply"), SnapshotLoop: process.NewLoop("snapshot"), DigestLoop: process.NewLoop("digest"),
 		ReadTrustedClock: func() (int64, bool) { return process.GetUnixNanos(), m.isClockTrusted },
 		OnCreated:        func() { m.isCreated = true },

@@ -52,6 +52,7 @@ func (r *Replica) open(position storage.Position) {
 		r.writeLog(storage.Update{Reset: &position, Metadata: r.encodeMetadata()}, nil)
 	}
 	r.isNew = r.config.Create && position == r.config.Log.GetLastPosition() && position == genesisPosition
+	r.beginResumption()
 	r.finishOpen()
 }
 

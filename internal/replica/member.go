@@ -56,6 +56,9 @@ type member struct {
 	election   election
 	leadership *leadership // Set while node is the leader.
 	download   *download
+	recorder   restartRecorder
+	// catchUp is nil unless the member was resumed.
+	catchUp *catchUp
 }
 
 // becomeMember starts Raft under the current Raft ID.
@@ -109,6 +112,7 @@ func (r *Replica) startNode() {
 // equals a crash and restart with an intact disk.
 func (r *Replica) suspendNode() {
 	m := r.member
+	m.recorder.eraseRecord(r.config.Log)
 	if m.node != nil {
 		status := m.node.BasicStatus()
 		m.term, m.vote = status.GetTerm(), status.GetVote()
@@ -155,6 +159,7 @@ func (r *Replica) drainReady(m *member) {
 	for m.node != nil && m.node.HasReady() {
 		ready := m.node.Ready()
 		r.observeRole(m, &ready)
+		r.observeRestartState(m, &ready)
 		r.sendRaftMessages(m, ready.Messages)
 		for _, message := range ready.Messages {
 			switch message.GetType() {

@@ -66,7 +66,7 @@ func (r *Replica) hasRejoined() bool {
 	m := r.member
 	c := m.configuration
 	return m.node != nil && m.isPrefixVerified && r.dispatched.Index >= c.Index && isVoter(c, r.raftID) &&
-		(len(c.OutgoingVoters) == 0 || slices.Contains(c.OutgoingVoters, r.raftID))
+		m.catchUp.isReachedAt(r.dispatched.Index) && (len(c.OutgoingVoters) == 0 || slices.Contains(c.OutgoingVoters, r.raftID))
 }
 
 func (r *Replica) handleJoinRequest(from uint64) {

@@ -68,7 +68,7 @@ func getLane(messageType raftpb.MessageType) (network.Lane, bool) {
 	case raftpb.MsgApp, raftpb.MsgAppResp:
 		return network.LaneNormal, true
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
-		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow, raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 		return network.LaneUrgent, true
 	default:
 		return 0, false

@@ -54,9 +54,7 @@ func (r *Replica) tickPoll() {
 			p.replies[index] = nil
 		}
 	}
-	for _, node := range r.listPollTargets() {
-		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Nonce: p.nonce, Known: r.metadata.Configuration}})
-	}
+	r.sendPolls()
 	r.contact = 0
 	if p.readyTicks++; !r.isColdStartDue() {
 		p.readyTicks = 0
@@ -64,6 +62,13 @@ func (r *Replica) tickPoll() {
 	if r.leaderlessTicks%warningTicks == 0 && !slices.ContainsFunc(p.replies, hasLeader) {
 		r.logger.Warn("group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
 			"machine_count", len(r.nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
+	}
+}
+
+func (r *Replica) sendPolls() {
+	poll := &replicapb.Poll{Nonce: r.poll.nonce, Known: r.metadata.Configuration}
+	for _, node := range r.listPollTargets() {
+		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: poll})
 	}
 }
 

@@ -57,8 +57,16 @@ func TestSeedDeterminesExecution(t *testing.T) {
 
 // runRandomFaults returns a digest of the execution.
 func runRandomFaults(t *testing.T, seed uint64, mayFork bool) uint64 {
+	return runRandomFaultsOn(newRandomCluster(t, seed, mayFork))
+}
+
+func newRandomCluster(t *testing.T, seed uint64, mayFork bool) *testCluster {
 	c := newCluster(t, seed, []int{5, 3, 5, 3, 5, 5, 3, 1}[seed%8])
 	c.history.mayFork = mayFork
+	return c
+}
+
+func runRandomFaultsOn(c *testCluster) uint64 {
 	random := c.GetRandom()
 	c.faultRate = []float64{0, 0.01, 0.05, 0.2}[random.IntN(4)]
 	stallRate := []float64{0, 0.0005, 0.005}[random.IntN(3)]
@@ -190,6 +198,7 @@ func (f *faultInjector) crashMachine(m *machine) {
 	m.killProcess()
 	if f.GetRandom().IntN(2) == 0 {
 		m.disk.LosePower()
+		clear(m.markerRegion)
 	} else {
 		m.closeConnections()
 	}

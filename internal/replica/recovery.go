@@ -40,6 +40,7 @@ func (r *Replica) discardIdentity() {
 		r.suspendNode()
 		r.abortDownload(m)
 	}
+	r.cancelResumption()
 	r.phase, r.member, r.promise = PhaseRecovering, nil, nil
 	r.raftID = r.generateRaftID()
 	r.resetPoll()
@@ -66,7 +67,10 @@ func (r *Replica) tickRecovery() {
 		r.leaderlessTicks = 0
 	}
 	r.tickProposal()
+	r.tickRestartRecord()
 	switch {
+	case r.resumable != nil:
+		r.tickResumption()
 	case r.isReplacingState || r.phase == PhaseFailed || r.isRetired() && r.contact == 0:
 	case r.phase == PhaseFrozen:
 		if r.promise.silentTicks++; r.promise.silentTicks > freezeTicks {
@@ -97,6 +101,8 @@ func (r *Replica) handleRecoveryMessage(envelope *replicapb.Envelope) {
 	switch {
 	case envelope.DigestReport != nil:
 		r.handleDigestReport(envelope.From, envelope.DigestReport)
+	case r.resumable != nil:
+		r.handleMessageBeforeResumption(envelope)
 	case envelope.JoinRequest != nil:
 		r.handleJoinRequest(envelope.From)
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:

@@ -140,33 +140,42 @@ func TestLearnerIsDroppedWhenItsMachineLeavesTheTarget(t *testing.T) {
 }
 
 func TestRandomFaultsDuringMovesLoseNothing(t *testing.T) {
-	runSeeds(t, func(t *testing.T, seed uint64) {
-		voterCount := []int{3, 5}[seed%2]
-		c := startClusterWithSpares(t, seed, voterCount, voterCount+3)
-		random := c.GetRandom()
-		c.faultRate = []float64{0, 0.01, 0.05}[random.IntN(3)]
-		f := &faultInjector{testCluster: c, backups: make([][]*simdisk.Disk, len(c.machines))}
-		drawTarget := func() (target []group.NodeID) {
-			for _, index := range random.Perm(len(c.machines))[:voterCount] {
-				target = append(target, c.machines[index].id)
-			}
-			return target
+	runSeeds(t, func(t *testing.T, seed uint64) { runRandomMoves(t, seed, false) })
+}
+
+func TestRandomFaultsDuringMovesWithRestartMarkersLoseNothing(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) { runRandomMoves(t, seed, true) })
+}
+
+func runRandomMoves(t *testing.T, seed uint64, hasRestartMarkers bool) {
+	voterCount := []int{3, 5}[seed%2]
+	c := startClusterWithSpares(t, seed, voterCount, voterCount+3)
+	if hasRestartMarkers {
+		c.enableRestartMarkers()
+	}
+	random := c.GetRandom()
+	c.faultRate = []float64{0, 0.01, 0.05}[random.IntN(3)]
+	f := &faultInjector{testCluster: c, backups: make([][]*simdisk.Disk, len(c.machines))}
+	drawTarget := func() (target []group.NodeID) {
+		for _, index := range random.Perm(len(c.machines))[:voterCount] {
+			target = append(target, c.machines[index].id)
 		}
-		for range faultCount {
-			if random.IntN(3) == 0 {
-				c.setTarget(drawTarget()...)
-				c.RunUntil(time.Second, func() bool {
-					return slices.ContainsFunc(c.machines, func(m *machine) bool { return m.getStatus().ReplacingVoter })
-				})
-			}
-			f.injectFault()
-			c.RunFor(time.Duration(random.ExpFloat64() * float64([]time.Duration{3 * time.Millisecond, 300 * time.Millisecond}[random.IntN(2)])))
-			f.endDamageOfRetired()
+		return target
+	}
+	for range faultCount {
+		if random.IntN(3) == 0 {
+			c.setTarget(drawTarget()...)
+			c.RunUntil(time.Second, func() bool {
+				return slices.ContainsFunc(c.machines, func(m *machine) bool { return m.getStatus().ReplacingVoter })
+			})
 		}
-		f.repairAll()
-		c.faultRate = 0
-		c.moveTo(drawTarget()...)
-	})
+		f.injectFault()
+		c.RunFor(time.Duration(random.ExpFloat64() * float64([]time.Duration{3 * time.Millisecond, 300 * time.Millisecond}[random.IntN(2)])))
+		f.endDamageOfRetired()
+	}
+	f.repairAll()
+	c.faultRate = 0
+	c.moveTo(drawTarget()...)
 }
 
 // endDamageOfRetired stops counting a machine that has heard from a leader that it is no member.

@@ -4,9 +4,9 @@
 // A replica uses two loops. The raft loop owns the log and all protocol state.
 // The apply loop owns the state and the application (see applier).
 //
-// No start is trusted, because a replica cannot tell that its disk is old. A
-// Raft ID therefore lives no longer than its process: terms and votes are never
-// stored, and every start ends in a rejoin or a cold start under a new ID.
+// A disk cannot show that it is old, so terms and votes are never stored on it. A
+// start ends in a rejoin or a cold start under a new Raft ID, unless the restart
+// marker proves that the disk is the one that the previous process left.
 package replica
 
 import (
@@ -42,6 +42,9 @@ type Config struct {
 	// Create makes an empty replica a founding member of a new group. It must be
 	// true only until OnCreated is called for the first time in the node's life.
 	Create bool
+	// MayResume lets the replica continue as the member that the restart marker describes.
+	// Every peer must implement version.Second.
+	MayResume bool
 
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
@@ -136,8 +139,10 @@ type Replica struct {
 	wasTickLate     bool
 	leaderlessTicks int
 
-	member      *member  // Set in PhaseMember.
-	promise     *promise // Set in PhaseFrozen.
+	member  *member  // Set in PhaseMember.
+	promise *promise // Set in PhaseFrozen.
+	// resumable is the previous process's record, until the replica has resumed or erased it.
+	resumable   *replicapb.RestartRecord
 	poll        poll
 	proposal    *proposal
 	writes      []*pendingWrite

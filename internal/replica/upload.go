@@ -186,7 +186,8 @@ func (r *Replica) handleSnapshotAck(m *member, from uint64, ack *replicapb.Snaps
 	case ack.Finished:
 		peer.silentTicks = 0
 		r.finishUpload(m, peer, raft.SnapshotFinish)
-	case ack.Failed:
+	case ack.Failed, ack.ProbeId == peer.upload.probeID && ack.ReceivedCount < peer.upload.ackedCount:
+		// In the second case the receiver has restarted, and lost chunks that this sender no longer holds.
 		r.finishUpload(m, peer, raft.SnapshotFailure)
 	default:
 		r.advanceUpload(peer.upload, ack)

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
+	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/storage/disk"
 	"github.com/nivara-health/quorate/internal/storage/osdisk"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
@@ -32,6 +33,8 @@ type fixture struct {
 	// simulatedDisk is nil on a real disk, and directory is empty on a simulated one.
 	simulatedDisk *simdisk.Disk
 	directory     string
+	// markerRegion is nil unless the test uses a restart marker.
+	markerRegion []byte
 
 	process *simloop.Process
 	store   *Store
@@ -75,7 +78,11 @@ func runOnBothDisks(t *testing.T, test func(t *testing.T, newFixture fixtureFact
 func (f *fixture) tryOpen() (err error) {
 	faults := make(chan error, 2)
 	f.process, f.faults = f.scheduler.NewProcess(), faults
-	f.store, err = Open(Options{Disk: f.disk, Runtime: f.process, Limits: f.limits, OnFault: func(err error) { faults <- err }})
+	options := Options{Disk: f.disk, Runtime: f.process, Limits: f.limits, OnFault: func(err error) { faults <- err }}
+	if f.markerRegion != nil {
+		options.RestartMarker = restartmarker.Open(f.markerRegion, "test")
+	}
+	f.store, err = Open(options)
 	return err
 }
 

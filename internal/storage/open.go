@@ -57,6 +57,7 @@ func (s *Store) newLoop(name string) loop.Loop {
 }
 
 func (s *Store) abortOpen() {
+	s.options.RestartMarker.Invalidate()
 	s.gate.close()
 	s.stopLoops()
 	if s.wal != nil {
@@ -79,10 +80,12 @@ func (s *Store) load() error {
 		MinSegmentBytes: s.limits.MinSegmentBytes,
 		MaxSegmentBytes: s.limits.MaxSegmentBytes,
 		OnFault:         s.reportFault,
+		OnDigest:        s.options.RestartMarker.RecordLog,
 	}, !isInitialized, s.replayRecords)
 	if err != nil {
 		return err
 	}
+	s.verifyRestartMarker()
 	if s.engine, err = s.options.Disk.OpenEngine(!isInitialized, s.reportFault); err != nil {
 		return err
 	}
@@ -183,6 +186,7 @@ func (l *Log) reconcile(applied Position) {
 	update := Update{HardState: &hardState}
 	if term, err := l.getTerm(applied.Index); err != nil || term != applied.Term {
 		stepResetLogToState.Record()
+		l.StoreRestartRecord(nil)
 		update.Reset, hardState.Commit = &applied, applied.Index
 	}
 	if applied.Index < l.base.Index {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/storage/disk"
 	"github.com/nivara-health/quorate/internal/storage/wal"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	// I/O error or corruption. It must not block or call the Store.
 	OnFault func(error)
 	Limits  Limits
+	// RestartMarker, if not nil, follows the log. Any fault invalidates it.
+	RestartMarker *restartmarker.Marker
 }
 
 // Statistics describes a Store. Counts begin at Open.
@@ -167,6 +170,7 @@ func (s *Store) reportFault(err error) {
 	if !s.fault.CompareAndSwap(nil, &err) {
 		return
 	}
+	s.options.RestartMarker.Invalidate()
 	s.options.Logger.Error("storage fault", "error", err)
 	if s.options.OnFault != nil {
 		s.options.OnFault(err)

@@ -69,7 +69,7 @@ func (x DigestReport_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DigestReport_Status.Descriptor instead.
 func (DigestReport_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Envelope is the payload of every message between the replicas of a group.
@@ -771,6 +771,110 @@ func (x *Metadata) GetConfiguration() *Configuration {
 	return nil
 }
 
+// RestartRecord is a member's part of the restart marker. It is never on a disk.
+type RestartRecord struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RaftId         uint64                 `protobuf:"fixed64,1,opt,name=raft_id,json=raftId,proto3" json:"raft_id,omitempty"`
+	Epoch          uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term           uint64                 `protobuf:"fixed64,3,opt,name=term,proto3" json:"term,omitempty"`
+	Vote           uint64                 `protobuf:"fixed64,4,opt,name=vote,proto3" json:"vote,omitempty"`
+	AdmissionIndex uint64                 `protobuf:"varint,5,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
+	// The configuration in effect, which may be ahead of the stored state.
+	Configuration *Configuration `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The index of the one later configuration entry that the log may hold, or 0.
+	PendingConfigurationIndex uint64 `protobuf:"varint,7,opt,name=pending_configuration_index,json=pendingConfigurationIndex,proto3" json:"pending_configuration_index,omitempty"`
+	// The wall clock when the record was stored.
+	UnixNanos     int64 `protobuf:"varint,8,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartRecord) Reset() {
+	*x = RestartRecord{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartRecord) ProtoMessage() {}
+
+func (x *RestartRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
+func (*RestartRecord) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RestartRecord) GetRaftId() uint64 {
+	if x != nil {
+		return x.RaftId
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetVote() uint64 {
+	if x != nil {
+		return x.Vote
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetAdmissionIndex() uint64 {
+	if x != nil {
+		return x.AdmissionIndex
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *RestartRecord) GetPendingConfigurationIndex() uint64 {
+	if x != nil {
+		return x.PendingConfigurationIndex
+	}
+	return 0
+}
+
+func (x *RestartRecord) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
 // SnapshotChunk with sequence 0 has no data: it opens a transfer or asks for its progress.
 type SnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -795,7 +899,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +911,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +924,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotChunk) GetTerm() uint64 {
@@ -918,7 +1022,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1034,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1047,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DigestReport) GetComparisonId() uint64 {
@@ -1003,7 +1107,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1119,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1132,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -1081,7 +1185,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1197,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1210,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 type JoinAnswer struct {
@@ -1119,7 +1223,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1235,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1248,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -1172,7 +1276,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1288,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1301,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1234,7 +1338,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1350,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1363,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1343,7 +1447,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1459,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1472,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1417,7 +1521,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1533,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1546,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1473,7 +1577,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1589,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1602,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -1531,7 +1635,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1647,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1660,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -1575,7 +1679,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1691,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1704,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -1623,7 +1727,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1739,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1752,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -1688,7 +1792,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1804,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1817,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -1792,7 +1896,17 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
 	"incomplete\x12G\n" +
-	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\x90\x03\n" +
+	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\xb7\x02\n" +
+	"\rRestartRecord\x12\x17\n" +
+	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x06R\x04term\x12\x12\n" +
+	"\x04vote\x18\x04 \x01(\x06R\x04vote\x12'\n" +
+	"\x0fadmission_index\x18\x05 \x01(\x04R\x0eadmissionIndex\x12G\n" +
+	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12>\n" +
+	"\x1bpending_configuration_index\x18\a \x01(\x04R\x19pendingConfigurationIndex\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\b \x01(\x03R\tunixNanos\"\x90\x03\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -1887,7 +2001,7 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(DigestReport_Status)(0),    // 0: quorate.replica.v1.DigestReport.Status
 	(*Envelope)(nil),            // 1: quorate.replica.v1.Envelope
@@ -1898,58 +2012,60 @@ var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(*ConfigurationRecord)(nil), // 6: quorate.replica.v1.ConfigurationRecord
 	(*EpochRecord)(nil),         // 7: quorate.replica.v1.EpochRecord
 	(*Metadata)(nil),            // 8: quorate.replica.v1.Metadata
-	(*SnapshotChunk)(nil),       // 9: quorate.replica.v1.SnapshotChunk
-	(*DigestReport)(nil),        // 10: quorate.replica.v1.DigestReport
-	(*SnapshotAck)(nil),         // 11: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 12: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 13: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 14: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 15: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 16: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 17: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 18: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 19: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 20: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 21: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 22: quorate.replica.v1.Abort
+	(*RestartRecord)(nil),       // 9: quorate.replica.v1.RestartRecord
+	(*SnapshotChunk)(nil),       // 10: quorate.replica.v1.SnapshotChunk
+	(*DigestReport)(nil),        // 11: quorate.replica.v1.DigestReport
+	(*SnapshotAck)(nil),         // 12: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 13: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 14: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 15: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 16: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 17: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 18: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 19: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 20: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 21: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 22: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 23: quorate.replica.v1.Abort
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
-	9,  // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	11, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	12, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	13, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	14, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	15, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	17, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	18, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	19, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	20, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	21, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	22, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	10, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
+	12, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	13, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	14, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	15, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	16, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	18, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	19, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	20, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	21, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	22, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	23, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
 	4,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
-	10, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
+	11, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
 	3,  // 15: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
 	5,  // 16: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
 	7,  // 17: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
 	5,  // 18: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 19: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	0,  // 20: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
-	5,  // 21: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 22: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	16, // 23: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	5,  // 24: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	5,  // 25: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 26: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	16, // 27: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	5,  // 28: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	5,  // 29: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 30: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 19: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	5,  // 20: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
+	0,  // 21: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
+	5,  // 22: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	5,  // 23: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	17, // 24: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	5,  // 25: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	5,  // 26: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	5,  // 27: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	17, // 28: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	5,  // 29: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	5,  // 30: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	7,  // 31: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -1963,7 +2079,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

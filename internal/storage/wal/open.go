@@ -73,6 +73,8 @@ type replayer struct {
 	content []byte
 	// last is the last valid frame; its data is a copy.
 	last frame
+	// digest covers the frames up to last.
+	digest uint64
 }
 
 func (w *WAL) replaySegments(replay ReplayFunc) error {
@@ -85,6 +87,7 @@ func (w *WAL) replaySegments(replay ReplayFunc) error {
 		}
 		w.end += endOffset
 		if r.last.segment != s || !r.last.endsSegment {
+			w.digest = r.digest
 			return w.adoptTail(&r, index)
 		}
 	}
@@ -117,7 +120,7 @@ func (r *replayer) replaySegment(s *segment) (endOffset uint64, err error) {
 			return 0, err
 		}
 		endOffset += uint64(len(f.data))
-		r.last = f
+		r.last, r.digest = f, f.extendDigest(r.digest)
 	}
 	r.last.data = slices.Clone(r.last.data)
 	if s.hasFrameAfter(r.content, endOffset) {

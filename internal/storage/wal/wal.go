@@ -35,6 +35,9 @@ type Config struct {
 	MinSegmentBytes, MaxSegmentBytes int
 	// OnFault receives each I/O error. After one, nothing more is reported as synced.
 	OnFault func(error)
+	// OnDigest, if not nil, receives the values that GetDigest can have after a crash from then on.
+	// It runs before each frame is written, and again before that frame is reported as synced.
+	OnDigest func(syncedDigest, nextDigest uint64)
 }
 
 // pendingFrame is a frame that is not yet durable.
@@ -59,6 +62,8 @@ type WAL struct {
 	isFailed atomic.Bool
 	// hasSpareFile is true while spareName waits to be recycled. FileLoop owns it.
 	hasSpareFile bool
+	// digest covers the synced frames. WriteLoop owns it.
+	digest uint64
 
 	// mutex is never held during I/O.
 	mutex sync.Mutex
@@ -131,8 +136,7 @@ func (w *WAL) writeFrame() {
 		return
 	}
 	startedAt := w.config.WriteLoop.GetElapsed()
-	f.encodeHeader()
-	if err := f.write(); err != nil {
+	if err := w.writeNextFrame(f); err != nil {
 		w.reportFault(err)
 		return
 	}
@@ -146,6 +150,7 @@ func (w *WAL) writeFrame() {
 }
 
 func (w *WAL) finishFrame(f *pendingFrame, duration time.Duration) {
+	w.advanceDigest(f)
 	w.synced.Store(f.getEnd())
 	for _, waiter := range f.waiters {
 		waiter()
@@ -231,13 +236,13 @@ func (w *WAL) writePendingFrames() error {
 		w.getOpenFrame()
 	}
 	for _, f := range w.pending {
-		f.encodeHeader()
-		if err := f.write(); err != nil {
+		if err := w.writeNextFrame(f); err != nil {
 			return err
 		}
 		if err := f.segment.file.Sync(); err != nil {
 			return err
 		}
+		w.advanceDigest(f)
 	}
 	return nil
 }

@@ -1,0 +1,28 @@
+package daemon
+
+import (
+	"errors"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/restartmarker/markerfile"
+)
+
+// GetRestartMarkerPath returns the file in which node keeps its restart marker, given this process's user and environment.
+func GetRestartMarkerPath(node *config.Node) string {
+	return markerfile.GetPath(markerfile.GetDirectory(), node.Cluster.ID, node.ID)
+}
+
+// openRestartMarker leaves i.restartMarker nil if the machine cannot keep one, which costs availability only.
+func (i *instance) openRestartMarker() (closeMarker func()) {
+	var file *markerfile.File
+	err := errors.New("the boot has no ID")
+	if bootID := readBootID(); bootID != "" {
+		file, err = markerfile.Open(GetRestartMarkerPath(i.config), bootID, i.config.Cluster.Placement.PartitionCount)
+	}
+	if err != nil {
+		i.logger.Warn("running without a restart marker; after a restart, the replicas vote only once they have rejoined", "error", err)
+		return func() {}
+	}
+	i.restartMarker = file.Marker
+	return func() { _ = file.Close() } // The mapping is shared, so nothing is left to write.
+}

@@ -1,0 +1,97 @@
+package markerfile
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const pathVariable, endVariable = "QUORATE_TEST_MARKER_PATH", "QUORATE_TEST_MARKER_END"
+
+// TestMain also acts as a node's process, which stores a record and ends as endVariable says.
+func TestMain(m *testing.M) {
+	path := os.Getenv(pathVariable)
+	if path == "" {
+		os.Exit(m.Run())
+	}
+	file, err := Open(path, "boot", 1)
+	if err != nil {
+		panic(err)
+	}
+	file.Marker.StoreGroup(0, []byte("record"))
+	if os.Getenv(endVariable) == "kill" {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
+	go panic("test")
+	time.Sleep(time.Minute)
+}
+
+func createPath(t *testing.T) string {
+	directory, err := os.MkdirTemp("/dev/shm", "quorate-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return GetPath(directory, "cluster", 1)
+}
+
+func loadRecord(t *testing.T, path, bootID string) string {
+	file, err := Open(path, bootID, 1)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	return string(file.Marker.LoadGroup(0))
+}
+
+func TestMarkerSurvivesAKillButNoPanicOrReboot(t *testing.T) {
+	for end, expected := range map[string]string{"kill": "record", "panic": ""} {
+		path := createPath(t)
+		command := exec.Command(os.Args[0])
+		command.Env = append(os.Environ(), pathVariable+"="+path, endVariable+"="+end)
+		require.Error(t, command.Run())
+		require.FileExists(t, path)
+		require.Equal(t, expected, loadRecord(t, path, "boot"), end)
+		require.Empty(t, loadRecord(t, path, "next boot"))
+	}
+}
+
+func TestSecondProcessOfOneNodeInvalidatesTheMarker(t *testing.T) {
+	path := createPath(t)
+	first, err := Open(path, "boot", 1)
+	require.NoError(t, err)
+	_, err = Open(path, "boot", 1)
+	require.ErrorIs(t, err, ErrLocked)
+	first.Marker.StoreGroup(0, []byte("record"))
+	require.NoError(t, first.Close())
+	require.Empty(t, loadRecord(t, path, "boot"))
+}
+
+func TestOpenDeletesOnlyOldMarkers(t *testing.T) {
+	path := createPath(t)
+	directory, oldTime := filepath.Dir(path), time.Now().Add(-2*maxFileAge)
+	oldMarker, recentMarker, otherFile := GetPath(directory, "deleted", 1), GetPath(directory, "cluster", 2), filepath.Join(directory, "other")
+	for _, name := range []string{oldMarker, recentMarker, otherFile} {
+		require.NoError(t, os.WriteFile(name, nil, 0o600))
+		if name != recentMarker {
+			require.NoError(t, os.Chtimes(name, oldTime, oldTime))
+		}
+	}
+	loadRecord(t, path, "boot")
+	require.NoFileExists(t, oldMarker)
+	require.FileExists(t, recentMarker)
+	require.FileExists(t, otherFile)
+}
+
+func TestOpenRefusesAnUnsuitableDirectory(t *testing.T) {
+	path := createPath(t)
+	require.NoError(t, os.Chmod(filepath.Dir(path), 0o777))
+	_, err := Open(path, "boot", 1)
+	require.ErrorContains(t, err, "only user")
+
+	if directory := t.TempDir(); checkMemoryFileSystem(directory) != nil {
+		_, err = Open(GetPath(filepath.Join(directory, "markers"), "cluster", 1), "boot", 1)
+		require.ErrorContains(t, err, "expected tmpfs")
+	}
+}
