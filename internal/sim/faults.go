@@ -59,6 +59,7 @@ var faults = []fault{
 	{"gateway_failing_intents", (*simulation).failSomeIntents},
 	{"repeated_effect_result", (*simulation).repeatEffectResults},
 	{"archive_outage", (*simulation).interruptArchive},
+	{"archive_mount_dropped", (*simulation).dropArchiveMount},
 	{"deployment", (*simulation).deployVersion},
 	{"nondeterministic_handler", (*simulation).runNondeterministicHandler},
 	{"overload", (*simulation).sendBurst},
