@@ -81,15 +81,28 @@ func (c *newArchiveClient) WriteSegment(ctx context.Context, segment *core.Segme
 }
 
 // openArchive returns the node's archive, and a function that cancels its requests and closes it.
-func openArchive(configuration config.Archive) (archive *partition.Archive, closeArchive func(), err error) {
+func (i *instance) openArchive() (archive *partition.Archive, closeArchive func(), err error) {
+	configuration := i.config.Archive
+	isFirstStart, err := hasBootstrapMarker(i.configPath, i.config)
+	if err != nil {
+		return nil, nil, err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	store, err := blobstore.Open(ctx, configuration.BlobStore)
 	if err != nil {
 		cancel()
 		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
+	var client partition.ArchiveClient = ledger.NewArchive(store)
+	if isFirstStart {
+		newClient := &newArchiveClient{Archive: ledger.NewArchive(store)}
+		startContext, cancelStart := context.WithTimeout(ctx, archiveInitializationTimeout)
+		_ = newClient.initializeOnce(startContext) // A first segment tries again, and logs the error.
+		cancelStart()
+		client = newClient
+	}
 	archive = &partition.Archive{
-		Client: ledger.NewArchive(store),
+		Client: client,
 		RunTask: func(timeout time.Duration, task func(context.Context)) {
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -104,20 +117,6 @@ func openArchive(configuration config.Archive) (archive *partition.Archive, clos
 		cancel()
 		_ = store.Close() // The store buffers nothing.
 	}, nil
-}
-
-// initializeArchive creates the archive at the first start of a new cluster, and does nothing at any other.
-func (i *instance) initializeArchive(ctx context.Context, store *blobstore.Store) error {
-	isFirstStart, err := hasBootstrapMarker(i.configPath, i.config)
-	if !isFirstStart {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, archiveInitializationTimeout)
-	defer cancel()
-	client := &newArchiveClient{Archive: ledger.NewArchive(store)}
-	_ = client.initializeOnce(ctx) // A first segment tries again, and logs the error.
-	i.archive.Client = client
-	return nil
 }
 
 // continueArchive requires that the restored cluster can write to the archive. With

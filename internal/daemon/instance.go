@@ -73,7 +73,7 @@ func (i *instance) reportFault(err error) {
 
 func (i *instance) run(ctx context.Context) (err error) {
 	var closeArchive func()
-	if i.archive, closeArchive, err = openArchive(i.config.Archive); err != nil {
+	if i.archive, closeArchive, err = i.openArchive(); err != nil {
 		return err
 	}
 	defer closeArchive()

@@ -71,7 +71,7 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 		poller.Wait()
 		_ = store.Close() // The store buffers nothing.
 	}
-	if err := errors.Join(i.initializeArchive(ctx, store), watch.check(ctx)); err != nil {
+	if err := watch.check(ctx); err != nil {
 		stop()
 		return nil, err
 	}
