@@ -168,6 +168,11 @@ type Outbox struct {
 	Paused               bool   `json:"paused"`
 	// ReconcileSince is set while commands that were lost after this time may have paid.
 	ReconcileSince time.Time `json:"reconcile_since,omitzero"`
+	// Hold is set while no call is made because payments have not been matched.
+	Hold *PaymentHold `json:"hold,omitempty"`
+	// Partition 0 counts the cluster's lost payments that are not acknowledged, and the open ones among them.
+	LostPaymentCount     uint64 `json:"lost_payment_count,omitempty"`
+	OpenLostPaymentCount uint64 `json:"open_lost_payment_count,omitempty"`
 	// LastError describes the current leader's newest call that gave no definite answer.
 	LastError   string    `json:"last_error,omitempty"`
 	LastErrorAt time.Time `json:"last_error_at,omitzero"`

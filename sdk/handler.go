@@ -12,7 +12,7 @@ import (
 // Handler is a command, query or callback of a [Module].
 type Handler struct {
 	compiled guest.Handler
-	// effectName is set for a callback.
+	// effectName is set for a callback and for a lost-payment handler.
 	effectName string
 	err        error
 }

@@ -135,22 +135,26 @@ func (b *programBuilder) addHandler(handler Handler) error {
 		}
 	}
 	b.program.Handlers = append(b.program.Handlers, handler.compiled)
-	if handler.compiled.Kind == guest.KindCallback {
-		return b.bindCallback(handler.effectName, handler.compiled.Name)
+	if handler.effectName != "" {
+		return b.bindToEffect(handler.effectName, &handler.compiled)
 	}
 	return nil
 }
 
-func (b *programBuilder) bindCallback(effectName, handlerName string) error {
+func (b *programBuilder) bindToEffect(effectName string, handler *guest.Handler) error {
 	for index := range b.program.Effects {
 		effect := &b.program.Effects[index]
 		if effect.Name != effectName {
 			continue
 		}
-		if effect.Callback != "" {
-			return errors.New(`effect "` + effectName + `" already has the callback "` + effect.Callback + `"`)
+		role, bound := "callback", &effect.Callback
+		if handler.Kind != guest.KindCallback {
+			role, bound = "lost-payment handler", &effect.LostPaymentHandler
 		}
-		effect.Callback = handlerName
+		if *bound != "" {
+			return errors.New(`effect "` + effectName + `" already has the ` + role + ` "` + *bound + `"`)
+		}
+		*bound = handler.Name
 		return nil
 	}
 	return errors.New(`the entity type of effect "` + effectName + `" is missing from Module.EntityTypes`)

@@ -19,6 +19,9 @@ type effectsCommand struct {
 	Pause             effectsPauseCommand             `cmd:"" help:"Stop sending effects. Commands continue, and their effects queue."`
 	Resume            effectsResumeCommand            `cmd:"" help:"Send effects again."`
 	Resolve           effectsResolveCommand           `cmd:"" help:"Record the outcome of an effect that needs review, or run its failed callback again."`
+	Lost              effectsLostCommand              `cmd:"" help:"List the gateway's payments that the history lacks, and say why payments are held."`
+	Acknowledge       effectsAcknowledgeCommand       `cmd:"" help:"Record that lost payments have been dealt with."`
+	Match             effectsMatchCommand             `cmd:"" help:"Match held payments against a statement file of the gateway."`
 	EndReconciliation effectsEndReconciliationCommand `cmd:"" help:"Stop looking up every effect before it is sent, after a cold start."`
 }
 
@@ -158,6 +161,12 @@ func (c *effectsResumeCommand) Run(ctx context.Context) error {
 type effectsEndReconciliationCommand struct{ operationFlags }
 
 func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
+	err := c.useClient(func(clusterClient *client.Client) error {
+		return waitForUnaidedRelease(ctx, clusterClient, c.Gateway)
+	})
+	if err != nil && c.Partition == nil {
+		return err
+	}
 	return c.operateOutboxes(ctx, client.EffectEndReconciliation, "Ended the reconciliation with")
 }
 

@@ -121,6 +121,7 @@ func describePartitionState(partition client.PartitionStatus) string {
 		if outbox.Paused {
 			state += fmt.Sprintf("; %s is paused", outbox.Gateway)
 		}
+		state += describeMatching(outbox)
 		if !outbox.ReconcileSince.IsZero() {
 			state += fmt.Sprintf("; %s is reconciling", outbox.Gateway)
 		}

@@ -37,6 +37,8 @@ var module = &sdk.Module{
 		sdk.Query("list_claims", payout.ListClaims, provider),
 		sdk.Query("get_ledger", payout.GetLedger, provider),
 		payout.Payouts.Callback("record_payout_result", payout.RecordPayoutResult),
+		payout.Payouts.LostPaymentHandler("accept_lost_payout", payout.AcceptLostPayout,
+			payout.ProviderEntity.Declare("{payload.provider_id}")),
 	},
 }
 

@@ -21,7 +21,8 @@ func makePaymentKey(prefix byte, gateway, key string) []byte {
 
 // PossibleLoss describes history that may have paid through a gateway and then been lost.
 type PossibleLoss struct {
-	// SinceUnixNanos is the log time at which the kept history ended, and UntilUnixNanos the time of the last cold start.
+	// SinceUnixNanos is the log time at which the kept history ended, and UntilUnixNanos the time of the last cold
+	// start.
 	SinceUnixNanos, UntilUnixNanos int64
 	// IsForced is true if an operator has accepted a loss of data since the last release.
 	IsForced bool
@@ -46,7 +47,10 @@ func (m *Machine) FindPossibleLoss(gateway string) (loss PossibleLoss, found boo
 	for _, epoch := range m.epochs {
 		loss.IsForced = loss.IsForced || epoch.Forced && epoch.Id > state.GetReleasedEpoch()
 	}
-	loss.SinceUnixNanos, loss.UntilUnixNanos = max(since, state.GetMatchedUnixNanos()), m.epochs[len(m.epochs)-1].UnixNanos
+	loss.SinceUnixNanos, loss.UntilUnixNanos = max(
+		since,
+		state.GetMatchedUnixNanos(),
+	), m.epochs[len(m.epochs)-1].UnixNanos
 	loss.ReleasedClusterID = state.GetReleasedClusterId()
 	return loss, true
 }
@@ -69,7 +73,10 @@ type gatewayMatching struct {
 func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) Result {
 	g := gatewayMatching{m, operation.Gateway}
 	leaf := &leafInput{
-		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: m.deriveSeed(), unixNanos: m.metadata.LogUnixNanos,
+		kind:      audit.KindOperation,
+		codeHash:  make([]byte, len(audit.Hash{})),
+		seed:      m.deriveSeed(),
+		unixNanos: m.metadata.LogUnixNanos,
 	}
 	var refusal Result
 	switch step := operation.Matching.GetStep().(type) {
@@ -129,7 +136,9 @@ func (g gatewayMatching) replacePayment(previous, next *wire.LostPayment) {
 
 func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
 	for _, payment := range payments {
-		if previous := g.readPayment(payment.Key); previous.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
+		if previous := g.readPayment(
+			payment.Key,
+		); previous.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
 			next := payment.CloneVT()
 			// A resubmitted payment is no longer lost, so it needs no operator.
 			next.IsAcknowledged = next.State == wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED
@@ -165,22 +174,39 @@ func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgeme
 func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operationID []byte, leaf *leafInput) Result {
 	m, deliveredKey := g.machine, makePaymentKey(deliveredPrefix, g.gateway, step.Key)
 	if stored := m.store.Get(deliveredKey); stored != nil {
-		leaf.outcome = &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, Result: bytes.Clone(stored[1:])}
+		leaf.outcome = &corepb.Outcome{
+			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED,
+			Result: bytes.Clone(stored[1:]),
+		}
 		return Result{}
 	}
 	active := m.getActiveVersion(step.Module)
 	if active == nil || active.GetEffect(step.Effect).GetLostPaymentHandler() == "" {
-		return refuse(wire.Code_CODE_NOT_FOUND, "effect %.64q has no lost-payment handler in the active version", step.Effect)
+		return refuse(
+			wire.Code_CODE_NOT_FOUND,
+			"effect %.64q has no lost-payment handler in the active version",
+			step.Effect,
+		)
 	}
 	handler := *active.GetHandler(active.GetEffect(step.Effect).LostPaymentHandler)
 	declared, err := handler.Resolve(step.Request)
 	if err != nil || !m.isLocal(declared[0].Entity) {
-		return refuse(wire.Code_CODE_INVALID_REQUEST, "the request of %s is invalid, or is for another partition", handler.Name)
+		return refuse(
+			wire.Code_CODE_INVALID_REQUEST,
+			"the request of %s is invalid, or is for another partition",
+			handler.Name,
+		)
 	}
 	// As a callback, it may access only its entity.
 	handler.Handler = &wire.Handler{Name: handler.Name, Kind: wire.HandlerKind_HANDLER_KIND_CALLBACK}
 	command := &wire.Command{Id: operationID, Payload: step.Request, Home: declared[0].Entity}
-	run := &call{command: command, version: active, handler: &handler, declared: []schema.Access{declared[0]}, isAllLocal: true}
+	run := &call{
+		command:    command,
+		version:    active,
+		handler:    &handler,
+		declared:   []schema.Access{declared[0]},
+		isAllLocal: true,
+	}
 	leaf.codeHash, leaf.outcome = active.codeHash[:], m.execute(run, nil, leaf.unixNanos, leaf.seed)
 	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		return refuse(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)

@@ -21,7 +21,7 @@ func (m *Machine) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
 		prefix = makePaymentKey(lostPaymentPrefix, gateway, "")
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS:
-		// An intent moves only from pendingPrefix to parkedPrefix, so this order misses none.
+		// Only an operator moves an intent from parkedPrefix to pendingPrefix, so this order misses no other.
 		if prefix = makePaymentKey(parkedPrefix, gateway, ""); !bytes.HasPrefix(scan.Cursor, prefix) {
 			page.NextCursor, prefix = prefix, makePaymentKey(pendingPrefix, gateway, "")
 		}

@@ -42,7 +42,10 @@ func (l *paymentList) addPayment(call *Call, body Location) {
 
 // countBefore counts the payments before instant.
 func (l *paymentList) countBefore(instant time.Time) int {
-	return sort.Search(len(l.payments), func(index int) bool { return !time.Unix(0, l.payments[index].unixNanos).Before(instant) })
+	return sort.Search(
+		len(l.payments),
+		func(index int) bool { return !time.Unix(0, l.payments[index].unixNanos).Before(instant) },
+	)
 }
 
 type listedPayment struct {
@@ -58,22 +61,32 @@ type paymentPage struct {
 	NextCursor   string          `json:"next_cursor,omitempty"`
 }
 
-// ListPayments answers a query with since, until and, after the first page, cursor. An error is a failure to read the log.
+// ListPayments answers a query with since, until and, after the first page, cursor. An error is a failure to read the
+// log.
 func (b *Bank) ListPayments(query url.Values, now time.Time) (Response, error) {
 	since, sinceErr := time.Parse(time.RFC3339, query.Get("since"))
 	until, untilErr := time.Parse(time.RFC3339, query.Get("until"))
 	offset, cursorErr := strconv.ParseUint("0"+query.Get("cursor"), 10, 31)
+	isValid := sinceErr == nil && untilErr == nil && cursorErr == nil && !until.Before(since)
 	switch {
 	case b.Settings.Down:
 		return Response{Status: http.StatusServiceUnavailable, Body: []byte(`{"status":"down"}`)}, nil
-	case sinceErr != nil || untilErr != nil || cursorErr != nil || until.Before(since):
-		body := `{"status":"invalid","detail":"since and until must be RFC 3339 times in order, and cursor a next_cursor"}`
+	case !isValid:
+		body := `{"status":"invalid","detail":"expected ordered RFC 3339 since and until, and a valid cursor"}`
 		return Response{Status: http.StatusBadRequest, Body: []byte(body)}, nil
 	case !until.Before(now):
-		return Response{Status: http.StatusTooEarly, Body: []byte(`{"status":"invalid","detail":"until is in the future"}`)}, nil
+		return Response{
+			Status: http.StatusTooEarly,
+			Body:   []byte(`{"status":"invalid","detail":"until is in the future"}`),
+		}, nil
 	}
 	payments := b.payments.payments[b.payments.countBefore(since):b.payments.countBefore(until.Add(1))]
-	page, byteCount := paymentPage{Since: since, Until: until, PaymentCount: len(payments), Payments: []listedPayment{}}, 0
+	page, byteCount := paymentPage{
+		Since:        since,
+		Until:        until,
+		PaymentCount: len(payments),
+		Payments:     []listedPayment{},
+	}, 0
 	for index := int(offset); index < len(payments); index++ {
 		if len(page.Payments) == maxPagePaymentCount || byteCount >= maxPageBytes {
 			page.NextCursor = strconv.Itoa(index)

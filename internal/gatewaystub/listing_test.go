@@ -29,7 +29,10 @@ func TestListingHasEveryPaymentOfItsPeriod(t *testing.T) {
 		}
 	}
 	until := start.Add(2900 * time.Second)
-	query := url.Values{"since": {start.Add(10 * time.Second).Format(time.RFC3339)}, "until": {until.Format(time.RFC3339)}}
+	query := url.Values{
+		"since": {start.Add(10 * time.Second).Format(time.RFC3339)},
+		"until": {until.Format(time.RFC3339)},
+	}
 	response, err := bank.ListPayments(query, until)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusTooEarly, response.Status)

@@ -111,6 +111,7 @@ func (c *Cluster) createFiles() (err error) {
 	c.state = savedState{FormatVersion: stateFormatVersion, BasePort: options.BasePort}
 	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
 	options.Gateway.LookupURL = options.Gateway.URL
+	options.Gateway.ListURL = c.GetGatewayURL() + gatewaystub.PaymentsPath
 	var nodeURLs, nodeZones []string
 	scheme := "http://"
 	if options.UseTLS {

@@ -81,7 +81,10 @@ func (p *pass) compareListing(done func(error)) {
 
 func (r *listingReader) fetchPage(cursor string, done func(error)) {
 	requested, timeout := r.comparison.period, time.Duration(r.gateway.RequestTimeout)
-	query := url.Values{"since": {formatTime(requested.sinceUnixNanos)}, "until": {formatTime(requested.untilUnixNanos)}}
+	query := url.Values{
+		"since": {formatTime(requested.sinceUnixNanos)},
+		"until": {formatTime(requested.untilUnixNanos)},
+	}
 	if cursor != "" {
 		query.Set("cursor", cursor)
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// rejectionRetryPeriod is how long after a rejection the same version is asked again. A resubmitted command may have changed its answer.
+// rejectionRetryPeriod is how long after a rejection the same version is asked again. A resubmitted command may have
+// changed its answer.
 const rejectionRetryPeriod = 15 * time.Second
 
 // receiver is the handler that can take a lost payment.
@@ -41,7 +42,11 @@ func (p *pass) deliverPayments(done func(error)) {
 	}
 	// The progress is recorded even if one entity was locked.
 	deliverAll(func(deliveryErr error) {
-		runSteps(done, func(done func(error)) { p.writeRecords(changed, done) }, func(done func(error)) { done(deliveryErr) })
+		runSteps(
+			done,
+			func(done func(error)) { p.writeRecords(changed, done) },
+			func(done func(error)) { done(deliveryErr) },
+		)
 	})
 }
 
@@ -72,7 +77,9 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 		p.commitStep(target.partition, step, done, func(response *wire.Response) {
 			if response.Rejection != nil {
 				payment.rejectedCodeHash, payment.retryTime = target.codeHash, p.Loop.GetElapsed()+rejectionRetryPeriod
-				keepOpen(fmt.Sprintf("module %s rejected it with %.64s", target.delivery.Module, response.Rejection.Code))
+				keepOpen(
+					fmt.Sprintf("module %s rejected it with %.64s", target.delivery.Module, response.Rejection.Code),
+				)
 				return
 			}
 			result := &wire.LostPaymentResult{}
@@ -97,7 +104,11 @@ func (p *pass) findReceiver(record *wire.LostPayment) (*receiver, error) {
 	for _, module := range modules.GetWireCatalog().GetModules() {
 		if active := modules.GetVersion(module.ActiveCodeHash); active != nil {
 			for _, declared := range active.Manifest.Effects {
-				if _, err := schema.EncodeJSON(declared.Payload, record.Body); err == nil && declared.Gateway == p.gateway.Name {
+				if _, err := schema.EncodeJSON(
+					declared.Payload,
+					record.Body,
+				); err == nil &&
+					declared.Gateway == p.gateway.Name {
 					owner, effect, matchCount = module, declared, matchCount+1
 				}
 			}
@@ -115,8 +126,14 @@ func (p *pass) findReceiver(record *wire.LostPayment) (*receiver, error) {
 		return nil, fmt.Errorf("its body is not a valid request of %s/%s", owner.Name, handler.Name)
 	}
 	return &receiver{
-		delivery:  &wire.LostPaymentDelivery{Key: record.Key, Module: owner.Name, Effect: effect.Name, Request: request},
-		partition: int(p.ClusterConfig.Placement.GetPartition(entity)), codeHash: string(owner.ActiveCodeHash),
+		delivery: &wire.LostPaymentDelivery{
+			Key:     record.Key,
+			Module:  owner.Name,
+			Effect:  effect.Name,
+			Request: request,
+		},
+		partition: int(p.ClusterConfig.Placement.GetPartition(entity)),
+		codeHash:  string(owner.ActiveCodeHash),
 	}, nil
 }
 

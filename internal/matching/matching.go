@@ -69,7 +69,10 @@ type Matcher struct {
 func New(configuration Config) *Matcher {
 	m := &Matcher{config: configuration}
 	for index := range configuration.ClusterConfig.Gateways {
-		m.gateways = append(m.gateways, &gatewayMatcher{Config: configuration, gateway: &configuration.ClusterConfig.Gateways[index]})
+		m.gateways = append(
+			m.gateways,
+			&gatewayMatcher{Config: configuration, gateway: &configuration.ClusterConfig.Gateways[index]},
+		)
 	}
 	return m
 }
@@ -180,18 +183,32 @@ func (g *gatewayMatcher) sendRequest(request *wire.Request, fail func(error), ac
 	})
 }
 
-func (g *gatewayMatcher) commitStep(partition int, step *wire.MatchingStep, fail func(error), accept func(*wire.Response)) {
+func (g *gatewayMatcher) commitStep(
+	partition int,
+	step *wire.MatchingStep,
+	fail func(error),
+	accept func(*wire.Response),
+) {
 	random := g.Loop.GetRandom()
 	id := binary.BigEndian.AppendUint64(nil, uint64(g.Loop.GetUnixNanos()/1e6)<<16|0x7000|random.Uint64N(1<<12))
 	operation := &wire.EffectOperation{
 		OperationId: binary.BigEndian.AppendUint64(id, 1<<63|random.Uint64()>>2),
 		Action:      wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: g.gateway.Name, Matching: step,
 	}
-	g.sendRequest(&wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}}, fail, accept)
+	g.sendRequest(
+		&wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}},
+		fail,
+		accept,
+	)
 }
 
 // scanPartition visits every page of one kind.
-func (g *gatewayMatcher) scanPartition(partition int, kind wire.MatchingScanKind, visit func(*wire.MatchingPage), done func(error)) {
+func (g *gatewayMatcher) scanPartition(
+	partition int,
+	kind wire.MatchingScanKind,
+	visit func(*wire.MatchingPage),
+	done func(error),
+) {
 	var readPage func(cursor []byte)
 	readPage = func(cursor []byte) {
 		list := &wire.ListEffectsRequest{Gateway: g.gateway.Name, Scan: &wire.MatchingScan{Kind: kind, Cursor: cursor}}

@@ -34,8 +34,13 @@ type heldPartition struct {
 
 func newHeldPartition() *heldPartition {
 	p := &heldPartition{
-		Scheduler: simloop.NewScheduler(1), records: map[string]*wire.LostPayment{},
-		gateway: config.Gateway{Name: "bank", ListURL: "simulated", RequestTimeout: config.Duration(testRequestTimeout)},
+		Scheduler: simloop.NewScheduler(1),
+		records:   map[string]*wire.LostPayment{},
+		gateway: config.Gateway{
+			Name:           "bank",
+			ListURL:        "simulated",
+			RequestTimeout: config.Duration(testRequestTimeout),
+		},
 	}
 	p.hold = &wire.PaymentHold{StatementSinceUnixNanos: p.GetUnixNanos(), StatementUntilUnixNanos: p.GetUnixNanos()}
 	return p
@@ -50,7 +55,10 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 	response, step := &wire.Response{}, request.GetEffectOperation().GetMatching()
 	switch {
 	case request.GetPartitionStatus() != nil:
-		status := &wire.PartitionStatus{Serving: true, Outboxes: []*wire.OutboxState{{Gateway: p.gateway.Name, Hold: p.hold}}}
+		status := &wire.PartitionStatus{
+			Serving:  true,
+			Outboxes: []*wire.OutboxState{{Gateway: p.gateway.Name, Hold: p.hold}},
+		}
 		response.Detail = &wire.Response_PartitionStatus{PartitionStatus: status}
 	case request.GetListEffects() != nil:
 		page := &wire.MatchingPage{Keys: p.keys, Intents: p.intents}
@@ -69,8 +77,14 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 
 func (p *heldPartition) startMatcher(client executor.Client) {
 	New(Config{
-		Cluster: p, Client: client, Loop: p.NewProcess().NewLoop("matching"), Logger: slog.New(slog.DiscardHandler),
-		ClusterConfig:         &config.Cluster{Placement: placement.Table{PartitionCount: 1}, Gateways: []config.Gateway{p.gateway}},
+		Cluster: p,
+		Client:  client,
+		Loop:    p.NewProcess().NewLoop("matching"),
+		Logger:  slog.New(slog.DiscardHandler),
+		ClusterConfig: &config.Cluster{
+			Placement: placement.Table{PartitionCount: 1},
+			Gateways:  []config.Gateway{p.gateway},
+		},
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} },
 	}).Start()
 	p.runForAMinute()
@@ -105,7 +119,11 @@ func TestLostPaymentsKeepTheHoldUntilTheyAreResubmitted(t *testing.T) {
 	bank := simgateway.New(p.Scheduler)
 	p.pay(bank, "in flight", `{"cents":1}`, testRequestTimeout-time.Millisecond)
 	p.pay(bank, "other amount", `{"cents":2}`, 0)
-	p.keys, p.intents = []string{"other amount"}, []*wire.ScannedIntent{{Key: "other amount", Body: []byte(`{"cents":3}`)}}
+	p.keys, p.intents = []string{
+		"other amount",
+	}, []*wire.ScannedIntent{
+		{Key: "other amount", Body: []byte(`{"cents":3}`)},
+	}
 	p.startMatcher(bank)
 	require.NotNil(t, p.hold)
 	require.Len(t, p.records, 2)

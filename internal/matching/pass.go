@@ -8,7 +8,13 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
+)
+
+var (
+	stepRecordLostPayment = probe.NewStep("matching.record_lost_payment")
+	stepReleaseHold       = probe.NewStep("matching.release_hold")
 )
 
 // errNothingToDo ends a pass without a warning.
@@ -41,20 +47,24 @@ func (p *pass) readHolds(done func(error)) {
 	p.epochs, p.holds = make([]uint64, partitionCount), make([]*wire.PaymentHold, partitionCount)
 	p.runForEach(partitionCount, func(partition int, done func(error)) {
 		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
-		p.sendRequest(&wire.Request{Group: uint32(partition), Operation: operation}, done, func(response *wire.Response) {
-			status := response.GetPartitionStatus()
-			// A partition that has not compared its channels may still have to halt, or to finish a transaction.
-			if p.epochs[partition] = status.GetEpoch(); !status.GetServing() {
-				done(fmt.Errorf("partition %d does not serve", partition))
-				return
-			}
-			for _, outbox := range status.Outboxes {
-				if outbox.Gateway == p.gateway.Name {
-					p.holds[partition] = outbox.Hold
+		p.sendRequest(
+			&wire.Request{Group: uint32(partition), Operation: operation},
+			done,
+			func(response *wire.Response) {
+				status := response.GetPartitionStatus()
+				// A partition that has not compared its channels may still have to halt, or to finish a transaction.
+				if p.epochs[partition] = status.GetEpoch(); !status.GetServing() {
+					done(fmt.Errorf("partition %d does not serve", partition))
+					return
 				}
-			}
-			done(nil)
-		})
+				for _, outbox := range status.Outboxes {
+					if outbox.Gateway == p.gateway.Name {
+						p.holds[partition] = outbox.Hold
+					}
+				}
+				done(nil)
+			},
+		)
 	}, done)
 }
 
@@ -103,17 +113,24 @@ func (p *pass) selectComparison(done func(error)) {
 
 func (p *pass) readRecords(done func(error)) {
 	p.records = map[string]*wire.LostPayment{}
-	p.scanPartition(RecordPartition, wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, func(page *wire.MatchingPage) {
-		for _, record := range page.LostPayments {
-			p.records[record.Key] = record
-		}
-	}, done)
+	p.scanPartition(
+		RecordPartition,
+		wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS,
+		func(page *wire.MatchingPage) {
+			for _, record := range page.LostPayments {
+				p.records[record.Key] = record
+			}
+		},
+		done,
+	)
 }
 
 func (p *pass) recordPayments(done func(error)) {
 	var added []*wire.LostPayment
 	for _, key := range slices.Sorted(maps.Keys(p.comparison.candidates)) {
-		if payment := p.comparison.candidates[key]; p.records[key] == nil && (!payment.hasSameBody || payment.isRepeated) {
+		if payment := p.comparison.candidates[key]; p.records[key] == nil &&
+			(!payment.hasSameBody || payment.isRepeated) {
+			stepRecordLostPayment.Record()
 			p.records[key] = &wire.LostPayment{Key: key, Body: payment.body, HasOtherBody: payment.hasOtherBody}
 			added = append(added, p.records[key].CloneVT())
 		}
@@ -124,7 +141,9 @@ func (p *pass) recordPayments(done func(error)) {
 func (p *pass) writeRecords(records []*wire.LostPayment, done func(error)) {
 	batches := splitBatches(records)
 	p.runForEach(len(batches), func(index int, done func(error)) {
-		step := &wire.MatchingStep{Step: &wire.MatchingStep_Record{Record: &wire.LostPaymentList{Payments: batches[index]}}}
+		step := &wire.MatchingStep{
+			Step: &wire.MatchingStep_Record{Record: &wire.LostPaymentList{Payments: batches[index]}},
+		}
 		p.commitStep(RecordPartition, step, done, func(*wire.Response) { done(nil) })
 	}, done)
 }
@@ -147,7 +166,8 @@ func (p *pass) requireAllClosed(done func(error)) {
 	done(nil)
 }
 
-// declineHeldIntents runs after every lost payment was closed, so an intent that it misses was emitted with knowledge of them all.
+// declineHeldIntents runs after every lost payment was closed, so an intent that it misses was emitted with knowledge
+// of them all.
 func (p *pass) declineHeldIntents(done func(error)) {
 	// closedTimes has, for each effect or "" for all, the last time at which its held intents were to be declined.
 	closedTimes := map[string]int64{}
@@ -164,7 +184,8 @@ func (p *pass) declineHeldIntents(done func(error)) {
 		var declined []*wire.ScannedIntent
 		selectIntents := func(page *wire.MatchingPage) {
 			for _, intent := range page.Intents {
-				// An older intent may have been paid before the listing begins. So has a listed one, unless it is booked as lost.
+				// An older intent may have been paid before the listing begins. So has a listed one, unless it is
+				// booked as lost.
 				isUnpaid := p.comparison.candidates[intent.Key] == nil || p.isBookedAsLost(intent.Key)
 				if intent.IsPending && isUnpaid && intent.CreatedUnixNanos >= p.holds[partition].SinceUnixNanos &&
 					intent.CreatedUnixNanos <= max(closedTimes[""], closedTimes[intent.Effect]) {
@@ -180,7 +201,8 @@ func (p *pass) declineHeldIntents(done func(error)) {
 	}, done)
 }
 
-// isBookedAsLost reports whether a module has the payment of key from its lost-payment handler. An intent's callback would repeat it.
+// isBookedAsLost reports whether a module has the payment of key from its lost-payment handler. An intent's callback
+// would repeat it.
 func (p *pass) isBookedAsLost(key string) bool {
 	return p.records[key].GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED
 }
@@ -189,7 +211,12 @@ func (p *pass) declineIntents(partition int, intents []*wire.ScannedIntent, done
 	batches := splitBatches(intents)
 	p.runForEach(len(batches), func(index int, done func(error)) {
 		list := &wire.HeldIntentList{Epoch: p.epochs[partition], Intents: batches[index]}
-		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: list}}, done, func(*wire.Response) { done(nil) })
+		p.commitStep(
+			partition,
+			&wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: list}},
+			done,
+			func(*wire.Response) { done(nil) },
+		)
 	}, done)
 }
 
@@ -200,9 +227,15 @@ func (p *pass) releaseHolds(done func(error)) {
 			return
 		}
 		release := &wire.HoldRelease{Epoch: p.epochs[partition], ClusterId: p.ClusterConfig.ID}
-		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}}, done, func(*wire.Response) {
-			p.Logger.Info("payments are matched and resume", "gateway", p.gateway.Name, "partition", partition)
-			done(nil)
-		})
+		p.commitStep(
+			partition,
+			&wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}},
+			done,
+			func(*wire.Response) {
+				stepReleaseHold.Record()
+				p.Logger.Info("payments are matched and resume", "gateway", p.gateway.Name, "partition", partition)
+				done(nil)
+			},
+		)
 	}, done)
 }

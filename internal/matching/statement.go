@@ -67,7 +67,12 @@ func parsePage(encoded []byte) (*Statement, error) {
 	}
 	for index, payment := range page.Payments {
 		if payment.Key == "" || len(payment.Key) > maxKeyBytes {
-			return nil, fmt.Errorf("payments[%d].idempotency_key has %d bytes, expected 1 to %d", index, len(payment.Key), maxKeyBytes)
+			return nil, fmt.Errorf(
+				"payments[%d].idempotency_key has %d bytes, expected 1 to %d",
+				index,
+				len(payment.Key),
+				maxKeyBytes,
+			)
 		}
 		if len(payment.Body) == 0 || payment.Body[0] != '{' || len(payment.Body) > maxBodyBytes {
 			return nil, fmt.Errorf("payments[%d].body is not a JSON object of at most %d bytes", index, maxBodyBytes)
@@ -110,7 +115,10 @@ func (s *Statement) checkPeriod(required period, nowUnixNanos int64) error {
 			s.Until.Format(time.RFC3339Nano), formatTime(required.sinceUnixNanos), formatTime(required.untilUnixNanos))
 	}
 	if nowUnixNanos < required.untilUnixNanos {
-		return fmt.Errorf("calls may be in flight until %s, expected a listing made after that", formatTime(required.untilUnixNanos))
+		return fmt.Errorf(
+			"calls may be in flight until %s, expected a listing made after that",
+			formatTime(required.untilUnixNanos),
+		)
 	}
 	return nil
 }

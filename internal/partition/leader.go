@@ -67,6 +67,7 @@ func newLeader(p *Partition) *leader {
 	l.openChannels()
 	l.openSigning()
 	l.holdOutputs(l.channels.changed, false)
+	p.paymentHolds.replace(p.listCurrentHolds())
 	if !p.machine.IsHalted() {
 		l.executor = p.config.NewExecutor(p.loop, l)
 	}
@@ -76,6 +77,7 @@ func newLeader(p *Partition) *leader {
 func (l *leader) isStopped() bool { return l.leader != l }
 
 func (l *leader) stop() {
+	l.paymentHolds.replace(nil)
 	l.stopExecutor()
 	l.redirectQueued()
 	l.serveWaitingProofs()
@@ -93,6 +95,7 @@ func (l *leader) notifyApplied() {
 	if l.machine.IsHalted() {
 		l.stopExecutor()
 	}
+	l.updatePaymentHolds()
 	l.triggerPropose()
 }
 

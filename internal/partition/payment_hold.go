@@ -39,8 +39,14 @@ func listPaymentHolds(machine *core.Machine, cluster *config.Cluster) (holds []*
 			until += int64(supersededStopTime)
 		}
 		holds = append(holds, &wire.PaymentHold{
-			Gateway: gateway.Name, SinceUnixNanos: loss.SinceUnixNanos, NeedsStatement: gateway.ListURL == "",
-			StatementSinceUnixNanos: max(loss.SinceUnixNanos-int64(matching.ClockMargin), 1), StatementUntilUnixNanos: until,
+			Gateway:        gateway.Name,
+			SinceUnixNanos: loss.SinceUnixNanos,
+			NeedsStatement: gateway.ListURL == "",
+			StatementSinceUnixNanos: max(
+				loss.SinceUnixNanos-int64(matching.ClockMargin),
+				1,
+			),
+			StatementUntilUnixNanos: until,
 		})
 	}
 	return holds
@@ -67,16 +73,25 @@ func (h *paymentHolds) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxStat
 	if len(h.list) == 0 {
 		return outboxes
 	}
-	return slices.DeleteFunc(slices.Clone(outboxes), func(outbox *wire.OutboxState) bool { return h.isHeld(outbox.Gateway) })
+	return slices.DeleteFunc(
+		slices.Clone(outboxes),
+		func(outbox *wire.OutboxState) bool { return h.isHeld(outbox.Gateway) },
+	)
 }
 
 // addToStatus also adds the held outboxes that have never had an intent.
 func (h *paymentHolds) addToStatus(status *wire.PartitionStatus) {
 	for _, hold := range h.list {
-		index := slices.IndexFunc(status.Outboxes, func(outbox *wire.OutboxState) bool { return outbox.Gateway == hold.Gateway })
+		index := slices.IndexFunc(
+			status.Outboxes,
+			func(outbox *wire.OutboxState) bool { return outbox.Gateway == hold.Gateway },
+		)
 		if index < 0 {
 			index = len(status.Outboxes)
-			status.Outboxes = append(status.Outboxes, &wire.OutboxState{Gateway: hold.Gateway, ReconcileSinceUnixNanos: hold.SinceUnixNanos})
+			status.Outboxes = append(
+				status.Outboxes,
+				&wire.OutboxState{Gateway: hold.Gateway, ReconcileSinceUnixNanos: hold.SinceUnixNanos},
+			)
 		}
 		status.Outboxes[index].Hold = hold.CloneVT()
 	}
@@ -111,11 +126,23 @@ func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsReq
 
 // refuseForMatching reports whether it has refused r.
 func (l *leader) refuseForMatching(r *request) bool {
-	switch operation := r.GetEffectOperation(); {
-	case operation.GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && l.paymentHolds.isHeld(operation.Gateway):
-		l.refuse(r, wire.Code_CODE_INVALID_REQUEST, "the payments of gateway %s have not been matched yet", operation.Gateway)
-	case operation.GetAction() == wire.EffectAction_EFFECT_ACTION_MATCH && l.getProtocolVersion() < version.Second:
-		l.refuse(r, wire.Code_CODE_UNAVAILABLE, "the protocol version is %d, expected %d", l.getProtocolVersion(), version.Second)
+	operation := r.GetEffectOperation()
+	switch action := operation.GetAction(); {
+	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && l.paymentHolds.isHeld(operation.Gateway):
+		l.refuse(
+			r,
+			wire.Code_CODE_INVALID_REQUEST,
+			"the payments of gateway %s have not been matched yet",
+			operation.Gateway,
+		)
+	case action == wire.EffectAction_EFFECT_ACTION_MATCH && l.getProtocolVersion() < version.Second:
+		l.refuse(
+			r,
+			wire.Code_CODE_UNAVAILABLE,
+			"the protocol version is %d, expected %d",
+			l.getProtocolVersion(),
+			version.Second,
+		)
 	default:
 		return false
 	}

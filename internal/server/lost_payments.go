@@ -29,8 +29,12 @@ func convertPaymentHold(hold *wire.PaymentHold) *client.PaymentHold {
 		return nil
 	}
 	return &client.PaymentHold{
-		Since: convertTime(hold.SinceUnixNanos), NeedsStatement: hold.NeedsStatement,
-		StatementSince: convertTime(hold.StatementSinceUnixNanos), StatementUntil: convertTime(hold.StatementUntilUnixNanos),
+		Since:          convertTime(hold.SinceUnixNanos),
+		NeedsStatement: hold.NeedsStatement,
+		StatementSince: convertTime(
+			hold.StatementSinceUnixNanos,
+		),
+		StatementUntil: convertTime(hold.StatementUntilUnixNanos),
 	}
 }
 
@@ -98,7 +102,10 @@ func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) (an
 		return nil, input.failure
 	}
 	describeAction(r, "%d lost payments, held_intents %q", len(document.Keys), document.HeldIntents)
-	request := &wire.Request{Group: matching.RecordPartition, Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
+	request := &wire.Request{
+		Group:     matching.RecordPartition,
+		Operation: &wire.Request_EffectOperation{EffectOperation: operation},
+	}
 	response, failure := s.execute(r.Context(), request, requestTimeout)
 	if failure != nil {
 		return nil, failure
@@ -134,7 +141,11 @@ func (s *Server) postStatement(w http.ResponseWriter, r *http.Request) (any, *pr
 func (s *Server) listPaymentHolds(r *http.Request) (holds []*wire.PaymentHold, _ *problem) {
 	for partition := range s.backend.Describe().PartitionCount {
 		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
-		response, failure := s.execute(r.Context(), &wire.Request{Group: partition, Operation: operation}, statusTimeout)
+		response, failure := s.execute(
+			r.Context(),
+			&wire.Request{Group: partition, Operation: operation},
+			statusTimeout,
+		)
 		if failure != nil {
 			return nil, failure
 		}

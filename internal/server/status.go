@@ -139,6 +139,9 @@ func convertOutbox(outbox *wire.OutboxState) client.Outbox {
 		DeclinedCount:        outbox.DeclinedCount,
 		Paused:               outbox.Paused,
 		ReconcileSince:       convertTime(outbox.ReconcileSinceUnixNanos),
+		Hold:                 convertPaymentHold(outbox.Hold),
+		LostPaymentCount:     outbox.Matching.GetUnacknowledgedCount(),
+		OpenLostPaymentCount: outbox.Matching.GetOpenCount(),
 	}
 }
 

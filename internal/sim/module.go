@@ -40,7 +40,7 @@ type compiledModule struct {
 func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
 	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory),
-		filepath.Join(root, nondeterministicDirectory)}
+		filepath.Join(root, nondeterministicDirectory), filepath.Join(root, nightlyDirectory)}
 	compiled := make([]*compiledModule, len(directories))
 	var builds errgroup.Group
 	for index, directory := range directories {
@@ -55,6 +55,7 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	}
 	m.compiledModule = compiled[0]
 	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2], nondeterministicModule: compiled[3]}
+	m.examples[nightlyModule] = compiled[4]
 	return m, nil
 }
 

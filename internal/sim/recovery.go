@@ -65,6 +65,10 @@ func (s *simulation) isIdle(status *wire.PartitionStatus) bool {
 	workCount := status.LockCount + status.PendingAttemptCount
 	for _, outbox := range status.Outboxes {
 		workCount += outbox.PendingCount + outbox.NeedsReviewCount + outbox.CallbackPendingCount + outbox.CallbackFailedCount
+		if outbox.Hold != nil {
+			workCount++
+			s.operateHold(outbox.Hold)
+		}
 		if outbox.NeedsReviewCount > 0 && status.Serving {
 			s.resolveIntents(group.ID(status.Partition))
 		}

@@ -40,6 +40,7 @@ const (
 var restoreCounterNames = []string{
 	faultCounterPrefix + string(ModeRestore), counterBackupFailed, counterBackupReplyLost,
 	counterRestoredInFlight, counterRestoreLostClaim, counterRestoreAfterKeyExpiry,
+	counterStatementSupplied,
 }
 
 // backupSource implements backup.Source. Its calls run the simulation.
@@ -135,6 +136,7 @@ func (s *simulation) restoreAllDisks() {
 		record.isKept = s.classifyClaims(cut.Report, record.firstBackupTime)
 	})
 	s.nemesis.rollback = record
+	s.cluster.IsRestored = true
 	s.logger.Info("fault", "name", s.mode, "has_archive", options.Archive != nil, "backup_time", record.firstBackupTime)
 	s.counts[faultCounterPrefix+string(s.mode)]++
 	if outlastsKeys {

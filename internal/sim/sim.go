@@ -112,6 +112,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.startTransfers()
 	s.startClients()
 	s.finalizeUpgrade()
+	s.startNightlyTransfers()
 	s.injectFaults()
 	s.workload.isStopped = true
 	s.runFor(maxMessageDelay + clientTimeout)

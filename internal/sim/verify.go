@@ -39,6 +39,7 @@ func (s *simulation) verifyPromises() {
 	}
 	s.verifyDiscardedClaims()
 	s.verifyGatewayLog(isHalted)
+	s.verifyMatching(isHalted)
 	for _, c := range s.workload.claims {
 		s.verifyClaim(c, isHalted)
 	}
@@ -99,7 +100,7 @@ func (s *simulation) verifyGatewayLog(isHalted bool) {
 	rollback := s.nemesis.rollback
 	restoreUnixNanos := s.GetUnixNanos() - int64(s.GetElapsed()-rollback.restoreTime)
 	for _, call := range s.gateway.Log.Calls {
-		if call.Method != http.MethodPost {
+		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil {
 			continue
 		}
 		var body struct {

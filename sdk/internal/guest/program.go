@@ -85,6 +85,7 @@ type Table struct {
 // Effect is the schema of one effect. Callback is a handler's name, or empty.
 type Effect struct {
 	Name, Gateway, Callback string
+	LostPaymentHandler      string
 	Payload                 *codec.Plan
 }
 

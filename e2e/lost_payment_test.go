@@ -1,0 +1,394 @@
+//go:build long
+
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+// nightlyTest has a provider with claims of $50 and $30, which one transfer pays.
+type nightlyTest struct {
+	*testing.T
+	// old, if it is set, owns directory and callLogPath.
+	old                    *localcluster.Cluster
+	directory, callLogPath string
+	// clusterFilePath is that of the current cluster.
+	clusterFilePath string
+	// dev is set if the current cluster runs under "quorate dev".
+	dev *devCluster
+}
+
+func startNightlyTest(t *testing.T, canList bool) *nightlyTest {
+	t.Parallel()
+	n := &nightlyTest{T: t, old: startLocalCluster(t, localcluster.Options{
+		NodeCount: 3, PartitionCount: 2, Gateway: config.Gateway{RequestTimeout: config.Duration(2 * time.Second)},
+		ConfigureNode: func(node *config.Node) {
+			if !canList {
+				node.Cluster.Gateways[0].ListURL = ""
+			}
+		},
+	})}
+	n.directory, n.callLogPath = n.old.Directory, n.old.GetClusterFile().Gateway.CallLog
+	n.clusterFilePath = n.old.GetClusterFilePath()
+	n.run(0, "module", "deploy", "../internal/testmodules/nightly")
+	n.addClaim("A", 5000)
+	n.addClaim("B", 3000)
+	return n
+}
+
+func (n *nightlyTest) run(expectedExitCode int, arguments ...string) commandResult {
+	n.Helper()
+	return runCommand(n.T, expectedExitCode, append(arguments, "--cluster", n.clusterFilePath)...)
+}
+
+func (n *nightlyTest) addClaim(claimID string, cents int) {
+	n.run(
+		0,
+		"submit",
+		"nightly",
+		"add_claim",
+		fmt.Sprintf(`{"provider_id": "r01/P", "claim_id": %q, "amount_cents": %d}`, claimID, cents),
+	)
+}
+
+func (n *nightlyTest) runTransfer(date string) {
+	n.run(0, "submit", "nightly", "run_transfer", fmt.Sprintf(`{"provider_id": "r01/P", "date": %q}`, date))
+}
+
+// listPayments returns what the bank has paid, as a statement lists it.
+func (n *nightlyTest) listPayments() (payments []map[string]any, totalCents int) {
+	require.NoError(n, gatewaystub.ReadCallLog(n.callLogPath, func(call *gatewaystub.Call) error {
+		if call.Outcome != gatewaystub.OutcomeApplied {
+			return nil
+		}
+		var body struct {
+			AmountCents int `json:"amount_cents"`
+		}
+		err := json.Unmarshal(call.Body, &body)
+		payments, totalCents = append(
+			payments,
+			map[string]any{"idempotency_key": call.Key, "body": call.Body},
+		), totalCents+body.AmountCents
+		return err
+	}))
+	return payments, totalCents
+}
+
+// requirePaid waits until no transfer is pending. The bank and the module must then agree on expectedCents.
+func (n *nightlyTest) requirePaid(expectedCents int) {
+	n.Helper()
+	var totals struct {
+		PaidCents    int `json:"paid_cents"`
+		PendingCount int `json:"pending_count"`
+	}
+	waitUntil(n.T, func() error {
+		answer := struct{ Result any }{&totals}
+		require.NoError(
+			n,
+			json.Unmarshal(
+				[]byte(n.run(0, "query", "nightly", "get_totals", `{"provider_id": "r01/P"}`).stdout),
+				&answer,
+			),
+		)
+		if totals.PendingCount > 0 {
+			return errors.New("a transfer is pending")
+		}
+		return nil
+	})
+	_, bankCents := n.listPayments()
+	require.Equal(n, expectedCents, bankCents, "paid by the bank")
+	require.Equal(n, expectedCents, totals.PaidCents, "booked by the module")
+}
+
+func (n *nightlyTest) getBackupFlags() []string {
+	return []string{
+		"--url",
+		filepath.Join(n.directory, "backups"),
+		"--key-file",
+		filepath.Join(n.directory, "backup-keys"),
+	}
+}
+
+func (n *nightlyTest) createBackup() {
+	n.run(0, append([]string{"backup", "create", "--new-key"}, n.getBackupFlags()...)...)
+}
+
+// restoreBackup loses the current cluster and whatever followed the newest backup.
+func (n *nightlyTest) restoreBackup(flags ...string) string {
+	nodeConfig, err := config.LoadNode(daemon.GetConfigPath(n.directory, 1))
+	require.NoError(n, err)
+	if n.old != nil {
+		localcluster.KillNodes(n.old.Nodes...)
+	}
+	if n.dev != nil {
+		require.Zero(n, n.dev.stopWithSignal(syscall.SIGTERM))
+	}
+	directory := filepath.Join(n.TempDir(), "restored")
+	runCommand(n.T, 0, append(append([]string{"backup", "restore", directory, "--no-roll-forward",
+		"--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile,
+		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(n.directory)}, n.getBackupFlags()...), flags...)...)
+	n.clusterFilePath = filepath.Join(directory, localcluster.ClusterFileName)
+	return directory
+}
+
+func (n *nightlyTest) restoreToDevCluster() {
+	if n.old != nil {
+		n.old.Gateway.Kill()
+	}
+	directory := n.restoreBackup("--dev-gateway-dir", filepath.Join(n.directory, "gateway"), "--nodes", "3",
+		"--base-port", strconv.Itoa(reserveBasePort(n.T)))
+	n.dev = startDevCluster(n.T, directory)
+}
+
+// restoreToOwnNodes keeps the old stub and the old gateway config.
+func (n *nightlyTest) restoreToOwnNodes() {
+	n.restoreBackup("--node-url", fmt.Sprintf("http://127.0.0.1:%d", reserveBasePort(n.T)))
+	file, err := client.LoadClusterFile(n.clusterFilePath)
+	require.NoError(n, err)
+	startInBackground(n.T, newCommand(n.T, file.Nodes[0].Command[1:]...))
+	n.waitUntilServing()
+}
+
+func (n *nightlyTest) waitUntilServing() {
+	waitUntil(n.T, func() error {
+		output, err := newCommand(n.T, "status", "--cluster", n.clusterFilePath).Output()
+		if err == nil &&
+			(strings.Count(string(output), "serving") != 2 || strings.Contains(string(output), "not serving")) {
+			err = fmt.Errorf("the status is %s", output)
+		}
+		return err
+	})
+}
+
+// requireLostTransfer requires that the operator sees the transfer of $80, and acknowledges it.
+func (n *nightlyTest) requireLostTransfer(hasOtherBody bool) {
+	var lost client.LostPayment
+	require.NoError(n, json.Unmarshal([]byte(n.run(0, "effects", "lost", "--json").stdout), &lost))
+	require.JSONEq(n, `{"provider_id": "r01/P", "claim_ids": ["A", "B"], "amount_cents": 8000}`, string(lost.Body))
+	require.Equal(n, "accepted", lost.State)
+	require.Equal(n, hasOtherBody, lost.HasOtherBody)
+	require.Contains(n, n.run(0, "status").stdout, "1 lost payments need an operator")
+	n.run(0, "effects", "acknowledge", lost.Key)
+	require.Empty(n, n.run(0, "effects", "lost", "--json").stdout)
+}
+
+func TestRestoreDoesNotRepeatALostTransfer(t *testing.T) {
+	n := startNightlyTest(t, true)
+	n.createBackup()
+	n.runTransfer("2027-01-01")
+	n.requirePaid(8000)
+
+	n.restoreToDevCluster()
+	n.runTransfer("2027-01-02")
+	n.requirePaid(8000)
+	n.runTransfer("2027-01-03")
+	n.requirePaid(8000)
+	n.requireLostTransfer(false)
+
+	n.run(0, "effects", "end-reconciliation")
+	n.addClaim("C", 500)
+	n.runTransfer("2027-01-04")
+	n.requirePaid(8500)
+}
+
+func TestSecondRestoreMatchesTheFirstLoss(t *testing.T) {
+	n := startNightlyTest(t, false)
+	n.createBackup()
+	n.runTransfer("2027-01-01")
+	n.requirePaid(8000)
+	n.restoreToOwnNodes()
+	// The same key as the lost transfer, with another amount.
+	n.addClaim("C", 500)
+	n.runTransfer("2027-01-01")
+	require.Contains(t, n.run(0, "status").stdout, "bank is held")
+	n.createBackup()
+
+	n.restoreToDevCluster()
+	n.requirePaid(8000)
+	n.requireLostTransfer(true)
+	n.runTransfer("2027-01-02")
+	n.requirePaid(8500)
+}
+
+func TestRestoreWithoutListURLNeedsACompleteStatement(t *testing.T) {
+	n := startNightlyTest(t, false)
+	n.createBackup()
+	n.runTransfer("2027-01-01")
+	n.requirePaid(8000)
+	n.restoreToOwnNodes()
+	n.runTransfer("2027-01-02")
+	require.Contains(t, n.run(1, "effects", "end-reconciliation").stderr, "needs the gateway's statement")
+
+	payments, _ := n.listPayments()
+	path := filepath.Join(t.TempDir(), "statement.json")
+	writeStatement := func(since time.Time, payments []map[string]any) {
+		require.NoError(
+			t,
+			config.WriteJSONFile(
+				path,
+				map[string]any{"since": since, "until": time.Now(), "payment_count": 1, "payments": payments},
+			),
+		)
+	}
+	writeStatement(time.Now().Add(-time.Hour), nil)
+	require.Contains(t, n.run(1, "effects", "match", path).stderr, "the listing has 0 payments, but payment_count is 1")
+	writeStatement(time.Now(), payments)
+	require.Contains(t, n.run(1, "effects", "match", path).stderr, "expected at least")
+	// It is refused until the calls of the lost cluster have expired.
+	waitUntil(t, func() error {
+		writeStatement(time.Now().Add(-time.Hour), payments)
+		return newCommand(t, "effects", "match", path, "--cluster", n.clusterFilePath).Run()
+	})
+	n.requirePaid(8000)
+	n.requireLostTransfer(false)
+}
+
+func TestOldDataDirectoriesDoNotRepeatALostTransfer(t *testing.T) {
+	n := startNightlyTest(t, true)
+	copies := t.TempDir()
+	restartNodes := func(action func(node *localcluster.Node, copyPath string) error) {
+		localcluster.KillNodes(n.old.Nodes...)
+		for _, node := range n.old.Nodes {
+			require.NoError(t, action(node, filepath.Join(copies, node.Name)))
+		}
+		require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
+	}
+	restartNodes((*localcluster.Node).CopyData)
+	n.runTransfer("2027-01-01")
+	n.requirePaid(8000)
+
+	restartNodes((*localcluster.Node).RollBackData)
+	n.runTransfer("2027-01-02")
+	n.requirePaid(8000)
+	n.requireLostTransfer(false)
+}
+
+func TestForcedRecoveryHoldsPaymentsWithoutListURL(t *testing.T) {
+	n := startNightlyTest(t, false)
+	localcluster.KillNodes(n.old.Nodes...)
+	require.NoError(t, localcluster.StartNodes(n.old.Nodes[:2]...))
+	for _, groupName := range []string{"control", "0", "1"} {
+		waitUntil(t, func() error {
+			return newCommand(
+				t,
+				"cluster",
+				"recover",
+				groupName,
+				"--node",
+				"n1",
+				"--accept-data-loss",
+				"--cluster",
+				n.clusterFilePath,
+			).Run()
+		})
+	}
+	n.waitUntilServing()
+	require.Contains(t, n.run(0, "effects", "lost").stderr, "held on 2 partitions: 'quorate effects match' needs")
+}
+
+// The released claims module has no lost-payment handler, and the released config no list_url.
+func TestRestoreOfAReleasedBackupHoldsPayments(t *testing.T) {
+	t.Parallel()
+	released, directory := buildReleasedCommit(t), t.TempDir()
+	old, _ := startDevBinary(
+		t,
+		released,
+		directory,
+		"--nodes",
+		"3",
+		"--partitions",
+		"2",
+		"--base-port",
+		strconv.Itoa(reserveBasePort(t)),
+	)
+	n := &nightlyTest{
+		T:               t,
+		directory:       directory,
+		callLogPath:     old.Gateway.CallLog,
+		clusterFilePath: old.clusterFilePath,
+	}
+	submitClaim := func(claimID string) {
+		n.run(
+			0,
+			"submit",
+			"claims",
+			"submit_claim",
+			fmt.Sprintf(`{"claim_id": %q, "member_id": "r00/M", "provider_id": "r01/P",
+			"service_date": "2027-01-01", "lines": [{"procedure_code": "TEST", "billed_cents": 100}]}`, claimID),
+		)
+	}
+	waitForBankTotal := func(expectedCents int) {
+		waitUntil(t, func() error {
+			if _, cents := n.listPayments(); cents != expectedCents {
+				return fmt.Errorf("the bank has paid %d cents, expected %d", cents, expectedCents)
+			}
+			return nil
+		})
+	}
+	n.run(0, "submit", "claims", "register_provider", `{"provider_id": "r01/P", "bank_account": "A"}`)
+	n.run(
+		0,
+		"submit",
+		"claims",
+		"enroll_member",
+		`{"member_id": "r00/M", "deductible_cents": 0, "coinsurance_percent": 0,
+		"out_of_pocket_max_cents": 0, "coverage_start": "2027-01-01", "coverage_end": "2027-12-31"}`,
+	)
+	submitClaim("kept")
+	waitForBankTotal(100)
+	output, err := exec.CommandContext(
+		t.Context(),
+		released,
+		append(
+			[]string{"backup", "create", "--new-key", "--cluster", n.clusterFilePath},
+			n.getBackupFlags()...)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	submitClaim("lost")
+	submitClaim("resubmitted")
+	waitForBankTotal(300)
+
+	n.dev = old
+	n.restoreToDevCluster()
+	submitClaim("new")
+	submitClaim("resubmitted")
+	require.Contains(t, n.run(1, "effects", "end-reconciliation").stderr, "1 lost payments are open")
+	require.Contains(t, n.run(0, "effects", "lost").stdout, "has no lost-payment handler")
+	require.Contains(t, n.run(1, "effects", "acknowledge", "--all").stderr, "held_intents must be send or decline")
+	waitForBankTotal(300)
+	n.run(0, "effects", "acknowledge", "--all", "--held", "send")
+	waitUntil(t, func() error {
+		if ledger := n.run(
+			0,
+			"query",
+			"claims",
+			"get_ledger",
+			`{"provider_id": "r01/P"}`,
+		).stdout; !settledPattern.MatchString(
+			ledger,
+		) {
+			return fmt.Errorf("the ledger is %s", ledger)
+		}
+		return nil
+	})
+	waitForBankTotal(400)
+}
+
+var settledPattern = regexp.MustCompile(`"payout_settled_cents": ?300\b`)

@@ -1,0 +1,186 @@
+package sim
+
+// The nightly module runs beside the claims. It never emits a lost transfer's key again, so only matching keeps it from
+// paying twice.
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/matching"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	nightlyDirectory     = "internal/testmodules/nightly"
+	nightlyModule        = "nightly"
+	nightlyProviderCount = 2
+	nightlyClaimCents    = 8000
+	maxNightlyInterval   = 600 * time.Millisecond
+
+	counterStatementSupplied = "outcome.statement_supplied"
+	counterLostTransfer      = "outcome.lost_transfer_booked"
+	counterLostOverridden    = "outcome.lost_payment_overridden"
+)
+
+type nightlyTransfer struct {
+	ProviderID  string   `json:"provider_id"`
+	ClaimIDs    []string `json:"claim_ids"`
+	AmountCents int64    `json:"amount_cents"`
+}
+
+// parseNightlyTransfer returns nil for the body of another effect.
+func parseNightlyTransfer(body []byte) *nightlyTransfer {
+	transfer := &nightlyTransfer{}
+	if json.Unmarshal(body, transfer) != nil || len(transfer.ClaimIDs) == 0 {
+		return nil
+	}
+	return transfer
+}
+
+// isEveryLossMatched is false if old disks can go unnoticed, because the gateway cannot list its payments.
+func (s *simulation) isEveryLossMatched() bool {
+	return s.cluster.Gateways[0].ListURL != "" || s.mode == ModeRestore || s.mode == ModeMinority
+}
+
+func (s *simulation) startNightlyTransfers() {
+	if s.isEveryLossMatched() {
+		s.waitForSuccess(s.createDeploymentOf(s.module.examples[nightlyModule]))
+		s.scheduleNightlyCommand(0)
+	}
+}
+
+// scheduleNightlyCommand repeats earlier claims, as clients do after a loss. No two runs have the same date.
+func (s *simulation) scheduleNightlyCommand(number int) {
+	s.Schedule(s.drawDuration(maxNightlyInterval), func() {
+		if s.workload.isStopped {
+			return
+		}
+		s.scheduleNightlyCommand(number + 1)
+		provider := s.random.IntN(nightlyProviderCount)
+		handler, request := "run_transfer", fmt.Sprintf(`{"provider_id":"p%d","date":"%d"}`, provider, number)
+		if s.drawChance(0.6) {
+			handler, request = "add_claim", fmt.Sprintf(
+				`{"provider_id":"p%d","claim_id":"p%[1]d/%d","amount_cents":%d}`,
+				provider,
+				s.random.IntN(number+1),
+				nightlyClaimCents,
+			)
+		}
+		command := s.encodeCommand(s.module.examples[nightlyModule], handler, request)
+		command.Id = s.generateID(0)
+		s.sendRequest(drawElement(s, s.machines...), wrapCommand(command), func(*wire.Response) {})
+	})
+}
+
+// operateHold acts as the operator of docs/backup.md.
+func (s *simulation) operateHold(hold *wire.PaymentHold) {
+	if hold.NeedsStatement {
+		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
+		now := time.Unix(0, s.GetUnixNanos())
+		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))
+		response, err := s.gateway.Bank.ListPayments(query, now)
+		s.require(err == nil, "list the payments: %v", err)
+		statement, err := matching.ParseStatement(response.Body)
+		s.require(err == nil, "parse the statement: %v", err)
+		// The first machine keeps the statement, so that two do not scan at once.
+		if target := s.machines[0].node; target != nil {
+			s.counts[counterStatementSupplied]++
+			target.SupplyStatement(gatewayName, statement)
+			s.runFor(2 * time.Second)
+		}
+	}
+	step := &wire.LostPaymentAcknowledgement{Overrides: true}
+	for _, payment := range s.listLostPayments() {
+		if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN &&
+			strings.HasSuffix(payment.Detail, "has no lost-payment handler") {
+			s.counts[counterLostOverridden]++
+			step.Keys = append(step.Keys, payment.Key)
+		}
+	}
+	if len(step.Keys) > 0 {
+		s.waitForResponse(
+			drawElement(s, s.machines...),
+			&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+				OperationId: s.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gatewayName,
+				Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: step}},
+			}}},
+		)
+	}
+}
+
+// listLostPayments returns nil if partition 0 does not answer. No execution fills a page.
+func (s *simulation) listLostPayments() []*wire.LostPayment {
+	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS}
+	request := &wire.Request{
+		Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName, Scan: scan}},
+	}
+	return s.waitForResponse(drawElement(s, s.machines...), request).GetEffects().GetPage().GetLostPayments()
+}
+
+// verifyMatching requires that verifyGatewayLog has run.
+func (s *simulation) verifyMatching(isHalted bool) {
+	paidCents, isPaid := map[string]int64{}, map[string]bool{}
+	for _, call := range s.gateway.Log.Calls {
+		if transfer := parseNightlyTransfer(call.Body); transfer != nil && call.Outcome == gatewaystub.OutcomeApplied {
+			for _, claimID := range transfer.ClaimIDs {
+				s.require(!isPaid[claimID], "P3: nightly claim %s was paid twice", claimID)
+				isPaid[claimID] = true
+			}
+			paidCents[transfer.ProviderID] += transfer.AmountCents
+		}
+	}
+	if isHalted || !s.isEveryLossMatched() {
+		return
+	}
+	isRecorded := map[string]bool{}
+	for _, payment := range s.listLostPayments() {
+		if isRecorded[payment.Key] = true; parseNightlyTransfer(payment.Body) != nil {
+			s.counts[counterLostTransfer]++
+		}
+	}
+	s.require(
+		s.mode != ModeMinority || len(isRecorded) == 0,
+		"%d payments are recorded as lost, but no history was",
+		len(isRecorded),
+	)
+	for _, c := range s.workload.claims {
+		s.require(
+			!c.isPaid || c.isExecuted || isRecorded[c.effectKey],
+			"P3: claim %d was paid and lost, but no operator is told",
+			c.index,
+		)
+	}
+	for provider := range nightlyProviderCount {
+		id := fmt.Sprintf("p%d", provider)
+		bookedCents := s.readNightlyPaidCents(id)
+		s.require(
+			bookedCents == paidCents[id],
+			"P3: provider %s has booked %d cents, but the gateway paid %d",
+			id,
+			bookedCents,
+			paidCents[id],
+		)
+	}
+}
+
+func (s *simulation) readNightlyPaidCents(providerID string) int64 {
+	module := s.module.examples[nightlyModule]
+	response := s.waitForSuccess(
+		wrapQuery(s.encodeCommand(module, "get_totals", fmt.Sprintf(`{"provider_id":%q}`, providerID)), false),
+	)
+	var totals struct {
+		PaidCents int64 `json:"paid_cents"`
+	}
+	encoded, err := schema.DecodeToJSON(module.schema.GetHandler("get_totals").Result, response.Result)
+	if err == nil {
+		err = json.Unmarshal(encoded, &totals)
+	}
+	s.require(err == nil, "decode the result of get_totals: %v", err)
+	return totals.PaidCents
+}

@@ -1,0 +1,38 @@
+package sdktest
+
+import (
+	"unsafe"
+
+	"github.com/nivara-health/quorate/sdk"
+	"github.com/nivara-health/quorate/sdk/internal/guest"
+)
+
+// ReportLostPayment runs the lost-payment handler of the named effect, as a cluster
+// does after a restore. The effect's pending intents count as held: unless the
+// handler's result has SendsHeld, they are then declined. After an error of the
+// handler, nothing has changed.
+func ReportLostPayment[Payload any](h *Harness, effectName string, payment sdk.LostPayment[Payload]) error {
+	h.t.Helper()
+	declaredHandler := h.getHandler(h.requireEffect(Intent{Effect: effectName}).LostPaymentHandler)
+	if declaredHandler == nil {
+		h.t.Fatalf("sdktest: effect %q has no lost-payment handler", effectName)
+		return nil
+	}
+	handler := *declaredHandler
+	handler.Kind = guest.KindCallback // It may access only its entity.
+	requireType[sdk.LostPayment[Payload]](h, handler.Request)
+	declared, _ := expandDeclarations(&handler, unsafe.Pointer(&payment)) // Deploy has checked the templates.
+	if err := declared.validate(); err != nil {
+		return sdk.Reject("invalid_request", err.Error())
+	}
+	held := h.GetPendingIntents()
+	encoded, err := h.invoke(&handler, declared, handler.Request.Append(nil, unsafe.Pointer(&payment)))
+	var result sdk.LostPaymentResult
+	handler.Result.Decode(encoded, unsafe.Pointer(&result))
+	for _, intent := range held {
+		if err == nil && !result.SendsHeld && intent.Effect == effectName {
+			err = h.Decline(intent, "never sent: it was emitted before the module knew of a lost payment")
+		}
+	}
+	return err
+}
