@@ -62,7 +62,8 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		gateway := fields["cluster"].(map[string]any)["gateways"].([]any)[0].(map[string]any)
 		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
 		if binaryPath == executable { // The stub has another URL, and the same keys.
-			gateway["key_scope"], gateway["assume_unchanged_scope"] = "stub", true
+			gateway["key_scope"] = "stub"
+			require.NoError(f, os.WriteFile(path+".unchanged-scope", nil, 0o600))
 		}
 		require.NoError(f, config.WriteJSONFile(path, fields))
 		processes = append(processes, f.startBinary(binaryPath, "node", "--config", path))
