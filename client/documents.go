@@ -138,6 +138,7 @@ type PartitionStatus struct {
 	HaltReason          string    `json:"halt_reason,omitempty"`
 	Epoch               uint64    `json:"epoch,string"`
 	AppliedIndex        uint64    `json:"applied_index"`
+	ArchivedIndex       uint64    `json:"archived_index"`
 	TreeSize            uint64    `json:"tree_size"`
 	AuditRoot           Hash      `json:"audit_root,omitzero"`
 	LogTime             time.Time `json:"log_time,omitzero"`

@@ -158,7 +158,19 @@ func (f *archiveFaultTest) waitUntilReplayCovers(receipt client.Receipt) {
 func TestNoCommandSucceedsOnAnIncompleteArchive(t *testing.T) {
 	t.Parallel()
 	f := newArchiveFaultTest(t)
-	f.submitDuring(f.waitForSegments)
+	oldCopy := filepath.Join(t.TempDir(), "copy")
+	waitUntil(t, func() error {
+		return errors.Join(os.RemoveAll(oldCopy), os.CopyFS(oldCopy, os.DirFS(f.location.URL)))
+	})
+	f.submitDuring(func() {
+		f.waitForSegments()
+		f.waitForSegments()
+	})
+	restoreArchive := hidePath(t, f.location.URL)
+	require.NoError(t, os.Rename(oldCopy, f.location.URL))
+	f.replayArchive(1)
+	runCommand(t, 1, "archive", "rekey", "--cluster", f.cluster.GetClusterFilePath())
+	restoreArchive()
 
 	restoreBackups := hidePath(t, f.backups.URL)
 	require.NoError(t, os.Mkdir(f.backups.URL, 0o700))

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/backup"
@@ -19,6 +20,9 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
+
+// clusterStatusTimeout is short, because the commands that read an archive also serve a cluster that is down.
+const clusterStatusTimeout = 3 * time.Second
 
 type archiveCommand struct {
 	AddKey    archiveAddKeyCommand    `cmd:"" help:"Add a new key to a key file, and make it the one that encrypts."`
@@ -100,6 +104,30 @@ func (f archiveSourceFlags) loadNodeConfig() (*config.Node, error) {
 		f.Cluster)
 }
 
+// fetchArchivedIndexes returns how far each partition says it has archived, or nothing if no cluster answers.
+func (f archiveSourceFlags) fetchArchivedIndexes(ctx context.Context) map[group.ID]uint64 {
+	indexes := map[group.ID]uint64{}
+	if f.Cluster == "" || f.Config != "" || f.Archive != "" {
+		return indexes
+	}
+	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
+	defer cancel()
+	err := (&clientFlags{Cluster: f.Cluster, Timeout: clusterStatusTimeout}).useClient(func(c *client.Client) error {
+		status, err := c.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, partition := range status.Partitions {
+			indexes[group.ID(partition.ID)] = partition.ArchivedIndex
+		}
+		return nil
+	})
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "The cluster does not answer, so the archive's end is not compared with it.")
+	}
+	return indexes
+}
+
 // usePinnedStore gives use one view of location for the whole command. Only mayCreate permits a missing directory.
 func usePinnedStore(
 	ctx context.Context, location blobstore.Config, mayCreate bool, use func(*blobstore.Store) error,
@@ -153,7 +181,7 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 
 // checkComplete requires that the listings, from which the objects were taken, lack nothing that is known to exist.
 func (c *archiveRekeyCommand) checkComplete(ctx context.Context, store *blobstore.Store) error {
-	err := ledger.NewArchive(store).CheckComplete(ctx, nil)
+	err := ledger.NewArchive(store).CheckComplete(ctx, c.fetchArchivedIndexes(ctx))
 	// With --archive, the location may hold only backups.
 	if errors.Is(err, ledger.ErrEmpty) && c.Archive != "" && backup.CheckLocation(ctx, store) == nil {
 		err = nil

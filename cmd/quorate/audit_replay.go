@@ -58,6 +58,9 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 		loader := sandbox.NewLoader(sandbox.Options{})
 		defer loader.Close()
 		options.Archive, options.Loader = ledger.NewArchive(store), loader
+		if c.Epoch == 0 {
+			options.RequiredIndexes = c.fetchArchivedIndexes(ctx)
+		}
 		start := time.Now()
 		reports, err := replay.Run(ctx, options)
 		if err != nil {

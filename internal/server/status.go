@@ -96,6 +96,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		HaltReason:          report.HaltReason,
 		Epoch:               report.Epoch,
 		AppliedIndex:        report.AppliedIndex,
+		ArchivedIndex:       report.ArchivedIndex,
 		TreeSize:            report.TreeSize,
 		AuditRoot:           convertHash(report.AuditRoot),
 		LogTime:             convertTime(report.LogUnixNanos),
