@@ -51,13 +51,25 @@ func (b *backupTest) submitClaim(claimID string) acknowledgedCommand {
 
 func (b *backupTest) runBackupCommand(expectedExitCode int, arguments ...string) commandResult {
 	b.Helper()
-	return runCommand(b.T, expectedExitCode, slices.Concat([]string{"backup"}, arguments[:1], []string{"--url", b.location.URL, "--key-file", b.location.KeyFile}, arguments[1:])...)
+	arguments = addDefaultFlags(arguments, "--url", b.location.URL, "--key-file", b.location.KeyFile)
+	return runCommand(b.T, expectedExitCode, append([]string{"backup"}, arguments...)...)
+}
+
+// addDefaultFlags appends each pair of flag and value whose flag arguments lacks, since a repeated flag is refused.
+func addDefaultFlags(arguments []string, defaults ...string) []string {
+	for pair := range slices.Chunk(defaults, 2) {
+		if !slices.Contains(arguments, pair[0]) {
+			arguments = slices.Concat(arguments, pair)
+		}
+	}
+	return arguments
 }
 
 func (b *backupTest) runRestore(expectedExitCode int, directory string, flags ...string) commandResult {
 	b.Helper()
-	return b.runBackupCommand(expectedExitCode, append([]string{"restore", directory, "--archive", b.location.URL, "--archive-keys", b.location.KeyFile,
-		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(b.old.Directory)}, flags...)...)
+	flags = addDefaultFlags(flags, "--archive", b.location.URL, "--archive-keys", b.location.KeyFile,
+		"--audit-authority-key", daemon.GetAuditAuthorityKeyPath(b.old.Directory))
+	return b.runBackupCommand(expectedExitCode, append([]string{"restore", directory}, flags...)...)
 }
 
 // waitUntilArchived returns once the archive has everything that the partitions have applied.
