@@ -124,7 +124,9 @@ func (r *Replica) abortProposal(p *proposal) {
 }
 
 func (r *Replica) handleReport(from uint64, report *replicapb.Report) {
-	r.learnFromPeer(report.Known)
+	if r.proposal != nil && r.proposal.ballot == report.Ballot {
+		r.learnFromPeer(report.Known)
+	}
 	p, index := r.proposal, slices.Index(r.nodes, getNodeID(from))
 	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil || index < 0 {
 		return

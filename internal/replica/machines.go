@@ -113,15 +113,21 @@ func (r *Replica) recordConfiguration(c *replicapb.Configuration) {
 	r.updateNodes()
 }
 
+func isLater(a, b *replicapb.Configuration) bool {
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetIndex(), b.GetIndex())) > 0
+}
+
 // learnConfiguration records c if it is later than the known configuration.
 func (r *Replica) learnConfiguration(c *replicapb.Configuration) {
-	known := r.metadata.Configuration
-	if cmp.Or(cmp.Compare(c.GetTerm(), known.GetTerm()), cmp.Compare(c.GetIndex(), known.GetIndex())) > 0 {
+	if isLater(c, r.metadata.Configuration) {
 		r.recordConfiguration(c)
 	}
 }
 
-// learnFromPeer ignores c while the replica has a leader, whose log is the better
+// learnFromPeer must get c from a message that names this replica's Raft ID, poll or ballot. Any other
+// may predate a rollback of every disk, and name machines that no longer have the group's data.
+//
+// It ignores c while the replica has a leader, whose log is the better
 // source, and while Metadata in memory is ahead of the state on disk.
 func (r *Replica) learnFromPeer(c *replicapb.Configuration) {
 	if r.hasLeader() || r.isReplacingState {

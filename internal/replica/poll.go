@@ -66,13 +66,25 @@ func (r *Replica) tickPoll() {
 }
 
 func (r *Replica) sendPolls() {
-	poll := &replicapb.Poll{Nonce: r.poll.nonce, Known: r.metadata.Configuration}
 	for _, node := range r.listPollTargets() {
-		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: poll})
+		r.sendPoll(node)
 	}
 }
 
 func hasLeader(reply *replicapb.Envelope) bool { return reply.GetPollReply().GetHasLeader() }
+
+// handlePoll asks the sender for a later configuration instead of adopting it, because a poll can be of any age.
+func (r *Replica) handlePoll(from uint64, poll *replicapb.Poll) {
+	r.send(from, network.LaneUrgent, &replicapb.Envelope{PollReply: r.buildPollReply(poll.Nonce)})
+	if !r.hasLeader() && isLater(poll.Known, r.metadata.Configuration) {
+		r.sendPoll(getNodeID(from))
+	}
+}
+
+func (r *Replica) sendPoll(node group.NodeID) {
+	poll := &replicapb.Poll{Nonce: r.poll.nonce, Known: r.metadata.Configuration}
+	r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: poll})
+}
 
 func (r *Replica) handlePollReply(envelope *replicapb.Envelope) {
 	p, reply := &r.poll, envelope.PollReply

@@ -108,8 +108,7 @@ func (r *Replica) handleRecoveryMessage(envelope *replicapb.Envelope) {
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:
 		r.handleJoinAnswer(envelope.Epoch, envelope.JoinAnswer)
 	case envelope.Poll != nil && !r.isReplacingState:
-		r.learnFromPeer(envelope.Poll.Known)
-		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{PollReply: r.buildPollReply(envelope.Poll.Nonce)})
+		r.handlePoll(envelope.From, envelope.Poll)
 	case envelope.PollReply != nil:
 		r.handlePollReply(envelope)
 	case envelope.Prepare != nil:
@@ -176,7 +175,9 @@ func (r *Replica) handlePrepare(envelope *replicapb.Envelope) {
 		r.sendReport(p)
 		return
 	}
-	r.learnFromPeer(envelope.Prepare.Known)
+	if envelope.To == r.raftID {
+		r.learnFromPeer(envelope.Prepare.Known)
+	}
 	if envelope.To != r.raftID || r.hasLeader() || r.isReplacingState ||
 		getRound(ballot) <= getRound(r.getHighestBallot()) || !hasSameMachines(envelope.Prepare.Known, r.metadata.Configuration) {
 		r.send(envelope.From, network.LaneUrgent, &replicapb.Envelope{Report: &replicapb.Report{Ballot: ballot, Known: r.metadata.Configuration}})

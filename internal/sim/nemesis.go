@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -137,24 +136,6 @@ func (s *simulation) beginDamage(m *machine, kind damage) bool {
 	return true
 }
 
-type vote struct {
-	group group.ID
-	node  group.NodeID
-}
-
-func (s *simulation) listVotes() (votes []vote) {
-	addVotes := func(id group.ID) {
-		for _, voter := range s.getVoters(id) {
-			votes = append(votes, vote{id, voter})
-		}
-	}
-	for partition := range s.cluster.Placement.PartitionCount {
-		addVotes(group.ID(partition))
-	}
-	addVotes(group.ControlID)
-	return votes
-}
-
 // rollBackAllDisks injects faults before the copies, between them and their installation, and afterwards.
 func (s *simulation) rollBackAllDisks() {
 	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
@@ -164,7 +145,7 @@ func (s *simulation) rollBackAllDisks() {
 			return m.damage != damageNone
 		})
 	})
-	record, copiedVotes := rollback{firstBackupTime: s.GetElapsed()}, s.listVotes()
+	record := rollback{firstBackupTime: s.GetElapsed()}
 	copies, isCorrupt := make([]*simdisk.Disk, len(s.machines)), make([]bool, len(s.machines))
 	for _, index := range s.random.Perm(len(s.machines)) {
 		copies[index], isCorrupt[index] = s.machines[index].disk.Clone(), s.machines[index].isCorrupt
@@ -181,7 +162,6 @@ func (s *simulation) rollBackAllDisks() {
 	}
 	s.logger.Info("fault", "name", s.mode, "has_survivor", survivor != nil, "first_backup_time", record.firstBackupTime, "last_backup_time", record.lastBackupTime)
 	s.counts[faultCounterPrefix+string(s.mode)]++
-	currentVotes := s.listVotes()
 	for index, m := range s.machines {
 		m.endProcess()
 		m.installDisk(copies[index])
@@ -189,12 +169,6 @@ func (s *simulation) rollBackAllDisks() {
 		m.backups, m.damage, m.isCorrupt = nil, damageNone, isCorrupt[index]
 		if m != survivor {
 			s.scheduleRepair(m.startProcess)
-		}
-	}
-	// A copy lacks the replicas that have since moved to its machine, so they count as absent.
-	for _, current := range currentVotes {
-		if !slices.Contains(copiedVotes, current) {
-			s.machines[current.node-1].damage = damageAbsent
 		}
 	}
 	record.restoreTime = s.GetElapsed()
