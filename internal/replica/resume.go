@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
@@ -20,6 +21,8 @@ const (
 	// readIndexRetryTicks separates a resumed member's requests for the commit index.
 	readIndexRetryTicks = 2
 )
+
+var stepResume = probe.NewStep("replica.resume")
 
 // beginResumption erases the previous process's record unless the replica may use it.
 func (r *Replica) beginResumption() {
@@ -69,6 +72,7 @@ func (r *Replica) finishResumption(trustedUnixNanos int64) {
 		r.restartRecovery()
 		return
 	}
+	stepResume.Record()
 	r.logger.Debug("resuming", "epoch", record.Epoch, "term", record.Term)
 	m := &member{
 		epoch: record.Epoch, term: record.Term, vote: record.Vote, admissionIndex: record.AdmissionIndex, isPrefixVerified: true,

@@ -39,6 +39,7 @@ func (s *simulation) coldStartWithoutNode(m *machine) bool {
 	for _, other := range s.machines {
 		if other != m {
 			other.killProcess()
+			other.dropRestartMarker()
 			other.startProcess()
 		}
 	}

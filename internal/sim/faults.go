@@ -22,6 +22,9 @@ type fault struct {
 
 var faults = []fault{
 	{"kill", (*simulation).killNode},
+	{"kill_with_marker", (*simulation).killAndKeepMarker},
+	{"restart_of_bare_majority", (*simulation).restartBareMajority},
+	{"restart_of_all", (*simulation).restartAllProcesses},
 	{"shutdown", (*simulation).shutDownNode},
 	{"power_loss", (*simulation).cutPower},
 	{"power_loss_of_all", (*simulation).cutAllPower},
@@ -66,6 +69,12 @@ var faults = []fault{
 }
 
 func (s *simulation) killNode(m *machine) bool {
+	s.killAndKeepMarker(m)
+	m.dropRestartMarker()
+	return true
+}
+
+func (s *simulation) killAndKeepMarker(m *machine) bool {
 	m.killProcess()
 	s.scheduleRepair(m.startProcess)
 	return true
@@ -78,7 +87,7 @@ func (s *simulation) shutDownNode(m *machine) bool {
 	}
 	stop := func() {
 		if m.process == process {
-			s.killNode(m)
+			drawElement(s, s.killNode, s.killAndKeepMarker)(m)
 		}
 	}
 	m.node.HandOver(func() { s.Schedule(0, stop) })
@@ -128,7 +137,7 @@ func (s *simulation) wipeDisk(m *machine) bool {
 	if !s.beginDamage(m, damageAbsent) {
 		return false
 	}
-	s.killNode(m)
+	s.killAndKeepMarker(m)
 	m.disk.Wipe()
 	m.isCorrupt = false
 	return true
@@ -140,7 +149,7 @@ func (s *simulation) rollBackDisk(m *machine) bool {
 	}
 	m.installDisk(drawElement(s, m.backups...).Clone())
 	m.isCorrupt = false
-	return s.killNode(m)
+	return s.killAndKeepMarker(m)
 }
 
 // rollBackDiskWithLaggingPeers commits on a bare majority, and then lets one of
@@ -177,7 +186,7 @@ func (s *simulation) corruptStoppedDisk(m *machine) bool {
 	if !s.beginDamage(m, damageOld) {
 		return false
 	}
-	s.killNode(m)
+	s.killAndKeepMarker(m)
 	drawElement(s, m.disk.FlipBit, m.disk.TruncateFile)()
 	m.isCorrupt = true
 	return true

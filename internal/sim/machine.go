@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -50,6 +51,8 @@ type machine struct {
 	disk        *simdisk.Disk
 	syncDelay   time.Duration
 	isCreated   bool
+	// markerRegion is the memory of the restart marker. A change of disks leaves it alone.
+	markerRegion []byte
 
 	clockError, clockStep time.Duration
 	clockBaseline         int64
@@ -106,6 +109,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 	for index := range nodeCount {
 		m := &machine{simulation: s, id: group.NodeID(index + 1), syncDelay: syncDelay, clockError: s.drawDuration(2*maxClockError) - maxClockError}
 		m.installDisk(simdisk.New(s.Scheduler))
+		m.markerRegion = make([]byte, restartmarker.GetSize(s.cluster.Placement.PartitionCount))
 		s.machines, s.cluster.Nodes = append(s.machines, m), append(s.cluster.Nodes, config.Peer{ID: m.id})
 	}
 	s.logger.Info("cluster", "mode", s.mode, "config", fmt.Sprintf("%+v", *s.cluster), "sync_delay", syncDelay)
@@ -156,7 +160,10 @@ func (m *machine) startProcess() {
 			}
 		})
 	}
-	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: process, Logger: logger, OnFault: reportFault, Limits: storage.GetSmallLimits()})
+	store, err := storage.Open(storage.Options{
+		Disk: m.disk, Runtime: process, Logger: logger, OnFault: reportFault, Limits: storage.GetSmallLimits(),
+		RestartMarker: restartmarker.Open(m.markerRegion, m.id.String()),
+	})
 	if err == nil {
 		m.node, err = node.New(node.Config{
 			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, WrapState: m.wrapState, Signer: s.keys.GetSigner(m.id), Logger: logger,
@@ -180,6 +187,7 @@ func (m *machine) handleFault(err error) {
 	s := m.simulation
 	s.logger.Info("stopped", "node", m.id, "error", err)
 	m.killProcess()
+	m.dropRestartMarker()
 	if errors.Is(err, storage.ErrCorrupt) && m.isCorrupt {
 		s.counts[counterQuarantine]++
 		m.disk.Wipe()
@@ -209,10 +217,14 @@ func (m *machine) killProcess() {
 	}
 }
 
-// losePower reboots the machine, which corrects its clock and discards the saved baseline.
+// dropRestartMarker makes the next start end in a rejoin or a cold start. The process must have ended.
+func (m *machine) dropRestartMarker() { clear(m.markerRegion) }
+
+// losePower reboots the machine, which corrects its clock and discards the saved baseline and the restart marker.
 func (m *machine) losePower() {
 	m.endProcess()
 	m.disk.LosePower()
+	m.dropRestartMarker()
 	m.clockStep, m.clockBaseline = 0, 0
 }
 

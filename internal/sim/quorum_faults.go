@@ -3,17 +3,19 @@ package sim
 // These faults leave a majority running with intact disks, and require service before they are repaired.
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/group"
 )
 
 // lagDuration is long enough for the workload to fill the log, so that most lagging replicas need a snapshot.
 const lagDuration = 8 * time.Second
 
-// waitForFiveHealthyReplicas reports whether every node hosts every group, and no other fault is in effect.
-func (s *simulation) waitForFiveHealthyReplicas() bool {
-	const replicaCount = 5
-	if s.mode != ModeMinority || len(s.cluster.ControlReplicas) != replicaCount {
+// waitForFullReplication reports whether every node hosts every group, and no other fault is in effect.
+func (s *simulation) waitForFullReplication() bool {
+	if s.mode != ModeMinority || len(s.cluster.ControlReplicas) != len(s.machines) {
 		return false
 	}
 	isHealthy := func() bool {
@@ -39,7 +41,7 @@ func (s *simulation) drawOtherMachines(excluded *machine, count int) (others []*
 
 // killVoterWhileTwoLag ends an outage of two machines at the moment when a third dies.
 func (s *simulation) killVoterWhileTwoLag(m *machine) bool {
-	if !s.waitForFiveHealthyReplicas() {
+	if len(s.machines) < maxNodeCount || !s.waitForFullReplication() {
 		return false
 	}
 	lagging := s.drawOtherMachines(m, 2)
@@ -56,4 +58,73 @@ func (s *simulation) killVoterWhileTwoLag(m *machine) bool {
 	s.requireService()
 	s.scheduleRepair(m.startProcess)
 	return true
+}
+
+// restartBareMajority restarts some or all of a bare majority while the rest is down, and requires service in the same epochs.
+func (s *simulation) restartBareMajority(m *machine) bool {
+	if !s.waitForFullReplication() {
+		return false
+	}
+	machines := append(s.drawOtherMachines(m, len(s.machines)-1), m)
+	down, running := machines[:len(machines)/2], machines[len(machines)/2:]
+	for _, other := range down {
+		other.losePower()
+	}
+	s.requireService()
+	s.requireSameEpochs(func() {
+		s.restartProcesses(running[s.random.IntN(len(running)):])
+		s.requireService()
+	})
+	for _, other := range down {
+		s.scheduleRepair(other.startProcess)
+	}
+	return true
+}
+
+// restartAllProcesses requires that no epoch ends, also if one machine returns with an old disk.
+func (s *simulation) restartAllProcesses(m *machine) bool {
+	if !s.waitForFullReplication() {
+		for _, other := range s.machines {
+			s.killAndKeepMarker(other)
+		}
+		return true
+	}
+	s.requireSameEpochs(func() {
+		if s.drawChance(0.5) {
+			s.rollBackDisk(m)
+		}
+		s.restartProcesses(s.machines)
+		s.requireService()
+	})
+	return true
+}
+
+// restartProcesses returns once all of machines run again.
+func (s *simulation) restartProcesses(machines []*machine) {
+	for _, m := range machines {
+		m.killProcess()
+	}
+	for _, m := range machines {
+		s.runFor(s.drawDuration(drawElement(s, time.Millisecond, 300*time.Millisecond)))
+		m.startProcess()
+	}
+}
+
+// requireSameEpochs requires that no cold start, which makes commands in progress too old, occurs during action.
+func (s *simulation) requireSameEpochs(action func()) {
+	getEpochs := func() map[group.ID]uint64 {
+		epochs := map[group.ID]uint64{}
+		for _, m := range s.machines {
+			if m.node != nil {
+				for _, report := range m.node.ListReplicas() {
+					epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
+				}
+			}
+		}
+		return epochs
+	}
+	before := getEpochs()
+	action()
+	after := getEpochs()
+	s.require(maps.Equal(before, after), "a restart within one boot changed the epochs from %v to %v", before, after)
 }

@@ -1,4 +1,4 @@
-//go:build !race
+//go:build long && !race
 
 package sim
 
@@ -30,4 +30,8 @@ func runFaultAlone(t *testing.T, name string, minCount uint64) {
 
 func TestServiceResumesWhenAVoterDiesWhileTwoLag(t *testing.T) {
 	runFaultAlone(t, "dead_voter_with_lagging_peers", 3)
+}
+
+func TestRestartsWithinOneBootKeepTheEpochs(t *testing.T) {
+	runFaultAlone(t, "restart_of_bare_majority", 10)
 }

@@ -1,8 +1,13 @@
 package storage
 
+import "github.com/nivara-health/quorate/internal/probe"
+
+var stepRejectRestartMarker = probe.NewStep("storage.reject_restart_marker")
+
 // verifyRestartMarker must precede the first write to the log.
 func (s *Store) verifyRestartMarker() {
 	if s.options.RestartMarker.VerifyLog(s.wal.GetDigest()) {
+		stepRejectRestartMarker.Record()
 		s.options.Logger.Warn("the data is not what the previous process left; the replicas vote once they have caught up")
 	}
 }

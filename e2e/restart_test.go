@@ -1,0 +1,153 @@
+//go:build long
+
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/workload"
+)
+
+// loadedCluster is five nodes under a closed-loop load of claims.
+type loadedCluster struct {
+	*localcluster.Cluster
+	t                        *testing.T
+	run                      *workload.Run
+	answerCount, tooOldCount atomic.Int64
+	isFinished               atomic.Bool
+	loadErr                  chan error
+}
+
+func startLoadedCluster(t *testing.T) *loadedCluster {
+	c := &loadedCluster{t: t, loadErr: make(chan error, 1)}
+	c.Cluster = startLocalCluster(t, localcluster.Options{
+		PartitionCount: 4, ConfigureNode: func(node *config.Node) { node.LogBytes = config.MinLogBytes },
+	})
+	c.run = setUpWorkload(t, c.Client, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.05})
+	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
+	t.Cleanup(cancel)
+	go func() {
+		c.loadErr <- c.run.SendClosedLoop(ctx, 64, func(int) bool { return !c.isFinished.Load() }, func(completion workload.Completion) {
+			if completion.Err == nil {
+				c.answerCount.Add(1)
+			} else if client.GetCode(completion.Err) == client.CodeTooOld {
+				c.tooOldCount.Add(1)
+			}
+		})
+	}()
+	c.waitForAnswers()
+	return c
+}
+
+// waitForAnswers needs every partition: the load's 64 operations would soon all wait for one that is down.
+func (c *loadedCluster) waitForAnswers() {
+	c.t.Helper()
+	expectedCount := c.answerCount.Load() + 2000
+	waitUntil(c.t, func() error {
+		require.NoError(c.t, c.CheckProcesses())
+		if count := c.answerCount.Load(); count < expectedCount {
+			return fmt.Errorf("%d operations are answered, expected %d", count, expectedCount)
+		}
+		return nil
+	})
+}
+
+func (c *loadedCluster) readStepCounts(node *localcluster.Node) (counts map[string]int) {
+	c.t.Helper()
+	waitUntil(c.t, func() (err error) {
+		counts, err = c.ReadStepCounts(c.t.Context(), node)
+		return err
+	})
+	return counts
+}
+
+func (c *loadedCluster) waitForStep(node *localcluster.Node, step string, minCount int) {
+	c.t.Helper()
+	waitUntil(c.t, func() error {
+		if count := c.readStepCounts(node)[step]; count < minCount {
+			return fmt.Errorf("%s has reached the step %s %d times, expected %d", node.Name, step, count, minCount)
+		}
+		return nil
+	})
+}
+
+// verifyWorkload ends the load, with every node running.
+func (c *loadedCluster) verifyWorkload() {
+	require.NoError(c.t, c.WaitUntilServing(c.t.Context()))
+	c.isFinished.Store(true)
+	require.NoError(c.t, errors.Join(<-c.loadErr, c.run.ResendCommands(c.t.Context())))
+	report, err := c.run.Verify(c.t.Context(), workload.VerifyOptions{CallLogPath: c.GetClusterFile().Gateway.CallLog})
+	require.NoError(c.t, err)
+	require.Zero(c.t, report.ExpiredRetryCount+report.RanWithoutReceiptCount, "a committed command did not return its receipt")
+	require.Zero(c.t, c.tooOldCount.Load(), "commands that ended too_old")
+}
+
+func TestTwoLaggingNodesCatchUpWhileAThirdIsDead(t *testing.T) {
+	const logSegmentCount = 6 // More than a log of config.MinLogBytes holds.
+	c := startLoadedCluster(t)
+	lagging, dead := c.Nodes[3:], c.Nodes[2]
+	require.NoError(t, errors.Join(lagging[0].Pause(), lagging[1].Pause()))
+	for _, node := range c.Nodes[:3] {
+		c.waitForStep(node, "storage.remove_segment", c.readStepCounts(node)["storage.remove_segment"]+logSegmentCount)
+	}
+	dead.Kill()
+	// The end of their processes drops the entries that wait in their sockets.
+	for _, node := range lagging {
+		node.Process.Kill()
+	}
+	require.NoError(t, localcluster.StartNodes(lagging...))
+	c.waitForAnswers()
+	const step = "replica.confirm_snapshot_with_absent_witness"
+	require.Positive(t, c.readStepCounts(c.Nodes[0])[step]+c.readStepCounts(c.Nodes[1])[step])
+	require.NoError(t, dead.Start())
+	c.verifyWorkload()
+}
+
+func TestRestartsWithinOneBootKeepTheVotes(t *testing.T) {
+	c := startLoadedCluster(t)
+	groupCount, down, third := c.PartitionCount+1, c.Nodes[3:], c.Nodes[2]
+	restartProcesses := func(endProcess func(*localcluster.Process), nodes ...*localcluster.Node) {
+		t.Helper()
+		for _, node := range nodes {
+			endProcess(node.Process)
+		}
+		require.NoError(t, localcluster.StartNodes(nodes...))
+		c.waitForAnswers()
+		for _, node := range nodes {
+			c.waitForStep(node, "replica.resume", groupCount)
+		}
+	}
+	restartProcesses((*localcluster.Process).Kill, c.Nodes...)
+
+	localcluster.KillNodes(down...)
+	c.waitForAnswers()
+	restartProcesses((*localcluster.Process).Stop, third)
+	restartProcesses((*localcluster.Process).Kill, c.Nodes[:3]...)
+
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	third.Stop()
+	require.NoError(t, third.CopyData(copyDirectory))
+	restartProcesses((*localcluster.Process).Kill, third)
+	require.NoError(t, errors.Join(localcluster.StartNodes(down...), c.WaitUntilServing(t.Context())))
+
+	for _, replaceData := range []func() error{func() error { return third.RollBackData(copyDirectory) }, third.WipeData} {
+		third.Process.Kill()
+		require.NoError(t, errors.Join(replaceData(), third.Start()))
+		c.waitForStep(third, "replica.rejoin", groupCount)
+		counts := c.readStepCounts(third)
+		require.Equal(t, 1, counts["storage.reject_restart_marker"])
+		require.Zero(t, counts["replica.resume"])
+		require.NoError(t, c.WaitUntilServing(t.Context()))
+	}
+	c.verifyWorkload()
+}
