@@ -198,7 +198,8 @@ func TestLoopingAndMultiplyingSendsLeaveOtherModulesServed(t *testing.T) {
 		}
 		slices.Sort(latencies)
 		count := len(latencies)
-		t.Logf("%d pairs: median %v, p99 %v, maximum %v", count, latencies[count/2], latencies[count*99/100], latencies[count-1])
+		t.Logf("%d pairs: median %v, p99 %v, maximum %v",
+			count, latencies[count/2], latencies[count*99/100], latencies[count-1])
 		require.Less(t, latencies[count-1], 5*time.Second)
 		for _, accountID := range []string{"r00/A", "r01/A"} {
 			require.Eventually(t, func() bool {

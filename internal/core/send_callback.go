@@ -31,7 +31,9 @@ func (m *Machine) deferThrottledCallback(intent *wire.Intent, callback *call, fa
 }
 
 // settleCallback charges a callback's run, and schedules a retry if the runtime ended it with rejection.
-func (m *Machine) settleCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure, rejection *wire.Rejection) {
+func (m *Machine) settleCallback(
+	intent *wire.Intent, callback *call, failure *wire.SendFailure, rejection *wire.Rejection,
+) {
 	if !m.hasSubqueues() {
 		return
 	}

@@ -65,7 +65,9 @@ func TestSenderReceivesADeliberateRejection(t *testing.T) {
 	_, err := Call[sdk.Empty](h, "pay", creditRequest{"w1"})
 	require.NoError(t, err)
 	require.Len(t, h.DeliverSends(), 2)
-	expected := sdk.RejectedSend[creditRequest]{Request: creditRequest{"w1"}, Code: "closed", Message: "the wallet is closed"}
+	expected := sdk.RejectedSend[creditRequest]{
+		Request: creditRequest{"w1"}, Code: "closed", Message: "the wallet is closed",
+	}
 	require.Equal(t, []sdk.RejectedSend[creditRequest]{expected}, rejections)
 	require.Empty(t, h.GetPendingSends())
 
