@@ -100,6 +100,19 @@ groups:
         annotations:
           summary: "Sends on partition {{ $labels.group }} have failed or are blocked."
           runbook: docs/runbook.md#failed-sends
+      - alert: QuoratePaymentsHeld
+        expr: max by (job, gateway) (quorate_effects_held) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No payment goes to gateway {{ $labels.gateway }} until its payments are matched."
+          runbook: docs/runbook.md#held-payments
+      - alert: QuorateLostPayments
+        expr: max by (job, gateway) (quorate_effects_lost_payments) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.gateway }} has made payments that the history lacks."
+          runbook: docs/runbook.md#held-payments
       - alert: QuorateEffectsNeedOperator
         expr: sum by (job, gateway) (quorate_effects_needing_review + quorate_effects_failed_callbacks) > 0
         for: 5m

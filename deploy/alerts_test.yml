@@ -27,6 +27,17 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateGroupWithoutSpareVoter"}', value: 1}]
 
+  - name: a short hold does not alert, but a long one and a lost payment do
+    interval: 1m
+    input_series:
+      - {series: 'quorate_effects_held{job="quorate", instance="n1", group="0", gateway="bank"}', values: 1 0 0 1x5}
+      - {series: 'quorate_effects_lost_payments{job="quorate", instance="n1", group="0", gateway="bank"}', values: 0x3 1x4}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 3m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="QuorateLostPayments"}', value: 1}, {labels: '{alertname="QuoratePaymentsHeld"}', value: 1}]
+
   - name: a backlog alerts only once it stops draining
     interval: 1m
     input_series:

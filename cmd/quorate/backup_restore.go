@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/backup"
@@ -28,6 +29,8 @@ type backupRestoreCommand struct {
 	AuditAuthorityKey string    `xor:"authority" placeholder:"FILE" help:"The old cluster's audit-authority-key, so that its trust root also verifies new proofs."`
 	NewAuditAuthority bool      `xor:"authority" help:"If that key is lost, sign under a new trust root. Proofs that auditors hold stay valid under the old one."`
 	KeepTokens        bool      `help:"Keep the backup's client tokens valid, even those revoked since."`
+
+	GatewayListURL map[string]string `mapsep:"none" placeholder:"NAME=URL" help:"Set the list_url of a gateway, so that its payments are matched unaided."`
 
 	NodeURL       []string `xor:"target" placeholder:"URL" help:"URLs of the new nodes n1, n2 and so on."`
 	NodeZone      []string `placeholder:"ZONE" help:"Zone of each node, in the order of --node-url."`
@@ -57,6 +60,9 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *blobstore.Store) error {
 		manifest, err := backup.ReadManifest(ctx, store, c.Name)
 		if err != nil {
+			return err
+		}
+		if err := setListURLs(manifest.Cluster.Gateways, c.GatewayListURL); err != nil {
 			return err
 		}
 		options := daemon.RestoreOptions{
@@ -96,11 +102,23 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 		return err
 	}
 	fmt.Printf("Wrote %s. Effects are under reconciliation until 'quorate effects end-reconciliation'.\n", reportPath)
+	fmt.Println("No money moves until the gateways' payments have been matched; see 'quorate effects lost'.")
 	if c.DevGatewayDir == "" {
 		return writeClusterFile(c.Directory, created, "")
 	}
 	fmt.Printf("Start the cluster with: quorate dev --data-dir %s\n", c.Directory)
 	return dev.WriteFiles(c.Directory, created.Token)
+}
+
+func setListURLs(gateways []config.Gateway, listURLs map[string]string) error {
+	for name, listURL := range listURLs {
+		index := slices.IndexFunc(gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
+		if index < 0 {
+			return newUsageError("--gateway-list-url names the gateway %.64q, which the backup does not have", name)
+		}
+		gateways[index].ListURL = listURL
+	}
+	return nil
 }
 
 func printRestoreReport(report *backup.Report) error {
