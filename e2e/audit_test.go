@@ -34,7 +34,7 @@ func testAuditCommands(t *testing.T, cluster *devCluster) {
 			"--request", writeTemporaryFile(t, request), "--result", writeTemporaryFile(t, result))
 	}
 	report := verify(0, "\uFEFF"+proof, request, response).stdout
-	for _, expected := range []string{id, `"module":"claims"`, `"command":"submit_claim"`, `"result_confirmed":true`} {
+	for _, expected := range []string{id, `"module":"claims"`, `"command":"submit_claim"`, `"result_confirmed":true`, `"outcome":"result"`} {
 		require.Contains(t, report, expected)
 	}
 	var answer struct{ Result, Receipt json.RawMessage }
@@ -46,7 +46,10 @@ func testAuditCommands(t *testing.T, cluster *devCluster) {
 	require.Contains(t, cluster.runClientCommand(t, 1, "audit", "receipt", "--id", id, "--home", "r21/M1").stderr, "type:id")
 
 	rejection := cluster.runClientCommand(t, 3, "submit", "claims", "submit_claim", request).stdout
-	verify(0, cluster.runClientCommand(t, 0, "audit", "proof", writeTemporaryFile(t, rejection)).stdout, request, rejection)
+	rejectionProof := cluster.runClientCommand(t, 0, "audit", "proof", writeTemporaryFile(t, rejection)).stdout
+	require.Contains(t, verify(0, rejectionProof, request, rejection).stdout, `"outcome":"rejection"`)
+	require.Contains(t, runCommand(t, 0, "audit", "verify", "--trust-root", cluster.TrustRoot, writeTemporaryFile(t, rejectionProof)).stdout,
+		`"outcome":"unknown"`)
 	require.Contains(t, verify(1, proof, request, rejection).stderr, "proof and receipt differ")
 	require.Contains(t, verify(1, proof, strings.Replace(request, "123400", "123401", 1), response).stderr, "request is not the one in the leaf")
 	require.Contains(t, verify(1, proof, request, strings.Replace(response, "123400", "123401", 1)).stderr, "result is not the one in the leaf")

@@ -26,6 +26,7 @@ export interface PartitionReport {
   pending_attempt_count: number;
   active_code_hashes: Record<string, string>;
   outboxes: Outbox[];
+  sends: { blocked_count: number; failed_count?: number };
 }
 
 export interface Outbox {
@@ -38,6 +39,8 @@ export interface Outbox {
   declined_count: number;
   paused: boolean;
   reconcile_since?: string;
+  hold?: { since: string };
+  lost_payment_count?: number;
   last_error?: string;
   last_error_at?: string;
 }

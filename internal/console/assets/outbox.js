@@ -121,14 +121,18 @@ function createIntentButtons(api, { partition, gateway, sequence, key, entity, s
  */
 function createDeliveryState(outboxes, partitions) {
   const pausedCount = outboxes.filter((outbox) => outbox.paused).length;
+  const heldCount = outboxes.filter((outbox) => outbox.hold && !outbox.paused).length;
+  const lostCount = computeSum(outboxes, (outbox) => outbox.lost_payment_count ?? 0);
   const unknownCount = countUnanswered(partitions);
   const counts = /** @type {const} */ ([
-    ["good", "active", partitions.length - pausedCount - unknownCount], ["warning", "paused", pausedCount], ["error", "unknown", unknownCount],
+    ["good", "active", partitions.length - pausedCount - heldCount - unknownCount],
+    ["warning", "paused", pausedCount], ["warning", "held", heldCount], ["error", "unknown", unknownCount],
   ]);
   const failed = outboxes.filter((outbox) => outbox.last_error).sort((a, b) => Date.parse(b.last_error_at ?? "") - Date.parse(a.last_error_at ?? ""))[0];
   return createElement("div", {},
     createGroup(
       ...counts.map(([severity, state, count]) => count > 0 && createBadge(severity, count < partitions.length ? `${state} on ${count} of ${partitions.length}` : state)),
+      lostCount > 0 && createBadge("error", `${formatNumber(lostCount)} lost payments`),
       outboxes.some((outbox) => outbox.reconcile_since) && createBadge("warning", "reconciling")),
     failed && createElement("p", { className: "note wrap" }, `Last error at ${formatTime(failed.last_error_at ?? 0)}: ${failed.last_error}`));
 }

@@ -61,6 +61,7 @@ function createSummary({ nodes, partitions }) {
   const servingCount = answered.filter((partition) => partition.serving).length;
   const degradedCount = answered.filter((partition) => partition.serving && isDegraded(partition)).length;
   const reviewCount = computeSum(outboxes, (outbox) => outbox.needs_review_count + outbox.callback_failed_count);
+  const sendCount = computeSum(answered, ({ sends }) => sends.blocked_count + (sends.failed_count ?? 0));
   /** @param {string} label @param {string} value @param {string} href */
   const createTile = (label, value, href, severity = "") =>
     createElement("a", { className: "tile", href }, createElement("span", {}, label), createElement("b", { className: severity }, value));
@@ -70,7 +71,8 @@ function createSummary({ nodes, partitions }) {
       servingCount < partitions.length ? "error" : degradedCount > 0 ? "warning" : ""),
     createTile("Locked entities", formatSum(computeSum(answered, (partition) => partition.lock_count), isPartial), "#locks"),
     createTile("Pending effects", formatSum(computeSum(outboxes, (outbox) => outbox.pending_count), isPartial), "#outbox"),
-    createTile("Effects to review", formatSum(reviewCount, isPartial), "#outbox", reviewCount > 0 ? "warning" : ""));
+    createTile("Effects to review", formatSum(reviewCount, isPartial), "#outbox", reviewCount > 0 ? "warning" : ""),
+    createTile("Failed or blocked sends", formatSum(sendCount, isPartial), "#overview", sendCount > 0 ? "warning" : ""));
 }
 
 /** @param {PartitionStatus} partition */

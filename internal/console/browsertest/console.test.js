@@ -136,6 +136,18 @@ test("a gateway's last error is shown", async (t) => {
   await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
 });
 
+test("a held gateway is not shown as active, and failed sends are counted", async (t) => {
+  const status = await fetchStatus();
+  const report = listAnswered(status.partitions)[1] ?? assert.fail("partition 1 has not answered");
+  Object.assign(report.outboxes[0] ?? {}, { hold: { since: "2026-01-01T00:00:00Z" }, lost_payment_count: 2 });
+  report.sends.failed_count = 7;
+  const page = await openConsole(t);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await page.getByRole("link", { name: "Failed or blocked sends 7" }).waitFor();
+  await openPage(page, "Outbox");
+  await waitForText(page, "Gateways", "active on 2 of 3held on 1 of 32 lost payments");
+});
+
 test("a command is found by its ID, and a wrong receipt is refused", async (t) => {
   const { receipt } = submitCommand("register_provider", { provider_id: "r02/a&b=c+#d", bank_account: "1" });
   const page = await openConsole(t);
