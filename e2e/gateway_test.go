@@ -253,3 +253,15 @@ func TestOperatorResendsARefusedPayout(t *testing.T) {
 	_, paymentCount := f.getCounts("refused")
 	require.Equal(t, 1, paymentCount)
 }
+
+func TestCallbackGetsTheGatewaysAnswer(t *testing.T) {
+	f := startBankFixture(t, func(gateway *config.Gateway) {
+		gateway.Outcome = &config.GatewayOutcome{Field: "state", Applied: []string{"sent"}}
+	})
+	runCommand(t, 0, "module", "deploy", "testdata/answers", "--cluster", f.cluster.GetClusterFilePath())
+	const body = `{"state":"sent","reference":"R-7"}`
+	f.useBank(func(b *scopedBank) { b.fixedAnswers[""] = fixedAnswer{201, body} })
+	submitAccepted(t, f.cluster.Client, "answers", "emit_payment", `{"id": "1"}`)
+	require.EqualValues(t, 1, f.waitForOutbox(hasNoPendingIntent).AppliedCount)
+	require.JSONEq(t, fmt.Sprintf(`{"body":%q}`, body), queryJSON(t, f.cluster, "answers", "get_answer", `{"id": "1"}`))
+}

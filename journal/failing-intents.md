@@ -23,6 +23,9 @@ The cost: a gateway that answers 400 to every body now moves the backlog to revi
 
 Dropped replies need 40 failures instead of 12 for review. With half of all replies dropped, 12 in a row would hit one intent in 4,096.
 
+`BenchmarkSimulatedDrain`, which has no failing intents, is unchanged: payouts reach 93.9%, 95.0% and 94.3% of the gateway's limit, and
+84.1%, 83.3% and 84.6% with 10% of replies dropped.
+
 ## What failed
 
 All figures are in simulated time.

@@ -24,6 +24,12 @@ back would let it send under A beyond the sequence in the proposal.
 
 The fingerprint is in the log and the archive, and a URL's password may be weak, so it is PBKDF2 and not a plain hash.
 
+With the rule disabled, 3 of the simulator's first 60 seeds failed; two reported a claim paid twice. Its credential fault runs only
+in the mode that loses no data, because a restore can lose the record of a scope together with the payments made in it.
+
+The listing that follows a restore has the same fault: under a new credential it is empty, which would release the payment hold.
+It is therefore refused if the outbox records another scope, and the operator supplies a statement.
+
 ## Sends under protocol 1
 
 `10794c2` stores no gateway config in its log, state or archive, so nothing shows whether an upgrade also changed a credential.

@@ -89,7 +89,7 @@ func (r *listingReader) fetchPage(cursor string, done func(error)) {
 		query.Set("cursor", cursor)
 	}
 	call := executor.Call{
-		Gateway: r.gateway, IsLookup: true, ListQuery: query.Encode(),
+		Gateway: r.gateway, Scope: r.scope, IsLookup: true, ListQuery: query.Encode(),
 		Timeout: timeout, NotAfterUnixNanos: r.Loop.GetUnixNanos() + int64(timeout),
 	}
 	r.Client.StartCall(call, func(reply executor.Reply) {

@@ -25,11 +25,12 @@ const testRequestTimeout = 10 * time.Second
 // heldPartition is a cluster of one partition, without modules, that has just had a cold start.
 type heldPartition struct {
 	*simloop.Scheduler
-	gateway config.Gateway
-	hold    *wire.PaymentHold
-	keys    []string
-	intents []*wire.ScannedIntent
-	records map[string]*wire.LostPayment
+	gateway  config.Gateway
+	hold     *wire.PaymentHold
+	keys     []string
+	intents  []*wire.ScannedIntent
+	records  map[string]*wire.LostPayment
+	keyScope uint64
 }
 
 func newHeldPartition() *heldPartition {
@@ -57,7 +58,7 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 	case request.GetPartitionStatus() != nil:
 		status := &wire.PartitionStatus{
 			Serving:  true,
-			Outboxes: []*wire.OutboxState{{Gateway: p.gateway.Name, Hold: p.hold}},
+			Outboxes: []*wire.OutboxState{{Gateway: p.gateway.Name, Hold: p.hold, KeyScope: p.keyScope}},
 		}
 		response.Detail = &wire.Response_PartitionStatus{PartitionStatus: status}
 	case request.GetListEffects() != nil:

@@ -28,6 +28,9 @@ type pass struct {
 	holds  []*wire.PaymentHold
 	// records has the lost payments by key.
 	records map[string]*wire.LostPayment
+	// scope is the key scope of this pass's calls. hasOtherScope is true if a lost payment may have had another.
+	scope         uint64
+	hasOtherScope bool
 }
 
 func (p *pass) run(done func(error)) {
@@ -43,6 +46,7 @@ func (p *pass) run(done func(error)) {
 }
 
 func (p *pass) readHolds(done func(error)) {
+	p.scope = p.Client.GetScope(p.gateway)
 	partitionCount := p.ClusterConfig.Placement.PartitionCount
 	p.epochs, p.holds = make([]uint64, partitionCount), make([]*wire.PaymentHold, partitionCount)
 	p.runForEach(partitionCount, func(partition int, done func(error)) {
@@ -60,12 +64,19 @@ func (p *pass) readHolds(done func(error)) {
 				for _, outbox := range status.Outboxes {
 					if outbox.Gateway == p.gateway.Name {
 						p.holds[partition] = outbox.Hold
+						p.hasOtherScope = p.hasOtherScope || hasOtherScope(outbox, p.scope)
 					}
 				}
 				done(nil)
 			},
 		)
 	}, done)
+}
+
+// hasOtherScope reports whether a held outbox records a key scope other than scope for the period of its loss.
+func hasOtherScope(outbox *wire.OutboxState, scope uint64) bool {
+	return outbox.Hold != nil && outbox.KeyScope > wire.ScopeUnused &&
+		(outbox.KeyScope != scope || outbox.ScopeChangedUnixNanos >= outbox.Hold.SinceUnixNanos)
 }
 
 // getRequiredPeriod returns the period that a listing must cover for holds, of which some may be nil.
@@ -102,6 +113,10 @@ func (p *pass) selectComparison(done func(error)) {
 		p.comparison = &comparison{epochs: p.epochs, period: required, supplied: p.supplied}
 	case p.gateway.ListURL == "":
 		done(errors.New("the gateway has no list_url; supply its statement with 'quorate effects match'"))
+		return
+	case p.hasOtherScope:
+		done(errors.New("the gateway's URL or credential has changed, so its listing may omit payments; " +
+			"supply a statement that covers the earlier ones with 'quorate effects match'"))
 		return
 	default:
 		// The hold may be younger than its epoch, as after an upgrade, so calls may have begun until now.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,7 +81,8 @@ func (s *simulation) scheduleNightlyCommand(number int) {
 
 // operateHold acts as the operator of docs/backup.md.
 func (s *simulation) operateHold(hold *wire.PaymentHold) {
-	if hold.NeedsStatement {
+	hasNewCredential := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.credentialIndex > 0 })
+	if hold.NeedsStatement || hasNewCredential {
 		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
 		now := time.Unix(0, s.GetUnixNanos())
 		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))

@@ -24,6 +24,12 @@ const ACTIONS_BY_STATE = {
   needs_review: [
     { action: "resolve_applied", title: "Resolve as applied", description: "Confirm only if the gateway's records show that it applied this key. This cannot be undone." },
     { action: "resolve_declined", title: "Resolve as declined", description: "Confirm only if the gateway's records show that it did not apply this key, and its request timeout has passed. The module may then pay again under a new key. This cannot be undone." },
+    {
+      action: "resend",
+      title: "Send again",
+      description: "Confirm only if the gateway's records, under every credential that was in use, lack this key, " +
+        "and its request timeout has passed. Otherwise it may be paid twice.",
+    },
   ],
   callback_failed: [{ action: "retry_callback", title: "Retry callback", description: "Runs the callback again, with the module's active version." }],
 };
