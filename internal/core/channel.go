@@ -96,19 +96,28 @@ func (m *Machine) readSentCursor(peer group.ID, sequence uint64) *corepb.Channel
 // BuildChannelBatch returns a batch for peer with the unacknowledged messages
 // in (afterSequence, lastSequence], up to about maxBytes. Check Err afterwards.
 func (m *Machine) BuildChannelBatch(peer group.ID, afterSequence, lastSequence uint64, maxBytes int) *corepb.ChannelBatch {
-	channel := m.channels[peer]
-	acknowledged, sent := channel.GetAcknowledged().GetSequence(), channel.GetSent().GetSequence()
-	sequence := min(max(afterSequence, acknowledged), sent)
+	summary := m.Summarize()
+	return m.BuildEarlierBatch(&summary, m.SummarizeChannel(peer), afterSequence, lastSequence, maxBytes)
+}
+
+// BuildEarlierBatch is BuildChannelBatch as of the entry that summary and channel describe. It leaves
+// out the messages whose acknowledgement a later entry holds: the peer has committed that anyway.
+func (m *Machine) BuildEarlierBatch(
+	summary *Summary, channel ChannelSummary, afterSequence, lastSequence uint64, maxBytes int,
+) *corepb.ChannelBatch {
+	peer, sent := channel.Peer, channel.SentSequence
+	acknowledged := m.channels[peer].GetAcknowledged().GetSequence()
+	sequence := max(min(afterSequence, sent), acknowledged)
 	batch := &corepb.ChannelBatch{
 		Sender:               uint32(m.config.Partition),
-		SenderEpoch:          m.GetEpoch(),
+		SenderEpoch:          summary.Position.Epoch,
 		Start:                m.readSentCursor(peer, sequence),
 		AcknowledgedSequence: acknowledged,
-		Received:             channel.GetReceived(),
-		Mismatch:             channel.GetMismatch(),
-		LoggedReceiverEpoch:  channel.GetPeerEpoch(),
-		ComparisonRequested:  m.GetComparisonStage(peer) != StageConfirmed,
-		AllChannelsAgree:     !m.IsHalted() && !m.comparison.hasUncomparedPeer,
+		Received:             channel.Received,
+		Mismatch:             channel.Mismatch,
+		LoggedReceiverEpoch:  channel.PeerEpoch,
+		ComparisonRequested:  channel.Stage != StageConfirmed,
+		AllChannelsAgree:     summary.allChannelsAgree,
 	}
 	for byteCount := 0; sequence < min(sent, lastSequence) && byteCount < maxBytes; {
 		sequence++
@@ -117,7 +126,7 @@ func (m *Machine) BuildChannelBatch(peer group.ID, afterSequence, lastSequence u
 		byteCount += len(message)
 	}
 	if len(batch.Messages) > 0 {
-		batch.Positions = m.GetPositions().Encode()
+		batch.Positions = summary.GetPositions().Encode()
 	}
 	return batch
 }

@@ -53,11 +53,6 @@ func (m *Machine) GetEpoch() uint64 {
 // GetFenceUnixNanos returns the time before which new command IDs are too old.
 func (m *Machine) GetFenceUnixNanos() int64 { return m.metadata.FenceUnixNanos }
 
-// GetPositions returns this partition's position, and every position of another that it has seen.
-func (m *Machine) GetPositions() session.Vector {
-	return m.positions.MergeNewest(session.Vector{{Partition: m.config.Partition, Epoch: m.GetEpoch(), Index: m.appliedIndex}})
-}
-
 // SessionState relates a session's positions to this replica's history.
 type SessionState int
 

@@ -65,6 +65,7 @@ type Applied struct {
 	Completions []Completion
 	// ChangedChannels are the peers whose channel has changed.
 	ChangedChannels []group.ID
+	OutboxesChanged bool
 }
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
@@ -168,7 +169,7 @@ func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 	m.entry.records = slices.Delete(m.entry.records, 0, len(m.entry.records))
 	clear(applied.Results)
 	clear(applied.Completions)
-	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0]}
+	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], false}
 	switch {
 	case entry.Epoch != nil:
 		m.recordParentTree()
@@ -274,6 +275,7 @@ func (m *Machine) finishEntry() {
 	if m.entry.positionsChanged {
 		m.store.Set([]byte{positionsKey}, m.positions.Encode())
 	}
+	m.entry.applied.OutboxesChanged = m.entry.outboxesChanged
 	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
 	m.digestCorruptReads()
 	m.advanceOutputDigest()
@@ -302,10 +304,8 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		LockedEntityTypes:   m.listLockedEntityTypes(),
 		PendingAttemptCount: uint64(m.holds.homeCount),
 		Sends:               m.metadata.Sends.CloneVT(),
+		Outboxes:            m.CopyOutboxes(),
 		ActiveCodeHashes:    map[string][]byte{},
-	}
-	for _, outbox := range m.outboxes {
-		status.Outboxes = append(status.Outboxes, outbox.CloneVT())
 	}
 	for name, active := range m.modules.active {
 		status.ActiveCodeHashes[name] = active.CodeHash

@@ -34,7 +34,7 @@ type Epoch struct {
 	Forced bool
 }
 
-// Entry is one committed log entry.
+// Entry is one log entry.
 type Entry struct {
 	Index uint64
 	Term  uint64
@@ -78,6 +78,29 @@ type Application interface {
 	UpdateStatus(status Status)
 }
 
+// Speculator is an Application that executes entries when they are appended, so that
+// one round both commits an entry and compares its results. Its store is a storage.Overlay.
+type Speculator interface {
+	// MayExecuteOnAppend reports whether all replicas implement it. It is safe for concurrent use.
+	MayExecuteOnAppend() bool
+	// Execute is Apply for an entry that may not commit, and returns the output digest after it.
+	// CommitExecuted or RollBack follows, and Apply is not called while an entry waits for those.
+	Execute(entry Entry) (digest uint64, err error)
+	// CommitExecuted reports the commit of the oldest executed entry.
+	CommitExecuted()
+	// RollBack reports that the store is back at committedIndex. The discarded entries may
+	// still commit, and are then applied again. Leadership, if any, has ended.
+	RollBack(committedIndex uint64) error
+	// ReceiveDigests passes on what followers have executed of the log of this leader in term.
+	ReceiveDigests(term uint64, digests []FollowerDigest)
+}
+
+// FollowerDigest is a result of Speculator.Execute on Node.
+type FollowerDigest struct {
+	Node          NodeID
+	Index, Digest uint64
+}
+
 // VoterGate is an Application that must prepare for each replacement of a machine.
 type VoterGate interface {
 	// MayChangeVoters reports whether the leader may make nextVoters, in ascending
@@ -101,6 +124,8 @@ type Replica interface {
 	// SelectFollowers lets the leader of term send entries to the followers that nodes
 	// does not list in batches, up to 25 ms late. nil selects all, as each term begins.
 	SelectFollowers(term uint64, nodes []NodeID)
+	// AnnounceCommit makes a leader send its commit index now, instead of with its next entry.
+	AnnounceCommit()
 	// ConfirmRead calls done(true) once the application has applied every
 	// entry that was committed before this call, or done(false) if this replica
 	// cannot confirm that it leads. Concurrent calls share one round trip.

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/version"
 )
 
@@ -65,12 +66,13 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	return hosted
 }
 
-func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state kv.Store, owner group.Replica) *partition.Partition {
+func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.State, owner group.Replica) *partition.Partition {
+	var store kv.Store = state.GetOverlay()
 	if n.config.WrapState != nil {
-		state = n.config.WrapState(id, state)
+		store = n.config.WrapState(id, store)
 	}
 	return partition.New(partition.Config{
-		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: owner,
+		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
 		Pacer: &n.pacer, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,

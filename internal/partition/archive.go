@@ -109,8 +109,8 @@ func (l *leader) advanceArchiver() {
 		segment.Mark.LocalLeafCount = l.config.Archive.LocalLeafCount
 		a.segment, a.lastReadTime = segment, now
 	}
-	// A diverged leader must not archive its leaves.
-	if segment := a.segment; l.GetConfirmedTreeSize() >= segment.Mark.TreeSize {
+	// The segment may end with entries that are uncommitted, or on which this leader has diverged.
+	if segment := a.segment; l.released.Position.Index >= segment.Mark.LastIndex {
 		a.isWriting = true
 		l.config.Archive.RunTask(archiveWriteTimeout, func(ctx context.Context) {
 			err := l.config.Archive.Client.WriteSegment(ctx, segment, l.config.Cluster)
@@ -155,8 +155,10 @@ func (p *Partition) answerFromTree(r *request, archived *audit.Archived, read fu
 		})
 		return
 	case isComplete:
-		if p.checkRead(err) {
+		if isValid := p.checkRead(err); isValid && r.readsCommittedLeaves {
 			p.answer(r, response)
+		} else if isValid {
+			p.holdAnswer(r, response)
 		}
 		return
 	case archive == nil:

@@ -41,8 +41,8 @@ type peerChannel struct {
 	lastHeardNode group.NodeID
 	path          channelPath
 
-	// Messages up to confirmedSequence have been computed by a majority, and may be sent.
-	confirmedSequence uint64
+	// released is the channel after the last released entry. Every batch is built from it.
+	released core.ChannelSummary
 	// Messages up to sentSequence have been sent to node.
 	sentSequence uint64
 	// acknowledgement is the newest batch from the peer, without its messages.
@@ -84,7 +84,8 @@ func (l *leader) openChannels() {
 	l.channels.isIdle = make([]bool, len(l.channels.peers))
 	for index := range l.channels.peers {
 		if peer := group.ID(index); peer != l.config.ID {
-			l.channels.peers[peer] = &peerChannel{peer: peer, epoch: l.machine.GetChannel(peer).GetPeerEpoch()}
+			summary := l.machine.SummarizeChannel(peer)
+			l.channels.peers[peer] = &peerChannel{peer: peer, epoch: summary.PeerEpoch, released: summary}
 			l.markChannelChanged(peer)
 		}
 	}
@@ -114,11 +115,11 @@ func (l *leader) getPeerNode(channel *peerChannel) group.NodeID {
 // getSendLimit returns the last sequence that may be sent now.
 func (l *leader) getSendLimit(channel *peerChannel) uint64 {
 	state := l.machine.GetChannel(channel.peer)
-	if !channel.verified || l.machine.IsHalted() {
+	if !channel.verified || l.machine.IsHalted() || l.released.AuditRoot == nil {
 		return 0
 	}
 	acknowledged := max(channel.getAcknowledgedSequence(), state.GetAcknowledged().GetSequence())
-	return min(channel.confirmedSequence, acknowledged+maxUnacknowledgedMessages)
+	return min(channel.released.SentSequence, acknowledged+maxUnacknowledgedMessages)
 }
 
 func (l *leader) sendNewMessages(channel *peerChannel) {
@@ -133,14 +134,14 @@ func (l *leader) sendNewMessages(channel *peerChannel) {
 // sendBatch sends both cursors and the next messages, if there are any, to node.
 func (l *leader) sendBatch(channel *peerChannel, node group.NodeID, replyRequested bool) bool {
 	// The cursors of a leader that has diverged would halt the peer.
-	if node == 0 || l.confirmedTree.root == nil {
+	if node == 0 || l.released.AuditRoot == nil {
 		return false
 	}
 	acknowledged := channel.getAcknowledgedSequence()
 	if node != channel.node || channel.sentSequence <= acknowledged {
 		channel.node, channel.sentSequence, channel.progressTime = node, acknowledged, l.loop.GetElapsed()
 	}
-	batch := l.machine.BuildChannelBatch(channel.peer, channel.sentSequence, l.getSendLimit(channel), maxChannelBatchBytes)
+	batch := l.machine.BuildEarlierBatch(&l.released, channel.released, channel.sentSequence, l.getSendLimit(channel), maxChannelBatchBytes)
 	message := &corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: channel.epoch, ReplyRequested: replyRequested}
 	if !l.checkMachine() || !l.sendOnPath(channel, node, message) {
 		return false
@@ -157,11 +158,11 @@ func (l *leader) tickChannels() bool {
 		if channel == nil || l.channels.isIdle[index] || l.isStopped() {
 			continue
 		}
-		state := l.machine.GetChannel(channel.peer)
+		state := &channel.released
 		unacknowledged := l.getSendLimit(channel) > channel.getAcknowledgedSequence()
 		// A halted partition keeps telling its peer, until the peer has halted too.
-		unsettled := !channel.verified || unacknowledged || state.GetMismatch() && !channel.acknowledgement.GetMismatch() ||
-			!state.GetMismatch() && l.machine.GetComparisonStage(channel.peer) != core.StageConfirmed
+		unsettled := !channel.verified || unacknowledged || state.Mismatch && !channel.acknowledgement.GetMismatch() ||
+			!state.Mismatch && state.Stage != core.StageConfirmed
 		waiting = waiting || unsettled
 		l.updatePath(channel, unsettled)
 		switch node := l.getPeerNode(channel); {
@@ -171,7 +172,7 @@ func (l *leader) tickChannels() bool {
 			}
 			channel.sentSequence = 0
 			l.sendBatch(channel, node, true)
-		case state.GetReceived().GetSequence() > channel.reportedSequence && channel.verified:
+		case state.Received.GetSequence() > channel.reportedSequence && channel.verified:
 			l.sendBatch(channel, node, false)
 		case !unsettled:
 			l.channels.isIdle[index] = channel.path.relayNode == 0 && channel.path.returnNode == 0

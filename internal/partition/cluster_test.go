@@ -56,6 +56,8 @@ type testGroup struct {
 	commitInterval time.Duration
 	lastCommitTime time.Duration
 	isStalled      bool
+	// executesOnAppend makes each replica execute an entry as soon as it is proposed.
+	executesOnAppend bool
 }
 
 type testReplica struct {
@@ -63,13 +65,17 @@ type testReplica struct {
 	group        *testGroup
 	store        *kvtest.Store
 	appliedIndex int
+	// earlierStores holds the store before each executed entry that has not committed.
+	earlierStores  []*kvtest.Store
+	committedStore kvtest.Store
 	// isIsolated keeps entries and status changes from the replica.
 	isIsolated bool
 	// mayRebuild permits one call of Rebuild, which isolates the replica and sets rebuildReason.
-	mayRebuild    bool
-	rebuildReason string
-	leftEpoch     uint64
-	selectedNodes []group.NodeID
+	mayRebuild     bool
+	rebuildReason  string
+	leftEpoch      uint64
+	readIndexCount int
+	selectedNodes  []group.NodeID
 }
 
 type testNetwork struct {
@@ -122,7 +128,10 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 		c.config.Nodes = append(c.config.Nodes, config.Peer{ID: voters[index]})
 	}
 	for range partitionCount {
-		c.groups = append(c.groups, &testGroup{cluster: c, status: group.Status{Voters: voters, CaughtUp: true}, commitInterval: time.Millisecond})
+		c.groups = append(c.groups, &testGroup{
+			cluster: c, status: group.Status{Voters: voters, CaughtUp: true}, commitInterval: time.Millisecond,
+			executesOnAppend: protocolVersion >= version.Second,
+		})
 	}
 	c.keys = audittest.NewKeys("test")
 	c.config.AuditMemberships = c.keys.Certify(slices.Repeat([][]group.NodeID{voters}, partitionCount))
@@ -149,7 +158,7 @@ func (c *testCluster) startNode(node group.NodeID) {
 	for id, g := range c.groups {
 		replica := &testReplica{group: g, store: kvtest.NewStore()}
 		replica.Partition = New(Config{
-			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, Replica: replica,
+			ID: group.ID(id), NodeID: node, Cluster: c.config, Loop: process.NewLoop("apply"), Store: replica.store, CommittedStore: &replica.committedStore, Replica: replica,
 			Signer:  c.keys.GetSigner(node),
 			Network: testNetwork{c, node}, Loader: coretest.Loader{}, NewExecutor: dispatcher.NewExecutor, Logger: logger,
 			ReadTrustedClock:   func() (int64, bool) { return c.GetUnixNanos(), !c.isClockUntrusted },
@@ -188,7 +197,7 @@ func (g *testGroup) rollBack(entryCount int) {
 	g.log = g.log[:entryCount]
 	for _, replica := range g.replicas {
 		replica.store.DeleteRange(nil, []byte{0xFF})
-		replica.appliedIndex = 0
+		replica.appliedIndex, replica.earlierStores = 0, nil
 		require.NoError(g.cluster.t, replica.Restore(0))
 	}
 }
@@ -208,10 +217,39 @@ func (g *testGroup) updateReplicas() {
 }
 
 func (r *testReplica) applyCommitted() {
+	if len(r.earlierStores) > 0 && r.status.Term != r.group.status.Term {
+		*r.store, r.earlierStores = *r.earlierStores[0], nil
+		require.NoError(r.group.cluster.t, r.RollBack(uint64(r.appliedIndex)))
+	}
 	for _, entry := range r.group.log[r.appliedIndex:] {
 		r.appliedIndex++
 		entry.Index = uint64(r.appliedIndex)
-		require.NoError(r.group.cluster.t, r.Apply(entry))
+		if len(r.earlierStores) == 0 {
+			require.NoError(r.group.cluster.t, r.Apply(entry))
+			continue
+		}
+		if r.earlierStores = r.earlierStores[1:]; len(r.earlierStores) > 0 {
+			r.committedStore = *r.earlierStores[0].Clone()
+		}
+		r.CommitExecuted()
+	}
+}
+
+// executeAppended executes the uncommitted entries, and acknowledges them to the leader with their digests.
+func (r *testReplica) executeAppended() {
+	g := r.group
+	for !r.isIsolated && r.appliedIndex == len(g.log) && r.status.Term == g.status.Term && len(r.earlierStores) < len(g.uncommitted) {
+		entry := g.uncommitted[len(r.earlierStores)]
+		r.earlierStores = append(r.earlierStores, r.store.Clone())
+		entry.Index, r.committedStore = uint64(r.appliedIndex+len(r.earlierStores)), *r.earlierStores[0].Clone()
+		digest, err := r.Execute(entry)
+		require.NoError(g.cluster.t, err)
+		if leader := g.getLeader(); r != leader {
+			acknowledged := []group.FollowerDigest{{Node: r.config.NodeID, Index: entry.Index, Digest: digest}}
+			for _, delay := range g.cluster.getReplicaDelays(r.config.NodeID, r.config.ID) {
+				g.cluster.Schedule(delay, func() { leader.ReceiveDigests(entry.Term, acknowledged) })
+			}
+		}
 	}
 }
 
@@ -222,6 +260,11 @@ func (r *testReplica) Propose(term uint64, data []byte) {
 		return
 	}
 	g.uncommitted = append(g.uncommitted, group.Entry{Term: term, Data: data})
+	for _, replica := range g.replicas {
+		if g.executesOnAppend {
+			replica.loop.Post(replica.executeAppended)
+		}
+	}
 	g.lastCommitTime = max(g.lastCommitTime, c.GetElapsed()) + g.commitInterval
 	c.Schedule(g.lastCommitTime-c.GetElapsed(), func() {
 		if term == g.status.Term && !g.isStalled {
@@ -234,8 +277,12 @@ func (r *testReplica) Propose(term uint64, data []byte) {
 // SelectFollowers implements group.Replica.
 func (r *testReplica) SelectFollowers(_ uint64, nodes []group.NodeID) { r.selectedNodes = nodes }
 
+// AnnounceCommit implements group.Replica.
+func (r *testReplica) AnnounceCommit() {}
+
 // ConfirmRead implements group.Replica.
 func (r *testReplica) ConfirmRead(done func(bool)) {
+	r.readIndexCount++
 	r.loop.PostAfter(transitDelay, func() { done(r == r.group.getLeader()) })
 }
 

@@ -71,7 +71,7 @@ func TestLimitLeavesANodeItsPipelineCapacity(t *testing.T) {
 		nodeShare     float64
 		resultCount   int
 		expectedLimit int64
-	}{{1, 300, pipelineCapacity}, {1, 100, 150}, {0.5, 300, pipelineCapacity / 2}, {0.01, 300, 96}} {
+	}{{1, 400, pipelineCapacity}, {1, 100, 150}, {0.5, 300, pipelineCapacity / 2}, {0.01, 300, 96}} {
 		limits := concurrencyLimits{nodeShare: row.nodeShare}
 		limits.recordCommit(time.Millisecond, 0)
 		for period := range time.Duration(limitPeriodCount) {
@@ -93,12 +93,12 @@ func TestBusyPartitionGathersRequestsWhileAnEntryIsInFlight(t *testing.T) {
 		c.start(c.newCommand("add:a/1:a", "a/1"))
 		c.RunFor(time.Millisecond)
 	}
-	require.Len(t, leader.proposals, 1)
-	for range minPipelinedItems {
+	require.Len(t, leader.proposals, 2)
+	for range maxItemsPerEntry {
 		c.start(c.newCommand("add:a/1:a", "a/1"))
 	}
 	c.RunFor(time.Millisecond)
-	require.Len(t, leader.proposals, 2)
+	require.Len(t, leader.proposals, 3)
 }
 
 func TestBatchPriorityIsLimitedWhenItDelaysOtherRequests(t *testing.T) {

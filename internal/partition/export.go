@@ -2,10 +2,12 @@ package partition
 
 import "github.com/nivara-health/quorate/internal/wire"
 
-// GetMachineStatus describes the applied state, or returns nil if there is none. It runs on the apply loop.
+// GetMachineStatus returns the audit root and halt reason of the last committed entry, or nil
+// if there is no state. It runs on the apply loop.
 func (p *Partition) GetMachineStatus() *wire.PartitionStatus {
 	if p.machine == nil {
 		return nil
 	}
-	return p.machine.GetStatus()
+	committed := &p.outputs.committed
+	return &wire.PartitionStatus{TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: committed.HaltReason}
 }

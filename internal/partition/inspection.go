@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -31,9 +32,9 @@ func (p *Partition) countError(message *wire.Request) {
 	}
 }
 
-func (p *Partition) describeActivity() *wire.PartitionActivity {
+func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActivity {
 	counters := &p.inbox.counters
-	holders, holderCount := p.machine.ListLockHolders()
+	holders, holderCount := machine.ListLockHolders()
 	return &wire.PartitionActivity{
 		Node: uint32(p.config.NodeID), LatencyCounts: slices.Clone(counters.latencyCounts[:]), ErrorCount: counters.errorCount.Load(),
 		LockHolders: holders, LockHolderCount: uint64(holderCount),

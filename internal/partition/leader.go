@@ -9,17 +9,16 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
-	// maxProposalsInFlight bounds the entries that are proposed and not yet
-	// applied. Whatever arrives meanwhile forms the next batch.
-	maxProposalsInFlight = 3
-	// minPipelinedItems must wait for a busy partition to propose an entry while another is in flight. Between
-	// machines, the packets of more small entries cost more time than pipelining saves (journal/scale.md).
-	minPipelinedItems = maxItemsPerEntry / 2
+	// maxProposalsInFlight bounds the entries that are proposed and not yet released. Whatever
+	// arrives meanwhile forms the next batch. Beyond maxPartialProposals, only a full entry is proposed.
+	maxProposalsInFlight = 4
+	maxPartialProposals  = 2
 	// An entry takes up to maxItemsPerEntry internal items and as many requests,
 	// and no more of either once it has maxEntryBytes.
 	maxItemsPerEntry = 128
@@ -50,11 +49,13 @@ type leader struct {
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
 
-	channels      channelTable
-	archiver      archiver
-	confirmedTree confirmedTree
-	// unconfirmedCount counts the proposals that have been applied and not yet confirmed.
-	unconfirmedCount       int
+	channels channelTable
+	archiver archiver
+	// released describes the last released entry. It has no AuditRoot until the first release in the term.
+	released         core.Summary
+	releasedOutboxes []*wire.OutboxState
+	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
+	reads                  []heldAnswer
 	signing                signingState
 	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
@@ -66,8 +67,12 @@ func newLeader(p *Partition) *leader {
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
 	l.openChannels()
 	l.openSigning()
-	l.holdOutputs(l.channels.changed, false)
-	p.paymentHolds.replace(p.listCurrentHolds())
+	// A term begins with committed state, which the first confirmation releases.
+	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
+	l.copyOutputs(initial, l.channels.changed, true)
+	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
+	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
+	p.paymentHolds.replace(initial.paymentHolds)
 	if !p.machine.IsHalted() {
 		l.executor = p.config.NewExecutor(p.loop, l)
 	}
@@ -80,6 +85,8 @@ func (l *leader) stop() {
 	l.paymentHolds.replace(nil)
 	l.stopExecutor()
 	l.redirectQueued()
+	l.redirectReads(l.reads)
+	l.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
 	l.serveWaitingProofs()
 	l.limits.removeLimits()
 }
@@ -91,11 +98,10 @@ func (l *leader) stopExecutor() {
 	}
 }
 
-func (l *leader) notifyApplied() {
+func (l *leader) notifyExecuted() {
 	if l.machine.IsHalted() {
 		l.stopExecutor()
 	}
-	l.updatePaymentHolds()
 	l.triggerPropose()
 }
 
@@ -125,20 +131,23 @@ func (l *leader) addDeferrableItem(item *corepb.Item) {
 
 func (l *leader) proposeEntries() {
 	defer l.proposeDueSends()
-	for !l.isStopped() && l.hasProposalSlot() && !l.status.HandingOver {
+	for !l.isStopped() {
 		l.shedQueuedRequests()
 		hasItems := len(l.internalItems) > l.deferredCount || !l.admission.isEmpty()
-		if !hasItems || l.waitForSlot() || l.waitForCommit() || !l.proposeEntry() {
+		if hasItems && !l.status.HandingOver && (!l.hasProposalSlot() || l.waitForSlot()) {
+			return
+		}
+		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
+			l.confirmReads()
 			return
 		}
 	}
 }
 
-// waitForCommit reports whether the next entry must wait for the commit of one in flight.
-func (l *leader) waitForCommit() bool {
+// hasProposalSlot reports whether the entries in flight leave room for one with what waits.
+func (l *leader) hasProposalSlot() bool {
 	waitingCount := len(l.internalItems) + len(l.admission.normal.requests) + len(l.admission.batch.requests)
-	isBusy := l.loop.GetElapsed()-l.lastEntryTime < busyTickInterval
-	return isBusy && len(l.proposals) > l.unconfirmedCount && waitingCount < minPipelinedItems
+	return len(l.proposals) < maxPartialProposals || len(l.proposals) < maxProposalsInFlight && waitingCount >= maxItemsPerEntry
 }
 
 // proposeEntry proposes whatever waits, if the clock permits it.
@@ -169,7 +178,8 @@ func (l *leader) proposeEntry() bool {
 	}
 	l.internalItems, l.deferredCount = slices.Delete(l.internalItems, 0, len(entry.Items)), 0
 
-	proposed := &proposal{term: l.term, proposeTime: now}
+	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
+	l.reads = nil
 	for len(proposed.requests) < maxItemsPerEntry && byteCount < maxEntryBytes {
 		r := l.admission.pop()
 		if r == nil {

@@ -126,6 +126,10 @@ func (p *Partition) receiveSignatureRequest(from group.NodeID, text string) {
 	if len(p.loadMemberships()) == 0 {
 		return
 	}
+	if checkpoint, err := audit.ParseCheckpoint(text); err == nil && checkpoint.TreeSize > p.outputs.committed.TreeSize {
+		p.outputs.signatureRequest = heldSignatureRequest{from, text}
+		return
+	}
 	reply := &corepb.SignatureReply{VerifierKey: p.config.Signer.GetVerifierKey()}
 	if p.isOwnCheckpoint(text) || p.isAcceptableMembership(text) {
 		reply.Text, reply.SignatureLine = text, p.config.Signer.Sign(text)
@@ -148,9 +152,10 @@ func (p *Partition) getOrigin() audit.Origin {
 	return p.machine.GetOrigin(p.notary.memberships[0].Authority)
 }
 
+// isOwnCheckpoint requires that a checkpoint in text names only committed leaves.
 func (p *Partition) isOwnCheckpoint(text string) bool {
 	checkpoint, err := audit.ParseCheckpoint(text)
-	if err != nil || checkpoint.Origin != p.getOrigin() || checkpoint.TreeSize > p.machine.GetTree().GetSize() {
+	if err != nil || checkpoint.Origin != p.getOrigin() {
 		return false
 	}
 	root, err := p.machine.GetTree().ReadRoot(checkpoint.TreeSize)

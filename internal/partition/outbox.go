@@ -6,16 +6,28 @@ import (
 )
 
 // GetConfirmedTreeSize implements executor.Outbox.
-func (l *leader) GetConfirmedTreeSize() uint64 { return l.confirmedTree.size }
+func (l *leader) GetConfirmedTreeSize() uint64 { return l.released.TreeSize }
 
 // ListOutboxes implements executor.Outbox.
 func (l *leader) ListOutboxes() []*wire.OutboxState {
-	return l.paymentHolds.omitHeld(l.machine.ListOutboxes())
+	return l.paymentHolds.omitHeld(l.releasedOutboxes)
 }
 
-// ScanPendingIntents implements executor.Outbox.
+func (l *leader) findOutbox(gateway string) *wire.OutboxState {
+	for _, outbox := range l.releasedOutboxes {
+		if outbox.Gateway == gateway {
+			return outbox
+		}
+	}
+	return nil
+}
+
+// ScanPendingIntents implements executor.Outbox. It stops before the intents of entries that are not released.
 func (l *leader) ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {
-	l.machine.ScanIntents(gateway, true, firstSequence, visit)
+	lastSequence := l.findOutbox(gateway).GetLastSequence()
+	l.machine.ScanIntents(gateway, true, firstSequence, func(intent *wire.Intent) bool {
+		return intent.Sequence <= lastSequence && visit(intent)
+	})
 }
 
 // EncodePayload implements executor.Outbox.
@@ -32,12 +44,7 @@ func (l *leader) ProposeResults(results []*wire.EffectResult) {
 
 // GetReservedSequence implements executor.Outbox.
 func (l *leader) GetReservedSequence(gateway string) uint64 {
-	for _, outbox := range l.machine.ListOutboxes() {
-		if outbox.Gateway == gateway {
-			return outbox.ReservedSequence
-		}
-	}
-	return 0
+	return l.findOutbox(gateway).GetReservedSequence()
 }
 
 // HasKeyScopes implements executor.Outbox.

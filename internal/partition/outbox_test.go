@@ -19,6 +19,7 @@ func TestIntentWaitsForAMajorityOfRoots(t *testing.T) {
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	c.RunFor(2 * time.Second)
 	require.Empty(t, c.gateway.Log.Calls)
+	followers[1].isIsolated = false
 	followers[1].applyCommitted()
 	c.RunFor(time.Second)
 	require.Len(t, c.gateway.Log.Calls, 1)

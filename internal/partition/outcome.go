@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/core"
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -37,6 +36,8 @@ type proposal struct {
 	data        []byte
 	// requests belong to the entry's last items, in order.
 	requests []*request
+	// reads arrived before the entry was created. Its commit shows that no later leader had acknowledged a write by then.
+	reads []heldAnswer
 }
 
 // submit queues r for the log, behind the requests that wait for its home.
@@ -57,7 +58,7 @@ func (p *Partition) submit(r *request) {
 func (p *Partition) refuseOnStalledRoute(r *request) {
 	if command := r.GetCommand(); command != nil && p.leader != nil {
 		if refusal := p.machine.CheckRoute(command); refusal.Code != wire.Code_CODE_OK && p.checkMachine() && p.getUnavailableReason() == "" {
-			p.answerResult(r, refusal)
+			p.refuse(r, refusal.Code, "%s", refusal.Message)
 		}
 	}
 }
@@ -81,18 +82,22 @@ func (p *Partition) enqueue(r *request) {
 	}
 }
 
-// answerEntry passes the results of an applied entry to the requests that wait for them.
-func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
+// answerEntry passes the results of a released entry to the requests that wait for them.
+func (p *Partition) answerEntry(entry *executedEntry) {
 	// A proposal from before a cold start may have committed, and paid, in history that was lost.
 	for entry.Epoch != nil && !entry.Epoch.Genesis && len(p.proposals) > 0 {
-		for _, r := range p.popProposal().requests {
+		ended := p.popProposal()
+		p.redirectReads(ended.reads)
+		for _, r := range ended.requests {
 			p.abandon(r, wire.Code_CODE_NOT_LEADER, "a cold start has ended the epoch of the request")
 		}
 	}
 	// A proposal that an entry of a later term has overtaken can never commit.
 	for len(p.proposals) > 0 && p.proposals[0].term < entry.Term {
 		stepProposalLost.Record()
-		for _, r := range p.popProposal().requests {
+		lost := p.popProposal()
+		p.redirectReads(lost.reads)
+		for _, r := range lost.requests {
 			r.inLog = false
 			p.enqueue(r)
 		}
@@ -102,20 +107,25 @@ func (p *Partition) answerEntry(entry group.Entry, applied *core.Applied) {
 			p.checkRead(fmt.Errorf("entry %d of term %d is not the oldest proposal of that term", entry.Index, entry.Term))
 			return
 		}
-		now := p.loop.GetElapsed()
-		p.limits.recordCommit(now-p.proposals[0].proposeTime, now)
-		requests := p.popProposal().requests
-		for index, result := range applied.Results[len(applied.Results)-len(requests):] {
-			p.handleResult(requests[index], result)
+		now, proposed := p.loop.GetElapsed(), p.popProposal()
+		p.limits.recordCommit(now-proposed.proposeTime, now)
+		if p.leader != nil {
+			p.leader.recordConfirmation(entry.Index, now-proposed.proposeTime)
+		}
+		for _, read := range proposed.reads {
+			p.answer(read.request, read.response)
+		}
+		for index, result := range entry.results[len(entry.results)-len(proposed.requests):] {
+			p.handleResult(proposed.requests[index], result, &entry.summary)
 		}
 	}
-	for _, completion := range applied.Completions {
+	for _, completion := range entry.completions {
 		waiters := p.attemptWaiters[completion.Attempt]
 		delete(p.attemptWaiters, completion.Attempt)
 		for _, r := range waiters {
 			result := completion.Result
 			result.Replayed = r.joinedAttempt
-			p.handleResult(r, result)
+			p.handleResult(r, result, &entry.summary)
 		}
 	}
 }
@@ -126,7 +136,8 @@ func (p *Partition) popProposal() *proposal {
 	return first
 }
 
-func (p *Partition) handleResult(r *request, result core.Result) {
+// handleResult takes a result of the released entry that summary describes.
+func (p *Partition) handleResult(r *request, result core.Result, summary *core.Summary) {
 	p.recordResult(r)
 	switch {
 	case r.isAnswered():
@@ -138,7 +149,7 @@ func (p *Partition) handleResult(r *request, result core.Result) {
 		r.inLog = false
 		p.retryAfterConflict(r, result.LockedEntity)
 	default:
-		p.answerResult(r, result)
+		p.answerResult(r, result, summary)
 	}
 }
 
@@ -201,7 +212,7 @@ func (p *Partition) wakeLockWaiters() {
 	})
 	for _, r := range woken {
 		if r.GetQuery() != nil {
-			p.runQuery(r)
+			p.dispatchRequest(r)
 		} else {
 			p.enqueue(r)
 		}

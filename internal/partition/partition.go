@@ -7,7 +7,6 @@ package partition
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -22,6 +21,8 @@ import (
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/partition/confirm"
+	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -40,11 +41,12 @@ type Config struct {
 	NodeID  group.NodeID
 	Cluster *config.Cluster
 	// Loop is the group's apply loop.
-	Loop    loop.Loop
-	Store   kv.Store
-	Replica group.Replica
-	Network network.Network
-	Loader  execution.Loader
+	Loop loop.Loop
+	// Store has the writes of the executed entries, and CommittedStore those of the committed ones.
+	Store, CommittedStore kv.Store
+	Replica               group.Replica
+	Network               network.Network
+	Loader                execution.Loader
 	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
@@ -90,8 +92,9 @@ type Partition struct {
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime time.Duration
-	// sessionToken caches the token of the applied position.
-	sessionToken []byte
+	// sessionToken caches the token of the entry at tokenPosition.
+	sessionToken  []byte
+	tokenPosition session.Position
 
 	// unanswered holds every accepted request in order of arrival, and some answered ones.
 	unanswered []*request
@@ -104,8 +107,11 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
-	agreement     agreement
-	heldOutputs   []heldOutput
+	// tracker is nil while machine is.
+	tracker *confirm.Tracker
+	outputs outputQueue
+	// reportedIndex is the last entry whose digest the leader has been sent.
+	reportedIndex uint64
 	triggerReport func()
 	notary        notary
 
@@ -129,114 +135,13 @@ func New(configuration Config) *Partition {
 // command if it led. It is safe for concurrent use.
 func (p *Partition) IsReady() bool { return p.ready.Load() }
 
-// Restore implements group.Application.
-func (p *Partition) Restore(appliedIndex uint64) error {
-	p.dropMachine()
-	machine, err := core.Open(core.Config{
-		Partition: p.config.ID,
-		Placement: &p.config.Cluster.Placement,
-		Store:     p.config.Store,
-		Loader:    p.config.Loader,
-		Workers:   cmp.Or[core.Workers](p.config.Workers, &p.workers),
-	}, appliedIndex)
-	if err != nil && !errors.Is(err, core.ErrCorruptValue) {
-		return err
-	}
-	p.machine, p.lastEntryTime = machine, p.loop.GetElapsed()
-	p.agreement.own.extend(retainedDigestCount, appliedIndex, machine.GetOutputDigest())
-	machine.PreloadActiveVersions()
-	p.armBusyTick()
-	return p.dropMachineOnError(machine.Err())
-}
-
-// dropMachineOnError rebuilds the replica after a corrupt value, and returns any other fault of the host.
-func (p *Partition) dropMachineOnError(err error) error {
-	switch {
-	case errors.Is(err, core.ErrCorruptValue):
-		p.rebuildReplica(p.machine.GetStatus().AppliedIndex, "diverged from its checksums")
-		return nil
-	case err != nil:
-		p.dropMachine()
-	}
-	return err
-}
-
-// dropMachine forgets the state, and with it the fate of everything proposed.
-func (p *Partition) dropMachine() {
-	p.stopLeading()
-	p.machine, p.sessionToken = nil, nil
-	p.agreement, p.heldOutputs, p.notary = agreement{}, nil, notary{}
-	p.certifiedVoters.Store(nil)
-	p.ready.Store(false)
-	for _, pending := range p.unanswered {
-		p.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
-	}
-	p.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
-	clear(p.attemptWaiters)
-}
-
-// checkMachine reports whether what the machine has returned outside Apply may be released.
-func (p *Partition) checkMachine() bool { return p.checkRead(nil) }
-
-// checkRead is checkMachine after a read of the audit tree that returned readErr.
-func (p *Partition) checkRead(readErr error) bool {
-	if p.machine == nil {
-		return false
-	}
-	err := cmp.Or(p.machine.Err(), readErr)
-	if fault := p.dropMachineOnError(err); fault != nil {
-		p.config.OnFault(fault)
-	}
-	return err == nil
-}
-
-// Apply implements group.Application.
-func (p *Partition) Apply(entry group.Entry) error {
-	if p.machine == nil {
-		return errStopped
-	}
-	wasHalted, startTime := p.machine.IsHalted(), p.loop.GetElapsed()
-	applied, err := p.machine.Apply(entry)
-	if err != nil {
-		return p.dropMachineOnError(err)
-	}
-	p.sessionToken = nil
-	if len(entry.Data) > 0 {
-		p.lastEntryTime = p.loop.GetElapsed()
-		p.config.Pacer.recordItems(len(applied.Results), p.lastEntryTime)
-		p.workers.recordItems(len(applied.Results), startTime, p.lastEntryTime)
-	}
-	if entry.Epoch != nil || p.machine.IsHalted() {
-		p.ready.Store(false)
-	}
-	if p.machine.IsHalted() && !wasHalted {
-		p.config.Logger.Error("partition halted", "partition", p.config.ID, "reason", p.machine.GetHaltReason())
-	}
-	if p.leader != nil && entry.Term > p.leader.term {
-		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
-	}
-	p.wakeLockWaiters()
-	p.wakeSessionWaiters()
-	if p.leader != nil {
-		p.leader.notifyApplied()
-	}
-	p.updateArchive()
-	if p.machine != nil {
-		p.recordEntry(entry, applied)
-	}
-	if p.leader != nil || !p.IsReady() || len(p.heldOutputs) > 0 {
-		p.armBusyTick()
-	}
-	return nil
-}
-
 // UpdateStatus implements group.Application.
 func (p *Partition) UpdateStatus(status group.Status) {
 	if p.leader != nil && (!status.Leading || status.Term != p.leader.term) {
 		p.stopLeading()
 	}
 	if status.Leader != p.status.Leader || status.Term != p.status.Term {
-		p.agreement.reportedIndex = 0
+		p.reportedIndex = 0
 		p.triggerReport()
 	}
 	p.status = status
@@ -250,10 +155,11 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.leader.redirectQueued()
 	}
 	if p.machine != nil {
-		p.compareDigests() // The voters may have changed.
+		p.tracker.SetVoters(status.Voters)
+		p.compareDigests()
 	}
-	if p.leader == nil && len(p.heldOutputs) > 0 {
-		p.pollDigests()
+	if p.leader == nil && len(p.outputs.unconfirmed) > 0 {
+		p.pollDigests(status.Voters)
 	}
 	p.armBusyTick()
 }
@@ -287,7 +193,9 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		case message.EndedEpoch != 0:
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
-			p.receiveDigests(from, message.DigestReport, message.ReplyRequested)
+			p.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
+		case message.CommitRequested && p.leader != nil:
+			p.leader.updateFollowers()
 		case message.SignatureRequest != nil:
 			p.receiveSignatureRequest(from, message.SignatureRequest.Text)
 		case message.SignatureReply != nil:
@@ -337,7 +245,7 @@ func (p *Partition) runIdleTick() {
 	if p.machine == nil {
 		return
 	}
-	p.notifyDifferingPeers()
+	p.pollDigests(p.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if l := p.leader; l != nil {
 		l.selectAllFollowers()
 		l.proposeHousekeeping()

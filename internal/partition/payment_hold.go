@@ -98,8 +98,8 @@ func (h *paymentHolds) addToStatus(status *wire.PartitionStatus) {
 }
 
 // updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.
-func (l *leader) updatePaymentHolds() {
-	if !l.paymentHolds.replace(l.listCurrentHolds()) || l.executor == nil {
+func (l *leader) updatePaymentHolds(holds []*wire.PaymentHold) {
+	if !l.paymentHolds.replace(holds) || l.executor == nil {
 		return
 	}
 	l.stopExecutor()
@@ -119,7 +119,7 @@ func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsReq
 	p.runWhenCurrent(r, func() {
 		list := &wire.EffectList{Page: p.machine.ScanForMatching(operation.Gateway, operation.Scan)}
 		if p.checkMachine() {
-			p.answer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
+			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
 		}
 	})
 }

@@ -51,7 +51,7 @@ func (p *Partition) answerWhenCompiled(r *request) {
 		}
 	}
 	if isCompiled && 2*compiledCount > len(p.status.Voters) {
-		p.answer(r, &wire.Response{})
+		p.holdAnswer(r, &wire.Response{})
 	} else {
 		p.loop.PostAfter(compilePollInterval, func() { p.answerWhenCompiled(r) })
 	}

@@ -15,8 +15,8 @@ type proofWaiter struct {
 }
 
 func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
-	serve := func() { p.proveAtTreeSize(r, cmp.Or(operation.TreeSize, p.machine.GetTree().GetSize())) }
-	if operation.TreeSize != 0 && operation.TreeSize <= p.machine.GetTree().GetSize() {
+	serve := func() { p.proveAtTreeSize(r, cmp.Or(operation.TreeSize, p.outputs.committed.TreeSize)) }
+	if operation.TreeSize != 0 && operation.TreeSize <= p.outputs.committed.TreeSize {
 		serve()
 	} else {
 		p.runWhenCurrent(r, serve)
@@ -29,7 +29,7 @@ func (p *Partition) proveAtTreeSize(r *request, treeSize uint64) {
 	switch {
 	case leafIndex >= treeSize:
 		p.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", leafIndex, treeSize)
-	case isSigned || treeSize > p.machine.GetTree().GetSize():
+	case isSigned || treeSize > p.outputs.committed.TreeSize:
 		p.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return p.readProof(leafIndex, treeSize, checkpoint) })
 	case p.leader == nil:
 		p.redirect(r)
@@ -75,12 +75,11 @@ func (p *Partition) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 		case result.Code == wire.Code_CODE_TOO_OLD:
 			p.searchReceipt(r, operation.CommandId, result.Message)
 		case result.Code != wire.Code_CODE_OK:
-			p.refuse(r, result.Code, "%s", result.Message)
+			p.holdAnswer(r, wire.NewErrorResponse(result.Code, "%s", result.Message))
 		default:
 			receipt := result.Record.Receipt.CloneVT()
 			receipt.CommandId = operation.CommandId
-			p.holdUntilConfirmed(func() { p.answer(r, &wire.Response{Receipt: receipt}) })
-			p.compareDigests()
+			p.holdAnswer(r, &wire.Response{Receipt: receipt})
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -39,25 +40,60 @@ func (p *Partition) runWhenCurrent(r *request, read func()) {
 }
 
 func (p *Partition) beginQuery(r *request) {
-	switch {
-	case r.GetQuery().SessionConsistency && p.machine.CheckSession(r.session) == core.SessionReached:
+	isReached := p.machine.CheckSession(r.session) == core.SessionReached
+	switch isSessionRead := r.GetQuery().SessionConsistency; {
+	case isSessionRead && isReached:
 		stepSessionRead.Record()
-		p.runQuery(r)
-	case r.GetQuery().SessionConsistency && p.leader == nil:
-		if len(p.sessionWaiters) == 0 && p.status.Leader != 0 && p.status.Leader != p.config.NodeID {
-			// A poll makes the leader send the entries that it has delayed.
-			p.sendDigests(p.status.Leader, p.agreement.own.getEndIndex()-1, true)
+		if response := p.runQuery(r); response != nil {
+			p.holdAnswer(r, response)
 		}
+	case isSessionRead && p.leader == nil:
+		p.requestCommit(p.outputs.getExecutedIndex() + 1)
 		p.sessionWaiters = append(p.sessionWaiters, r)
+	case p.leader == nil:
+		p.redirect(r)
+	case !isReached:
+		p.leader.addRead(r, newLostSessionResponse(p.config.ID))
 	default:
-		p.runWhenCurrent(r, func() {
-			if p.machine.CheckSession(r.session) != core.SessionReached {
-				p.refuseLostSession(r)
-				return
-			}
-			stepStrongRead.Record()
-			p.runQuery(r)
-		})
+		stepStrongRead.Record()
+		if response := p.runQuery(r); response != nil {
+			p.leader.addRead(r, response)
+		}
+	}
+}
+
+// requestCommit makes the leader send this follower the entry at index and its commit, if it has delayed them.
+func (p *Partition) requestCommit(index uint64) {
+	if leaderNode := p.status.Leader; leaderNode != 0 && leaderNode != p.config.NodeID && index != p.outputs.requestedIndex {
+		p.outputs.requestedIndex = index
+		p.sendPeerMessage(leaderNode, p.config.ID, &corepb.PeerMessage{CommitRequested: true})
+	}
+}
+
+// addRead holds response, which was read from the machine after r arrived, until a later round shows that this replica led.
+func (l *leader) addRead(r *request, response *wire.Response) {
+	l.reads = append(l.reads, heldAnswer{r, response, l.outputs.getExecutedIndex()})
+	l.triggerPropose()
+}
+
+// confirmReads begins a ReadIndex round for the reads that no entry will confirm soon.
+func (l *leader) confirmReads() {
+	reads := l.reads
+	if l.reads = nil; len(reads) == 0 {
+		return
+	}
+	l.config.Replica.ConfirmRead(func(isConfirmed bool) {
+		if isConfirmed && !l.isStopped() {
+			l.holdAnswers(reads...)
+		} else {
+			l.redirectReads(reads)
+		}
+	})
+}
+
+func (p *Partition) redirectReads(reads []heldAnswer) {
+	for _, read := range reads {
+		p.redirect(read.request)
 	}
 }
 
@@ -75,34 +111,37 @@ func (p *Partition) wakeSessionWaiters() {
 	}
 }
 
-// runQuery requires that this replica is current enough for r.
-func (p *Partition) runQuery(r *request) {
-	if r.isAnswered() {
-		return
-	}
+// runQuery returns the answer that the last executed entry gives, or nil if r is answered or waits elsewhere.
+func (p *Partition) runQuery(r *request) *wire.Response {
 	if reason := p.getUnreadableReason(); reason != "" {
 		p.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
-		return
+		return nil
 	}
 	unixNanos, trusted := p.config.ReadTrustedClock()
 	if !trusted {
 		unixNanos = 0 // The machine then uses log time.
 	}
-	result, local := p.machine.RunQuery(r.GetQuery(), unixNanos, p.generateSeed())
+	result, isLocal := p.machine.RunQuery(r.GetQuery(), unixNanos, p.generateSeed())
 	switch {
 	case !p.checkMachine():
-	case !local:
+	case !isLocal:
 		stepProposeQuery.Record()
 		p.enqueue(r)
+	case result.Conflict:
+		p.recordResult(r)
+		p.retryAfterConflict(r, result.LockedEntity)
 	default:
-		p.handleResult(r, result)
+		p.recordResult(r)
+		summary := p.machine.Summarize()
+		return p.makeResponse(r, result, &summary)
 	}
+	return nil
 }
 
 // runAtTreeSize calls read with the tree size to use: treeSize or, if that is 0, the current one.
 // It calls read again after fetching archived leaves, so read must have no side effect.
 func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSize uint64) (*wire.Response, error)) {
-	currentSize := p.machine.GetTree().GetSize()
+	currentSize := p.outputs.committed.TreeSize
 	if treeSize > currentSize {
 		p.refuse(r, wire.Code_CODE_NOT_FOUND, "tree_size is %d, but partition %d has %d leaves", treeSize, p.config.ID, currentSize)
 		return
@@ -110,6 +149,7 @@ func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSiz
 	if treeSize == 0 {
 		treeSize = currentSize
 	}
+	r.readsCommittedLeaves = true
 	p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) { return read(treeSize) })
 }
 
@@ -118,7 +158,8 @@ func (p *Partition) serveRoot(r *request, operation *wire.RootRequest) {
 	if r.isAnswered() {
 		return
 	}
-	if operation.TreeSize > p.machine.GetTree().GetSize() && p.loop.GetElapsed()-r.arrival < requestTimeout/2 {
+	if operation.TreeSize > p.outputs.committed.TreeSize && p.loop.GetElapsed()-r.arrival < requestTimeout/2 {
+		p.requestCommit(p.outputs.getExecutedIndex())
 		p.loop.PostAfter(busyTickInterval, func() { p.serveRoot(r, operation) })
 		return
 	}
@@ -133,14 +174,18 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 		p.redirect(r)
 		return
 	}
-	status := p.machine.GetStatus()
+	machine := p.getCommittedMachine()
+	if machine == nil {
+		return
+	}
+	status := machine.GetStatus()
 	p.paymentHolds.addToStatus(status)
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
 	if p.leader != nil && p.leader.executor != nil {
 		status.GatewayErrors = listGatewayErrors(p.leader.executor, status.Outboxes)
 	}
 	if operation.IncludeActivity {
-		status.Activity = p.describeActivity()
+		status.Activity = p.describeActivity(machine)
 	}
 	for _, node := range p.status.CurrentNodes {
 		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
@@ -169,7 +214,7 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 			return len(list.Intents) < limit && byteCount < maxListedEffectBytes
 		})
 		if p.checkMachine() {
-			p.answer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
+			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
 		}
 	})
 }

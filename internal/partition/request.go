@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -39,7 +40,9 @@ type request struct {
 	inLog bool
 	// joinedAttempt is true if the request waits for an attempt that another one began.
 	joinedAttempt bool
-	conflictCount int
+	// readsCommittedLeaves is true if no uncommitted entry can change the answer that the audit tree gives.
+	readsCommittedLeaves bool
+	conflictCount        int
 	// limit counts the request until its first result; otherwise it is nil.
 	limit *concurrencyLimit
 }
@@ -112,7 +115,7 @@ func (p *Partition) dispatchRequest(r *request) {
 		return
 	}
 	if p.machine.CheckSession(r.session) == core.SessionLost {
-		p.refuseLostSession(r)
+		p.answer(r, newLostSessionResponse(p.config.ID))
 		return
 	}
 	switch operation := r.Operation.(type) {
@@ -166,8 +169,8 @@ func (p *Partition) redirect(r *request) {
 	p.refuse(r, wire.Code_CODE_NOT_LEADER, "this replica of partition %d cannot serve the request", p.config.ID)
 }
 
-func (p *Partition) refuseLostSession(r *request) {
-	p.refuse(r, wire.Code_CODE_SESSION_LOST, "session token names history that partition %d has discarded", p.config.ID)
+func newLostSessionResponse(partition group.ID) *wire.Response {
+	return wire.NewErrorResponse(wire.Code_CODE_SESSION_LOST, "session token names history that partition %d has discarded", partition)
 }
 
 // abandon stops waiting for r. It refuses r with code only if r can never execute.
@@ -196,40 +199,46 @@ func (p *Partition) expireRequests() {
 	}
 }
 
-// answerResult responds with a final result of the machine.
-func (p *Partition) answerResult(r *request, result core.Result) {
-	if result.Code != wire.Code_CODE_OK {
-		p.refuse(r, result.Code, "%s", result.Message)
-		return
+// answerResult responds with a final result of the released entry that summary describes.
+func (p *Partition) answerResult(r *request, result core.Result, summary *core.Summary) {
+	commandID := r.GetCommand().GetId()
+	if operation := r.GetEffectOperation(); operation != nil {
+		commandID = operation.OperationId
 	}
-	response := &wire.Response{Replayed: result.Replayed, SessionToken: p.makeSessionToken(r)}
-	if record := result.Record; record != nil {
-		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
-		if command := r.GetCommand(); command != nil || r.GetEffectOperation() != nil {
-			stored, commandID := record.Receipt, command.GetId()
-			if command == nil {
-				commandID = r.GetEffectOperation().OperationId
-			}
-			if !bytes.Equal(commandID, result.RequestID[:]) {
-				p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
-				return
-			}
-			response.Receipt = &wire.Receipt{
-				CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
-				LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
-			}
+	response := p.makeResponse(r, result, summary)
+	if result.Record != nil && commandID != nil {
+		if !bytes.Equal(commandID, result.RequestID[:]) {
+			p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
+			return
+		}
+		stored := result.Record.Receipt
+		response.Receipt = &wire.Receipt{
+			CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
+			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
 		}
 	}
 	p.answer(r, response)
 }
 
-// makeSessionToken covers r's session and everything that this replica has applied.
-func (p *Partition) makeSessionToken(r *request) []byte {
-	if len(r.session) > 0 {
-		return r.session.Merge(p.machine.GetPositions()).Encode()
+// makeResponse returns a response without a receipt.
+func (p *Partition) makeResponse(r *request, result core.Result, summary *core.Summary) *wire.Response {
+	if result.Code != wire.Code_CODE_OK {
+		return wire.NewErrorResponse(result.Code, "%s", result.Message)
 	}
-	if p.sessionToken == nil {
-		p.sessionToken = p.machine.GetPositions().Encode()
+	response := &wire.Response{Replayed: result.Replayed, SessionToken: p.makeSessionToken(r, summary)}
+	if record := result.Record; record != nil {
+		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
+	}
+	return response
+}
+
+// makeSessionToken covers r's session and the entry that summary describes, never a later one, which may not commit.
+func (p *Partition) makeSessionToken(r *request, summary *core.Summary) []byte {
+	if len(r.session) > 0 {
+		return r.session.Merge(summary.GetPositions()).Encode()
+	}
+	if p.sessionToken == nil || p.tokenPosition != summary.Position {
+		p.sessionToken, p.tokenPosition = summary.GetPositions().Encode(), summary.Position
 	}
 	return p.sessionToken
 }

@@ -72,7 +72,7 @@ func TestUnansweredRequestsAreBounded(t *testing.T) {
 func (c *testCluster) stallProposals() []*pendingCall {
 	c.groups[0].isStalled = true
 	var calls []*pendingCall
-	for range maxProposalsInFlight {
+	for range maxPartialProposals {
 		calls = append(calls, c.start(c.newCommand("add:a/1:a", "a/1")))
 		c.RunFor(time.Millisecond)
 	}
@@ -98,7 +98,7 @@ func TestDeposedLeaderAnswersByTheFateOfItsProposals(t *testing.T) {
 		for _, call := range proposed {
 			require.Equal(t, expectedCode, call.waitForResponse().Code)
 		}
-		c.requireResult(map[bool]string{true: "3", false: "-"}[keepUncommitted], c.call(newQuery("get:a/1:a", "a/1")))
+		c.requireResult(map[bool]string{true: fmt.Sprint(len(proposed)), false: "-"}[keepUncommitted], c.call(newQuery("get:a/1:a", "a/1")))
 	}
 }
 

@@ -34,6 +34,8 @@ type followerSelection struct {
 	// meanLatency is the time from a proposal to its confirmation.
 	meanLatency, meanDeviation time.Duration
 	isTimerArmed               bool
+	// confirmedShares holds the moving average of whether a follower was in the confirming majority of a sampled entry.
+	confirmedShares map[group.NodeID]float64
 }
 
 // selectAllFollowers also sends the followers that were not selected what they lack.
@@ -45,6 +47,12 @@ func (l *leader) selectAllFollowers() {
 	l.selection.sampleCount = 0
 }
 
+// updateFollowers sends every follower the entries and the commit index that it lacks.
+func (l *leader) updateFollowers() {
+	l.selectAllFollowers()
+	l.config.Replica.AnnounceCommit()
+}
+
 // recordConfirmation samples the proposal at index, which a majority has just confirmed.
 func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	s := &l.selection
@@ -54,9 +62,12 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 	if s.isActive {
 		return
 	}
-	for _, peer := range l.agreement.peers {
-		if peer.confirmedShare -= peer.confirmedShare / smoothingDivisor; peer.agreedIndex >= index {
-			peer.confirmedShare += 1.0 / smoothingDivisor
+	if s.confirmedShares == nil {
+		s.confirmedShares = map[group.NodeID]float64{}
+	}
+	for _, node := range l.status.Voters {
+		if s.confirmedShares[node] -= s.confirmedShares[node] / smoothingDivisor; l.tracker.GetAgreedIndex(node) >= index {
+			s.confirmedShares[node] += 1.0 / smoothingDivisor
 		}
 	}
 	if s.sampleCount++; s.sampleCount >= sampledEntryCount {
@@ -66,16 +77,18 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 
 // selectFastestFollowers chooses among the voters that have confirmed the entry before index.
 func (l *leader) selectFastestFollowers(index uint64) {
-	candidates := slices.DeleteFunc(slices.Clone(l.agreement.peers), func(peer *peerDigests) bool {
-		return peer.agreedIndex+1 < index || !slices.Contains(l.status.Voters, peer.node)
+	candidates := slices.DeleteFunc(slices.Clone(l.status.Voters), func(node group.NodeID) bool {
+		return node == l.config.NodeID || l.tracker.GetAgreedIndex(node)+1 < index
 	})
 	nodes := make([]group.NodeID, len(l.status.Voters)/2)
 	if len(nodes) == 0 || len(candidates) < len(nodes) || l.status.ReplacingVoter {
 		return
 	}
-	slices.SortStableFunc(candidates, func(a, b *peerDigests) int { return cmp.Compare(b.confirmedShare, a.confirmedShare) })
+	slices.SortStableFunc(candidates, func(a, b group.NodeID) int {
+		return cmp.Compare(l.selection.confirmedShares[b], l.selection.confirmedShares[a])
+	})
 	for rank := range nodes {
-		nodes[rank] = candidates[rank].node
+		nodes[rank] = candidates[rank]
 	}
 	l.selection.isActive = true
 	l.config.Replica.SelectFollowers(l.term, nodes)

@@ -12,6 +12,7 @@ import (
 // startWithSelection returns a partition of five replicas whose leader has selected nodes 3 and 5.
 func startWithSelection(t *testing.T) (*testCluster, *testReplica) {
 	c := newTestCluster(t, 1, 1, 5)
+	c.groups[0].commitInterval = transitDelay / 2
 	c.getReplicaDelays = func(from group.NodeID, _ group.ID) []time.Duration {
 		return []time.Duration{transitDelay * time.Duration(2-from%2)}
 	}

@@ -66,6 +66,7 @@ func (l *leader) beginRound(slot **signatureRound, text string, signers *certifi
 	}}
 	*slot, round.beginTime = round, l.loop.GetElapsed()
 	l.armBusyTick()
+	l.config.Replica.AnnounceCommit() // A follower signs only what it knows to be committed.
 	l.requestSignatures(round)
 	if signers.GetVerifierKey(l.config.NodeID) == l.config.Signer.GetVerifierKey() {
 		round.addSignature(l.config.NodeID, l.config.Signer.Sign(text))
@@ -120,8 +121,8 @@ func (l *leader) advanceSigning() {
 	if s.checkpointRound != nil && l.loop.GetElapsed()-s.checkpointRound.beginTime > checkpointTimeout {
 		s.checkpointRound = nil
 	}
-	s.isLogDue = l.confirmedTree.size > s.loggedSize && l.getUnavailableReason() == ""
-	if l.notary.checkpoint.treeSize >= l.confirmedTree.size {
+	s.isLogDue = l.released.TreeSize > s.loggedSize && l.getUnavailableReason() == ""
+	if l.notary.checkpoint.treeSize >= l.released.TreeSize {
 		l.logCheckpointIfDue()
 	} else {
 		l.signCheckpoint()
@@ -130,8 +131,8 @@ func (l *leader) advanceSigning() {
 
 // signCheckpoint begins a round for the confirmed tree, unless one is in progress.
 func (l *leader) signCheckpoint() {
-	s, tree := &l.signing, l.confirmedTree
-	if s.checkpointRound != nil || tree.size <= l.notary.checkpoint.treeSize {
+	s, tree := &l.signing, l.released
+	if s.checkpointRound != nil || tree.TreeSize <= l.notary.checkpoint.treeSize {
 		return
 	}
 	signers, _ := l.findClosestMembership(l.status.Voters)
@@ -139,10 +140,10 @@ func (l *leader) signCheckpoint() {
 		return
 	}
 	s.nextCheckpointTime = l.loop.GetElapsed() + minCheckpointInterval
-	checkpoint := audit.Checkpoint{Origin: l.getOrigin(), TreeSize: tree.size, Root: audit.Hash(tree.root)}
+	checkpoint := audit.Checkpoint{Origin: l.getOrigin(), TreeSize: tree.TreeSize, Root: audit.Hash(tree.AuditRoot)}
 	l.beginRound(&s.checkpointRound, checkpoint.Format(), signers, func(signedNote string) {
 		stepSignCheckpoint.Record()
-		l.notary.adoptCheckpoint(signedCheckpoint{tree.size, signedNote, signers})
+		l.notary.adoptCheckpoint(signedCheckpoint{tree.TreeSize, signedNote, signers})
 		l.logCheckpointIfDue()
 		l.serveWaitingProofs()
 	})

@@ -77,12 +77,32 @@ func (r *Replica) sendPendingAppend(m *member, q *appendQueue) {
 func (r *Replica) sendDueAppends(m *member) {
 	l := m.leadership
 	for _, peer := range l.peers {
-		if l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node) || l.handover != nil {
+		pending := peer.appends.pending
+		switch isSelected := l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node); {
+		case pending == nil:
+		case l.handover != nil || isSelected && !m.isDeferrableNotice(pending):
 			r.sendPendingAppend(m, &peer.appends)
-		} else if peer.appends.pending != nil && !l.isAppendTimerArmed {
+		case !l.isAppendTimerArmed:
 			r.armAppendTimer(m, l)
 		}
 	}
+}
+
+// isDeferrableNotice reports whether message only announces the commit of entries that followers have already executed.
+func (m *member) isDeferrableNotice(message *raftpb.Message) bool {
+	commitIndex := message.GetCommit()
+	return len(message.Entries) == 0 && m.speculation != nil && m.speculation.covers(commitIndex) &&
+		commitIndex > m.leadership.announcedIndex
+}
+
+// AnnounceCommit implements group.Replica.
+func (r *Replica) AnnounceCommit() {
+	r.post(func() {
+		if m := r.member; m != nil && m.leadership != nil {
+			m.leadership.announcedIndex = r.config.Log.GetLastPosition().Index
+			r.queueReady()
+		}
+	})
 }
 
 func (r *Replica) armAppendTimer(m *member, l *leadership) {

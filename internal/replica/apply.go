@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,8 +17,11 @@ import (
 type applier struct {
 	replica     *Replica
 	application group.Application
-	observer    Observer // May be nil.
-	status      atomic.Pointer[group.Status]
+	// speculator is application, or nil. executed are its uncommitted entries, each with a layer in the overlay.
+	speculator group.Speculator
+	executed   []group.Entry
+	observer   Observer // May be nil.
+	status     atomic.Pointer[group.Status]
 	// isStateWrong is true from Rebuild until the state is replaced. Entries are skipped meanwhile.
 	isStateWrong bool
 	hasFailed    bool
@@ -79,6 +83,7 @@ func (a *applier) restore(appliedIndex uint64) {
 		return
 	}
 	a.isStateWrong = false
+	a.dropExecuted()
 	if a.observer != nil {
 		a.observer.ObserveRestore()
 	}
@@ -111,15 +116,65 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 	} else if len(entry.Data) > 0 {
 		committed.Data = entry.Data
 	}
-	state := a.replica.config.State
-	if err := errors.Join(a.application.Apply(committed), state.Err()); err != nil {
-		return err
+	state, position := a.replica.config.State, storage.Position{Index: committed.Index, Term: committed.Term}
+	switch {
+	case len(a.executed) == 0:
+		if err := errors.Join(a.application.Apply(committed), state.Err()); err != nil {
+			return err
+		}
+		state.FinishEntry(position)
+	case a.executed[0].Index == committed.Index && a.executed[0].Term == committed.Term:
+		a.executed = slices.Delete(a.executed, 0, 1)
+		state.GetOverlay().MergeOldestLayer()
+		state.FinishEntry(position)
+		a.speculator.CommitExecuted()
+	default:
+		return fmt.Errorf("its term is %d, but entry %d of term %d was executed", committed.Term, a.executed[0].Index, a.executed[0].Term)
 	}
-	state.FinishEntry(storage.Position{Index: committed.Index, Term: committed.Term})
 	if a.observer != nil {
 		a.observer.ObserveEntry(committed)
 	}
 	return nil
+}
+
+// executeEntries executes uncommitted entries, which follow those that it has been given before.
+func (a *applier) executeEntries(entries []*raftpb.Entry) (digest uint64, isExecuted bool) {
+	state := a.replica.config.State
+	for _, entry := range entries {
+		if !a.isUsable() {
+			return 0, false
+		}
+		appended := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
+		if expected := state.GetApplied().Index + uint64(len(a.executed)) + 1; appended.Index != expected {
+			a.fail(fmt.Errorf("execute entry %d: expected index %d", appended.Index, expected))
+			return 0, false
+		}
+		a.executed = append(a.executed, appended)
+		state.GetOverlay().AddLayer()
+		var err error
+		if digest, err = a.speculator.Execute(appended); err != nil || state.Err() != nil {
+			a.fail(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
+		}
+	}
+	return digest, a.isUsable()
+}
+
+// rollBack discards the uncommitted entries.
+func (a *applier) rollBack() {
+	if len(a.executed) == 0 || !a.isUsable() {
+		return
+	}
+	stepRollBack.Record()
+	a.dropExecuted()
+	index := a.replica.config.State.GetApplied().Index
+	if err := a.speculator.RollBack(index); err != nil {
+		a.fail(fmt.Errorf("roll back to index %d: %w", index, err))
+	}
+}
+
+func (a *applier) dropExecuted() {
+	a.executed = nil
+	a.replica.config.State.GetOverlay().DropLayers()
 }
 
 func (a *applier) updateStatus(status group.Status) {

@@ -35,6 +35,10 @@ type leadership struct {
 	// selectedNodes is the last argument of SelectFollowers.
 	selectedNodes      []group.NodeID
 	isAppendTimerArmed bool
+	// announcedIndex is the last commit index that the application has asked to be announced.
+	announcedIndex uint64
+	// digests have not been posted to the application.
+	digests []group.FollowerDigest
 }
 
 // peer is what a leader knows about another machine.
@@ -54,6 +58,8 @@ type peer struct {
 	// retainedIndex is the position of a snapshot after which the peer still needs the log, or 0.
 	retainedIndex uint64
 	appends       appendQueue
+	// postedDigestIndex is the index of its last digest that the application has been posted.
+	postedDigestIndex uint64
 }
 
 func (r *Replica) beginLeadership(m *member) {
@@ -142,5 +148,6 @@ func (r *Replica) tickLeader(m *member) {
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
 		l.currentNodes = append([]group.NodeID(nil), currentNodes...)
 	}
+	r.postDigests(m, true)
 	m.node.Tick()
 }

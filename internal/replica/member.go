@@ -59,6 +59,8 @@ type member struct {
 	recorder   restartRecorder
 	// catchUp is nil unless the member was resumed.
 	catchUp *catchUp
+	// speculation is nil until an entry of this term and leader is executed on append.
+	speculation *speculation
 }
 
 // becomeMember starts Raft under the current Raft ID.
@@ -118,6 +120,7 @@ func (r *Replica) suspendNode() {
 		m.term, m.vote = status.GetTerm(), status.GetVote()
 	}
 	r.endLeadership()
+	r.endSpeculation(m)
 	m.node, m.leaderID, m.isCaughtUp = nil, 0, false
 	r.publishStatus()
 }
@@ -143,6 +146,8 @@ func (r *Replica) processReady() {
 		r.sendDueAppends(m)
 	}
 	r.publishStatus()
+	r.executeAppended(m)
+	r.postDigests(m, false)
 }
 
 func (r *Replica) submitWork(m *member) {
@@ -194,6 +199,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 		r.announceResignation(m)
 	}
 	r.endLeadership()
+	r.endSpeculation(m)
 	m.term, m.leaderID = term, leaderID
 	if leaderID == r.raftID {
 		r.beginLeadership(m)
@@ -245,6 +251,7 @@ func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 	last := entries[len(entries)-1]
 	position := storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
 	r.dispatched = position
+	r.postDigests(m, true)
 	r.config.ApplyLoop.Post(func() {
 		r.applier.applyEntries(entries)
 		r.post(func() {

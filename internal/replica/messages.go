@@ -46,6 +46,10 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	}
 	m := r.member
 	isForMember := m != nil && envelope.To == r.raftID && envelope.Epoch == m.epoch
+	if executed := envelope.ExecutedEntry; isForMember && executed != nil && m.leadership != nil && executed.Term == m.term {
+		m.leadership.digests = append(m.leadership.digests, group.FollowerDigest{Node: from, Index: executed.Index, Digest: executed.Digest})
+		r.queueReady()
+	}
 	switch {
 	case isForMember && envelope.Raft != nil:
 		r.handleRaftMessage(m, envelope)
@@ -98,7 +102,11 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.Message) {
 	encoded := encodeRaftMessage(message)
 	encoded.AcceptsLeadership = r.acceptsLeadership(m)
-	if !r.send(message.GetTo(), lane, &replicapb.Envelope{Raft: encoded}) && message.GetType() == raftpb.MsgApp {
+	envelope := &replicapb.Envelope{Raft: encoded}
+	if s := m.speculation; s != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == s.term {
+		envelope.ExecutedEntry = s.takeDigest(message.GetIndex())
+	}
+	if !r.send(message.GetTo(), lane, envelope) && message.GetType() == raftpb.MsgApp {
 		m.node.ReportUnreachable(message.GetTo())
 	}
 }

@@ -113,8 +113,9 @@ type Replica struct {
 	logger  *slog.Logger
 	applier applier
 	details atomic.Pointer[Details]
-	// voterGate is nil unless the application is one.
+	// voterGate and speculator are nil unless the application is one.
 	voterGate       group.VoterGate
+	speculator      group.Speculator
 	positionWatcher positionWatcher
 
 	// The remaining fields belong to the raft loop.
@@ -177,7 +178,8 @@ func New(config Config) *Replica {
 func (r *Replica) Start(application group.Application) {
 	position := r.config.State.GetApplied()
 	r.voterGate, _ = application.(group.VoterGate)
-	r.config.ApplyLoop.Post(func() { r.applier.application = application })
+	r.speculator, _ = application.(group.Speculator)
+	r.config.ApplyLoop.Post(func() { r.applier.application, r.applier.speculator = application, r.speculator })
 	r.post(func() { r.open(position) })
 }
 

@@ -98,7 +98,7 @@ func (s *simulation) divergeReplica(m *machine) bool {
 // requires that they have the same keys and values. It checks nothing if a move has taken the replica.
 func (s *simulation) verifyEqualRows(m *machine) {
 	partition := s.getDivergingPartition()
-	getState := func(m *machine) *storage.State { return m.faultStores[partition].Store.(*storage.State) }
+	getState := func(m *machine) *storage.State { return m.faultStores[partition].Store.(*storage.Overlay).GetState() }
 	s.waitUntil("two replicas at one position", func() bool {
 		if _, isHosted := m.findReplica(partition); !isHosted {
 			return true

@@ -37,6 +37,7 @@ type State struct {
 	valueChunk []byte
 	filter     keyFilter
 	cache      readCache
+	overlay    Overlay
 	// deferredFlushes wait for the current entry to finish.
 	deferredFlushes []func()
 
@@ -82,6 +83,7 @@ func newState(store *Store, id group.ID) *State {
 		dirty:  newWriteBuffer(),
 		cache:  readCache{budget: &store.cacheBudget},
 	}
+	s.overlay.state = s
 	s.filter.setCurrent(s.filter.allocateFilter(store, 0, 1), 0)
 	return s
 }
@@ -115,8 +117,9 @@ func (s *State) PrefetchKeys(keys [][]byte) {
 }
 
 // Get implements kv.Store.
-func (s *State) Get(key []byte) []byte {
-	hash := hashKey(key)
+func (s *State) Get(key []byte) []byte { return s.readValue(key, hashKey(key)) }
+
+func (s *State) readValue(key []byte, hash uint64) []byte {
 	if isLedgerKey(key) {
 		return s.readUncachedValue(key, hash)
 	}

@@ -52,7 +52,7 @@ func (s *State) Close() {
 	s.commitAll()
 	s.reportDirtyBytes()
 	s.cache.dropRows()
-	s.spare, s.deferredFlushes = nil, nil
+	s.spare, s.deferredFlushes, s.overlay = nil, nil, Overlay{state: s}
 }
 
 // resetRows discards what memory holds of a generation that was replaced.
@@ -115,7 +115,7 @@ func (s *State) writeOldRows() {
 	switch {
 	case !s.hasUnfrozenEntries():
 		// An idle group keeps no buffer memory.
-		if s.spare = nil; len(s.dirty.table) > minTableSlots {
+		if s.spare, s.overlay.spareLayers = nil, nil; len(s.dirty.table) > minTableSlots {
 			s.dirty = newWriteBuffer()
 		}
 	case !s.isInEntry && s.frozen == nil:

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/storage/osdisk"
@@ -19,10 +20,12 @@ import (
 // stateChecker runs random operations on a State and on a model. It has enough
 // keys to fill filters, to resize and evict caches, and to reuse buffer memory.
 type stateChecker struct {
-	state    *State
-	expected *kvtest.Store
-	random   *rand.Rand
-	keyCount int
+	state *State
+	// uncommitted holds the model before each layer of the overlay.
+	uncommitted []*kvtest.Store
+	expected    *kvtest.Store
+	random      *rand.Rand
+	keyCount    int
 	// keptValues are results of Get, each with a copy that was made at once.
 	keptValues [][2][]byte
 }
@@ -33,6 +36,35 @@ func (c *stateChecker) makeKey() []byte {
 }
 
 func (c *stateChecker) applyEntry(t require.TestingT) {
+	c.runOperations(t, c.state)
+	c.finishEntry()
+}
+
+// executeEntries adds and merges layers at random, and drops those that remain.
+func (c *stateChecker) executeEntries(t require.TestingT, stepCount int) {
+	overlay := c.state.GetOverlay()
+	for range stepCount {
+		if len(c.uncommitted) == 0 || c.random.IntN(2) == 0 {
+			c.uncommitted = append(c.uncommitted, c.expected.Clone())
+			overlay.AddLayer()
+			c.runOperations(t, overlay)
+		} else {
+			c.uncommitted = c.uncommitted[1:]
+			overlay.MergeOldestLayer()
+			c.finishEntry()
+		}
+	}
+	require.Equal(t, scanAllRows(c.expected), scanAllRows(overlay))
+	if overlay.DropLayers(); len(c.uncommitted) > 0 {
+		c.expected, c.uncommitted = c.uncommitted[0], nil
+	}
+}
+
+func (c *stateChecker) finishEntry() {
+	c.state.FinishEntry(Position{c.state.GetApplied().Index + 1, 1})
+}
+
+func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
 	for range c.random.IntN(100) {
 		key := c.makeKey()
 		switch operation := c.random.IntN(200); {
@@ -42,31 +74,30 @@ func (c *stateChecker) applyEntry(t require.TestingT) {
 				maxBytes = 1 << c.random.IntN(17)
 			}
 			value := fmt.Appendf(nil, "%*d", c.random.IntN(maxBytes), c.random.Uint32())
-			c.state.Set(key, value)
+			store.Set(key, value)
 			c.expected.Set(key, value)
 			clear(value)
 		case operation < 100:
-			c.state.Delete(key)
+			store.Delete(key)
 			c.expected.Delete(key)
 		case operation < 195:
-			c.state.PrefetchKeys([][]byte{key, c.makeKey()})
-			value := c.state.Get(key)
+			store.PrefetchKeys([][]byte{key, c.makeKey()})
+			value := store.Get(key)
 			require.Equal(t, c.expected.Get(key), value, "key %q", key)
 			c.keptValues = append(c.keptValues, [2][]byte{value, bytes.Clone(value)})
 		case operation < 199:
 			end, limit := c.makeKey(), 1<<c.random.IntN(10)
-			require.Equal(t, scanRows(c.expected, key, end, limit), scanRows(c.state, key, end, limit))
+			require.Equal(t, scanRows(c.expected, key, end, limit), scanRows(store, key, end, limit))
 		default:
 			end := append(bytes.Clone(key[:len(key)-1]), '9')
 			if c.random.IntN(8) == 0 {
 				end = c.makeKey()
 			}
-			c.state.DeleteRange(key, end)
+			store.DeleteRange(key, end)
 			c.expected.DeleteRange(key, end)
 		}
 		clear(key)
 	}
-	c.state.FinishEntry(Position{c.state.GetApplied().Index + 1, 1})
 }
 
 func (c *stateChecker) checkAllRows(t require.TestingT) {
@@ -107,7 +138,8 @@ func TestManyKeysMatchModel(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"apply": applyEntries, "applyMore": applyEntries,
-			"flush": func(t *rapid.T) { drawChecker(t).state.Flush(nil) },
+			"execute": func(t *rapid.T) { drawChecker(t).executeEntries(t, rapid.IntRange(1, 20).Draw(t, "stepCount")) },
+			"flush":   func(t *rapid.T) { drawChecker(t).state.Flush(nil) },
 			"restart": func(*rapid.T) {
 				f.closeStore()
 				openStates()

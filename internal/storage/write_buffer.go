@@ -76,6 +76,10 @@ type writeBuffer struct {
 	rowCount    int
 	size        int
 	classes     [256]*rowClass
+	// usedClasses are the indexes of the classes that have rows.
+	usedClasses []byte
+	// hasOneRegion keeps the keys beside the values, for a buffer that is too small to need a chunk for each class.
+	hasOneRegion bool
 	// pivotKey is the key of pivotAddress in the order of a class.
 	pivotKey []byte
 
@@ -88,19 +92,20 @@ func newWriteBuffer() *writeBuffer { return &writeBuffer{table: make([]tableSlot
 
 // reset empties the buffer. It keeps its indexes unless they were mostly unused.
 func (b *writeBuffer) reset() {
-	const maxSlotsPerRow = 16
+	const maxSlotsPerRow, minRetainedSlots = 16, 512
 	b.arena.freeChunks()
-	if len(b.table) > maxSlotsPerRow*b.rowCount {
-		*b = writeBuffer{table: make([]tableSlot, minTableSlots)}
+	if len(b.table) > max(maxSlotsPerRow*b.rowCount, minRetainedSlots) {
+		*b = writeBuffer{table: make([]tableSlot, minTableSlots), hasOneRegion: b.hasOneRegion}
 		return
 	}
 	clear(b.table)
-	for _, class := range b.classes {
-		if class != nil {
-			*class = rowClass{addresses: class.addresses[:0]}
-		}
+	for _, classIndex := range b.usedClasses {
+		class := b.classes[classIndex]
+		*class = rowClass{addresses: class.addresses[:0]}
 	}
-	*b = writeBuffer{table: b.table, arena: b.arena, classes: b.classes}
+	b.usedClasses, b.valueRegion, b.ranges, b.rowCount, b.size = b.usedClasses[:0], arenaRegion{}, nil, 0, 0
+	b.pivotKey, b.marker = nil, stateMarker{}
+	b.isCommitted.Store(false)
 }
 
 func (b *writeBuffer) getRow(address arenaAddress) dirtyRow { return b.arena.getBytes(address) }
@@ -181,7 +186,14 @@ func (b *writeBuffer) addRow(key []byte, hash uint64, isNew bool) dirtyRow {
 		class = &rowClass{}
 		b.classes[getKeyClass(key)] = class
 	}
-	address := b.arena.allocateBytes(&class.region, dirtyRowHeaderBytes+len(key))
+	if len(class.addresses) == 0 {
+		b.usedClasses = append(b.usedClasses, byte(getKeyClass(key)))
+	}
+	region := &class.region
+	if b.hasOneRegion {
+		region = &b.valueRegion
+	}
+	address := b.arena.allocateBytes(region, dirtyRowHeaderBytes+len(key))
 	class.addresses = append(class.addresses, address)
 	row := b.getRow(address)
 	clear(row[:dirtyRowHeaderBytes])

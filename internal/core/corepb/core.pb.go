@@ -2293,9 +2293,11 @@ type PeerMessage struct {
 	SignatureRequest *SignatureRequest `protobuf:"bytes,32,opt,name=signature_request,json=signatureRequest,proto3" json:"signature_request,omitempty"`
 	SignatureReply   *SignatureReply   `protobuf:"bytes,33,opt,name=signature_reply,json=signatureReply,proto3" json:"signature_reply,omitempty"`
 	// An epoch that a rollback has discarded. The leader asks its followers to leave any epoch with a smaller ID.
-	EndedEpoch    uint64 `protobuf:"varint,34,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndedEpoch uint64 `protobuf:"varint,34,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
+	// A follower waits for entries, or for their commit, which the leader may have delayed.
+	CommitRequested bool `protobuf:"varint,35,opt,name=commit_requested,json=commitRequested,proto3" json:"commit_requested,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -2403,6 +2405,13 @@ func (x *PeerMessage) GetEndedEpoch() uint64 {
 		return x.EndedEpoch
 	}
 	return 0
+}
+
+func (x *PeerMessage) GetCommitRequested() bool {
+	if x != nil {
+		return x.CommitRequested
+	}
+	return false
 }
 
 // SignatureRequest asks a replica for its key and, if it agrees with text, for its signature.
@@ -2760,7 +2769,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xbf\x04\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\"\xea\x04\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -2774,7 +2783,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11signature_request\x18  \x01(\v2!.quorate.core.v1.SignatureRequestR\x10signatureRequest\x12H\n" +
 	"\x0fsignature_reply\x18! \x01(\v2\x1f.quorate.core.v1.SignatureReplyR\x0esignatureReply\x12\x1f\n" +
 	"\vended_epoch\x18\" \x01(\x04R\n" +
-	"endedEpoch\"&\n" +
+	"endedEpoch\x12)\n" +
+	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\"&\n" +
 	"\x10SignatureRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"n\n" +
 	"\x0eSignatureReply\x12!\n" +

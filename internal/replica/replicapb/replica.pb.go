@@ -69,11 +69,11 @@ func (x DigestReport_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DigestReport_Status.Descriptor instead.
 func (DigestReport_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Envelope is the payload of every message between the replicas of a group.
-// Exactly one of the message fields is set.
+// Exactly one of the message fields is set, but executed_entry may accompany raft.
 type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's and the receiver's Raft IDs. Only JoinRequest and Poll have no receiver.
@@ -96,6 +96,7 @@ type Envelope struct {
 	Abort         *Abort         `protobuf:"bytes,16,opt,name=abort,proto3" json:"abort,omitempty"`
 	Resignation   *Resignation   `protobuf:"bytes,17,opt,name=resignation,proto3" json:"resignation,omitempty"`
 	DigestReport  *DigestReport  `protobuf:"bytes,30,opt,name=digest_report,json=digestReport,proto3" json:"digest_report,omitempty"`
+	ExecutedEntry *ExecutedEntry `protobuf:"bytes,31,opt,name=executed_entry,json=executedEntry,proto3" json:"executed_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +257,74 @@ func (x *Envelope) GetDigestReport() *DigestReport {
 	return nil
 }
 
+func (x *Envelope) GetExecutedEntry() *ExecutedEntry {
+	if x != nil {
+		return x.ExecutedEntry
+	}
+	return nil
+}
+
+// ExecutedEntry tells the leader of term the follower's output digest after that leader's entry at index.
+type ExecutedEntry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecutedEntry) Reset() {
+	*x = ExecutedEntry{}
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecutedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecutedEntry) ProtoMessage() {}
+
+func (x *ExecutedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecutedEntry.ProtoReflect.Descriptor instead.
+func (*ExecutedEntry) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExecutedEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ExecutedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ExecutedEntry) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // RaftMessage mirrors raftpb.Message, which has only a reflection-based codec.
 type RaftMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -277,7 +346,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +358,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[1]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +371,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{1}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetType() int32 {
@@ -386,7 +455,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +467,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +480,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -445,7 +514,7 @@ type Resignation struct {
 
 func (x *Resignation) Reset() {
 	*x = Resignation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +526,7 @@ func (x *Resignation) String() string {
 func (*Resignation) ProtoMessage() {}
 
 func (x *Resignation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +539,7 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
 func (*Resignation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Resignation) GetTerm() uint64 {
@@ -497,7 +566,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +578,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +591,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Configuration) GetIndex() uint64 {
@@ -573,7 +642,7 @@ type ConfigurationRecord struct {
 
 func (x *ConfigurationRecord) Reset() {
 	*x = ConfigurationRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +654,7 @@ func (x *ConfigurationRecord) String() string {
 func (*ConfigurationRecord) ProtoMessage() {}
 
 func (x *ConfigurationRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +667,7 @@ func (x *ConfigurationRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigurationRecord.ProtoReflect.Descriptor instead.
 func (*ConfigurationRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConfigurationRecord) GetVersion() uint32 {
@@ -635,7 +704,7 @@ type EpochRecord struct {
 
 func (x *EpochRecord) Reset() {
 	*x = EpochRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +716,7 @@ func (x *EpochRecord) String() string {
 func (*EpochRecord) ProtoMessage() {}
 
 func (x *EpochRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +729,7 @@ func (x *EpochRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRecord.ProtoReflect.Descriptor instead.
 func (*EpochRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EpochRecord) GetId() uint64 {
@@ -708,7 +777,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +789,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +802,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -791,7 +860,7 @@ type RestartRecord struct {
 
 func (x *RestartRecord) Reset() {
 	*x = RestartRecord{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +872,7 @@ func (x *RestartRecord) String() string {
 func (*RestartRecord) ProtoMessage() {}
 
 func (x *RestartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +885,7 @@ func (x *RestartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartRecord.ProtoReflect.Descriptor instead.
 func (*RestartRecord) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestartRecord) GetRaftId() uint64 {
@@ -899,7 +968,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +980,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +993,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetTerm() uint64 {
@@ -1022,7 +1091,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1103,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1116,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DigestReport) GetComparisonId() uint64 {
@@ -1107,7 +1176,7 @@ type SnapshotAck struct {
 
 func (x *SnapshotAck) Reset() {
 	*x = SnapshotAck{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1188,7 @@ func (x *SnapshotAck) String() string {
 func (*SnapshotAck) ProtoMessage() {}
 
 func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1201,7 @@ func (x *SnapshotAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotAck.ProtoReflect.Descriptor instead.
 func (*SnapshotAck) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotAck) GetTerm() uint64 {
@@ -1185,7 +1254,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1266,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1279,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 type JoinAnswer struct {
@@ -1223,7 +1292,7 @@ type JoinAnswer struct {
 
 func (x *JoinAnswer) Reset() {
 	*x = JoinAnswer{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1304,7 @@ func (x *JoinAnswer) String() string {
 func (*JoinAnswer) ProtoMessage() {}
 
 func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1317,7 @@ func (x *JoinAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinAnswer.ProtoReflect.Descriptor instead.
 func (*JoinAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinAnswer) GetTerm() uint64 {
@@ -1276,7 +1345,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1357,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1370,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -1338,7 +1407,7 @@ type PollReply struct {
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1419,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1432,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -1447,7 +1516,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1528,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1541,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Inventory) GetLastIndex() uint64 {
@@ -1521,7 +1590,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1602,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1615,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Prepare) GetBallot() uint64 {
@@ -1577,7 +1646,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1658,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1671,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Report) GetBallot() uint64 {
@@ -1635,7 +1704,7 @@ type Confirm struct {
 
 func (x *Confirm) Reset() {
 	*x = Confirm{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1716,7 @@ func (x *Confirm) String() string {
 func (*Confirm) ProtoMessage() {}
 
 func (x *Confirm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1729,7 @@ func (x *Confirm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirm.ProtoReflect.Descriptor instead.
 func (*Confirm) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Confirm) GetBallot() uint64 {
@@ -1679,7 +1748,7 @@ type Confirmation struct {
 
 func (x *Confirmation) Reset() {
 	*x = Confirmation{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1760,7 @@ func (x *Confirmation) String() string {
 func (*Confirmation) ProtoMessage() {}
 
 func (x *Confirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1773,7 @@ func (x *Confirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmation.ProtoReflect.Descriptor instead.
 func (*Confirmation) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Confirmation) GetBallot() uint64 {
@@ -1727,7 +1796,7 @@ type Begin struct {
 
 func (x *Begin) Reset() {
 	*x = Begin{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1808,7 @@ func (x *Begin) String() string {
 func (*Begin) ProtoMessage() {}
 
 func (x *Begin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1821,7 @@ func (x *Begin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Begin.ProtoReflect.Descriptor instead.
 func (*Begin) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Begin) GetBallot() uint64 {
@@ -1792,7 +1861,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1873,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1886,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Abort) GetBallot() uint64 {
@@ -1831,7 +1900,7 @@ var File_internal_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
-	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\xcc\a\n" +
+	"(internal/replica/replicapb/replica.proto\x12\x12quorate.replica.v1\"\x96\b\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x14\n" +
@@ -1853,7 +1922,12 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05begin\x18\x0f \x01(\v2\x19.quorate.replica.v1.BeginR\x05begin\x12/\n" +
 	"\x05abort\x18\x10 \x01(\v2\x19.quorate.replica.v1.AbortR\x05abort\x12A\n" +
 	"\vresignation\x18\x11 \x01(\v2\x1f.quorate.replica.v1.ResignationR\vresignation\x12E\n" +
-	"\rdigest_report\x18\x1e \x01(\v2 .quorate.replica.v1.DigestReportR\fdigestReport\"\xb9\x02\n" +
+	"\rdigest_report\x18\x1e \x01(\v2 .quorate.replica.v1.DigestReportR\fdigestReport\x12H\n" +
+	"\x0eexecuted_entry\x18\x1f \x01(\v2!.quorate.replica.v1.ExecutedEntryR\rexecutedEntry\"Q\n" +
+	"\rExecutedEntry\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb9\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -2001,71 +2075,73 @@ func file_internal_replica_replicapb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_replica_replicapb_replica_proto_goTypes = []any{
 	(DigestReport_Status)(0),    // 0: quorate.replica.v1.DigestReport.Status
 	(*Envelope)(nil),            // 1: quorate.replica.v1.Envelope
-	(*RaftMessage)(nil),         // 2: quorate.replica.v1.RaftMessage
-	(*RaftEntry)(nil),           // 3: quorate.replica.v1.RaftEntry
-	(*Resignation)(nil),         // 4: quorate.replica.v1.Resignation
-	(*Configuration)(nil),       // 5: quorate.replica.v1.Configuration
-	(*ConfigurationRecord)(nil), // 6: quorate.replica.v1.ConfigurationRecord
-	(*EpochRecord)(nil),         // 7: quorate.replica.v1.EpochRecord
-	(*Metadata)(nil),            // 8: quorate.replica.v1.Metadata
-	(*RestartRecord)(nil),       // 9: quorate.replica.v1.RestartRecord
-	(*SnapshotChunk)(nil),       // 10: quorate.replica.v1.SnapshotChunk
-	(*DigestReport)(nil),        // 11: quorate.replica.v1.DigestReport
-	(*SnapshotAck)(nil),         // 12: quorate.replica.v1.SnapshotAck
-	(*JoinRequest)(nil),         // 13: quorate.replica.v1.JoinRequest
-	(*JoinAnswer)(nil),          // 14: quorate.replica.v1.JoinAnswer
-	(*Poll)(nil),                // 15: quorate.replica.v1.Poll
-	(*PollReply)(nil),           // 16: quorate.replica.v1.PollReply
-	(*Inventory)(nil),           // 17: quorate.replica.v1.Inventory
-	(*Prepare)(nil),             // 18: quorate.replica.v1.Prepare
-	(*Report)(nil),              // 19: quorate.replica.v1.Report
-	(*Confirm)(nil),             // 20: quorate.replica.v1.Confirm
-	(*Confirmation)(nil),        // 21: quorate.replica.v1.Confirmation
-	(*Begin)(nil),               // 22: quorate.replica.v1.Begin
-	(*Abort)(nil),               // 23: quorate.replica.v1.Abort
+	(*ExecutedEntry)(nil),       // 2: quorate.replica.v1.ExecutedEntry
+	(*RaftMessage)(nil),         // 3: quorate.replica.v1.RaftMessage
+	(*RaftEntry)(nil),           // 4: quorate.replica.v1.RaftEntry
+	(*Resignation)(nil),         // 5: quorate.replica.v1.Resignation
+	(*Configuration)(nil),       // 6: quorate.replica.v1.Configuration
+	(*ConfigurationRecord)(nil), // 7: quorate.replica.v1.ConfigurationRecord
+	(*EpochRecord)(nil),         // 8: quorate.replica.v1.EpochRecord
+	(*Metadata)(nil),            // 9: quorate.replica.v1.Metadata
+	(*RestartRecord)(nil),       // 10: quorate.replica.v1.RestartRecord
+	(*SnapshotChunk)(nil),       // 11: quorate.replica.v1.SnapshotChunk
+	(*DigestReport)(nil),        // 12: quorate.replica.v1.DigestReport
+	(*SnapshotAck)(nil),         // 13: quorate.replica.v1.SnapshotAck
+	(*JoinRequest)(nil),         // 14: quorate.replica.v1.JoinRequest
+	(*JoinAnswer)(nil),          // 15: quorate.replica.v1.JoinAnswer
+	(*Poll)(nil),                // 16: quorate.replica.v1.Poll
+	(*PollReply)(nil),           // 17: quorate.replica.v1.PollReply
+	(*Inventory)(nil),           // 18: quorate.replica.v1.Inventory
+	(*Prepare)(nil),             // 19: quorate.replica.v1.Prepare
+	(*Report)(nil),              // 20: quorate.replica.v1.Report
+	(*Confirm)(nil),             // 21: quorate.replica.v1.Confirm
+	(*Confirmation)(nil),        // 22: quorate.replica.v1.Confirmation
+	(*Begin)(nil),               // 23: quorate.replica.v1.Begin
+	(*Abort)(nil),               // 24: quorate.replica.v1.Abort
 }
 var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
-	2,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
-	10, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
-	12, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
-	13, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
-	14, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
-	15, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
-	16, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
-	18, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
-	19, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
-	20, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
-	21, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
-	22, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
-	23, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
-	4,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
-	11, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
-	3,  // 15: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
-	5,  // 16: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 17: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
-	5,  // 18: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 19: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 20: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
-	0,  // 21: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
-	5,  // 22: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 23: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	17, // 24: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	5,  // 25: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	5,  // 26: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	5,  // 27: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	17, // 28: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	5,  // 29: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	5,  // 30: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	7,  // 31: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 0: quorate.replica.v1.Envelope.raft:type_name -> quorate.replica.v1.RaftMessage
+	11, // 1: quorate.replica.v1.Envelope.snapshot_chunk:type_name -> quorate.replica.v1.SnapshotChunk
+	13, // 2: quorate.replica.v1.Envelope.snapshot_ack:type_name -> quorate.replica.v1.SnapshotAck
+	14, // 3: quorate.replica.v1.Envelope.join_request:type_name -> quorate.replica.v1.JoinRequest
+	15, // 4: quorate.replica.v1.Envelope.join_answer:type_name -> quorate.replica.v1.JoinAnswer
+	16, // 5: quorate.replica.v1.Envelope.poll:type_name -> quorate.replica.v1.Poll
+	17, // 6: quorate.replica.v1.Envelope.poll_reply:type_name -> quorate.replica.v1.PollReply
+	19, // 7: quorate.replica.v1.Envelope.prepare:type_name -> quorate.replica.v1.Prepare
+	20, // 8: quorate.replica.v1.Envelope.report:type_name -> quorate.replica.v1.Report
+	21, // 9: quorate.replica.v1.Envelope.confirm:type_name -> quorate.replica.v1.Confirm
+	22, // 10: quorate.replica.v1.Envelope.confirmation:type_name -> quorate.replica.v1.Confirmation
+	23, // 11: quorate.replica.v1.Envelope.begin:type_name -> quorate.replica.v1.Begin
+	24, // 12: quorate.replica.v1.Envelope.abort:type_name -> quorate.replica.v1.Abort
+	5,  // 13: quorate.replica.v1.Envelope.resignation:type_name -> quorate.replica.v1.Resignation
+	12, // 14: quorate.replica.v1.Envelope.digest_report:type_name -> quorate.replica.v1.DigestReport
+	2,  // 15: quorate.replica.v1.Envelope.executed_entry:type_name -> quorate.replica.v1.ExecutedEntry
+	4,  // 16: quorate.replica.v1.RaftMessage.entries:type_name -> quorate.replica.v1.RaftEntry
+	6,  // 17: quorate.replica.v1.ConfigurationRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	8,  // 18: quorate.replica.v1.ConfigurationRecord.epoch:type_name -> quorate.replica.v1.EpochRecord
+	6,  // 19: quorate.replica.v1.Metadata.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 20: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 21: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
+	0,  // 22: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
+	6,  // 23: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 24: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	18, // 25: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	6,  // 26: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	6,  // 27: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 28: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	18, // 29: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	6,  // 30: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	6,  // 31: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	8,  // 32: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }
@@ -2079,7 +2155,7 @@ func file_internal_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_replica_proto_rawDesc), len(file_internal_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

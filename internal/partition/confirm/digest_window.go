@@ -1,4 +1,4 @@
-package partition
+package confirm
 
 // digestWindow holds a replica's output digests after consecutive entries.
 type digestWindow struct {

@@ -1,0 +1,65 @@
+package core
+
+// A Machine may have executed entries that never commit. Whatever leaves the partition
+// is therefore built from these copies, which are taken after an entry and never change.
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Summary describes a Machine after one entry.
+type Summary struct {
+	Position     session.Position
+	OutputDigest uint64
+	TreeSize     uint64
+	AuditRoot    []byte
+	// HaltReason is empty unless the partition has halted.
+	HaltReason string
+
+	peerPositions    session.Vector
+	allChannelsAgree bool
+}
+
+// Summarize describes the Machine after its last entry.
+func (m *Machine) Summarize() Summary {
+	return Summary{
+		Position:     session.Position{Partition: m.config.Partition, Epoch: m.GetEpoch(), Index: m.appliedIndex},
+		OutputDigest: m.metadata.OutputDigest, TreeSize: m.tree.GetSize(), AuditRoot: m.tree.GetRoot(), HaltReason: m.GetHaltReason(),
+		peerPositions: m.positions, allChannelsAgree: !m.IsHalted() && !m.comparison.hasUncomparedPeer,
+	}
+}
+
+// GetPositions returns the partition's position, and every position of another that it has seen.
+func (s Summary) GetPositions() session.Vector {
+	return s.peerPositions.MergeNewest(session.Vector{s.Position})
+}
+
+// ChannelSummary describes one channel after one entry.
+type ChannelSummary struct {
+	Peer         group.ID
+	SentSequence uint64
+	Received     *corepb.ChannelCursor
+	PeerEpoch    uint64
+	Mismatch     bool
+	Stage        ComparisonStage
+}
+
+// SummarizeChannel describes the channel with peer after the last entry.
+func (m *Machine) SummarizeChannel(peer group.ID) ChannelSummary {
+	channel := m.channels[peer]
+	return ChannelSummary{
+		Peer: peer, SentSequence: channel.GetSent().GetSequence(), Received: channel.GetReceived(),
+		PeerEpoch: channel.GetPeerEpoch(), Mismatch: channel.GetMismatch(), Stage: m.GetComparisonStage(peer),
+	}
+}
+
+// CopyOutboxes returns the outboxes after the last entry, sorted by gateway.
+func (m *Machine) CopyOutboxes() (outboxes []*wire.OutboxState) {
+	for _, outbox := range m.outboxes {
+		outboxes = append(outboxes, outbox.CloneVT())
+	}
+	return outboxes
+}

@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/kv"
+)
+
+// Overlay is a State with the writes of uncommitted entries on top, one layer for each entry.
+// Those writes reach no cache, flush or snapshot until MergeOldestLayer. Without a layer, it
+// reads and writes the State itself. It is used from the State's apply loop.
+//
+// Undo records would save the second copy of each write, but need the rows of every deleted range.
+type Overlay struct {
+	state *State
+	// layers is oldest first. Writes go to the last.
+	layers []*writeBuffer
+	// spareLayers are empty.
+	spareLayers []*writeBuffer
+}
+
+var _ kv.Store = (*Overlay)(nil)
+
+// GetOverlay returns the State's only Overlay.
+func (s *State) GetOverlay() *Overlay { return &s.overlay }
+
+// AddLayer begins the writes of an uncommitted entry.
+func (o *Overlay) AddLayer() {
+	if count := len(o.spareLayers); count > 0 {
+		o.layers, o.spareLayers = append(o.layers, o.spareLayers[count-1]), o.spareLayers[:count-1]
+		return
+	}
+	layer := newWriteBuffer()
+	layer.hasOneRegion = true
+	o.layers = append(o.layers, layer)
+}
+
+// MergeOldestLayer writes that layer to the State. The caller then calls State.FinishEntry.
+func (o *Overlay) MergeOldestLayer() {
+	layer := o.layers[0]
+	o.layers = slices.Delete(o.layers, 0, 1)
+	for _, deleted := range layer.ranges {
+		o.state.DeleteRange(deleted.start, deleted.end)
+	}
+	for _, classIndex := range layer.usedClasses {
+		for _, address := range layer.classes[classIndex].addresses {
+			row := layer.getRow(address)
+			o.state.writeRow(row.getKey(), layer.getRowValue(row))
+		}
+	}
+	layer.reset()
+	o.spareLayers = append(o.spareLayers, layer)
+}
+
+// DropLayers discards the writes of every uncommitted entry.
+func (o *Overlay) DropLayers() { o.layers = nil }
+
+// Get implements kv.Store.
+func (o *Overlay) Get(key []byte) []byte {
+	hash := hashKey(key)
+	for _, layer := range slices.Backward(o.layers) {
+		if value, isDecided := layer.getValue(key, hash); isDecided {
+			return o.state.copyValue(value)
+		}
+	}
+	return o.state.readValue(key, hash)
+}
+
+// PrefetchKeys implements kv.Store.
+func (o *Overlay) PrefetchKeys(keys [][]byte) { o.state.PrefetchKeys(keys) }
+
+// Scan implements kv.Store.
+func (o *Overlay) Scan(start, end []byte, visit func(key, value []byte) bool) {
+	if bytes.Compare(start, end) < 0 {
+		o.scanLayers(o.layers, start, end, visit)
+	}
+}
+
+func (o *Overlay) scanLayers(layers []*writeBuffer, start, end []byte, visit visitFunc) {
+	if len(layers) == 0 {
+		o.state.Scan(start, end, visit)
+		return
+	}
+	last := len(layers) - 1
+	// State.Scan reports its own errors.
+	_ = layers[last].scanOver(start, end, visit, func(start, end []byte, visit visitFunc) error {
+		o.scanLayers(layers[:last], start, end, visit)
+		return nil
+	})
+}
+
+// Set implements kv.Store.
+func (o *Overlay) Set(key, value []byte) {
+	if len(o.layers) == 0 {
+		o.state.writeRow(key, value)
+		return
+	}
+	o.layers[len(o.layers)-1].writeRow(key, hashKey(key), value, false)
+}
+
+// Delete implements kv.Store.
+func (o *Overlay) Delete(key []byte) { o.Set(key, nil) }
+
+// DeleteRange implements kv.Store.
+func (o *Overlay) DeleteRange(start, end []byte) {
+	if len(o.layers) == 0 {
+		o.state.DeleteRange(start, end)
+	} else if bytes.Compare(start, end) < 0 {
+		o.layers[len(o.layers)-1].deleteRange(start, end)
+	}
+}
+
+// Err implements kv.Store.
+func (o *Overlay) Err() error { return o.state.Err() }
+
+// GetState returns the committed rows.
+func (o *Overlay) GetState() *State { return o.state }
