@@ -23,6 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/topology"
@@ -78,7 +79,7 @@ type Config struct {
 // Node implements network.Receiver and server.Backend. It is safe for
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
-	pacer       partition.Pacer
+	pacer       flow.Pacer
 	config      Config
 	directory   directory
 	router      *router

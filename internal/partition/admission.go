@@ -1,72 +1,31 @@
 package partition
 
+// This file connects a leader to package flow.
+
 import (
 	"time"
 
-	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// Admission refuses by queue delay. A queue that drains now and then is
-// absorbing a burst. One that has not been empty for overloadInterval is
-// overloaded: waiting then adds latency and no throughput, so its requests
-// wait only for overloadedQueueTimeout.
-const (
-	overloadInterval       = 100 * time.Millisecond
-	overloadedQueueTimeout = 30 * time.Millisecond
-	maxOperationNoteBytes  = 256
-)
+const maxOperationNoteBytes = 256
 
-var stepShedRequest = probe.NewStep("partition.shed_request")
-
-// requestQueue is a FIFO queue that skips answered requests.
-type requestQueue struct {
-	requests []*request
-	// lastEmptyTime is when a request last found the queue empty.
-	lastEmptyTime time.Duration
-	// shedding is true from a refusal until proposals empty the queue. Emptying it by refusals does not count.
-	shedding bool
-}
-
-func (q *requestQueue) push(r *request) {
-	if q.peek() == nil && !q.shedding {
-		q.lastEmptyTime = r.queueTime
+func getPriority(message *wire.Request) flow.Priority {
+	switch {
+	case message.GetCommand() == nil && message.GetQuery() == nil:
+		return flow.PriorityOperator
+	case message.BatchPriority:
+		return flow.PriorityBatch
 	}
-	q.requests = append(q.requests, r)
+	return flow.PriorityNormal
 }
 
-func (q *requestQueue) peek() *request {
-	for len(q.requests) > 0 && q.requests[0].isAnswered() {
-		q.removeFirst()
+func newCapacityRefusal(retryDelay time.Duration) *wire.Response {
+	return &wire.Response{
+		Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(retryDelay.Milliseconds()),
+		Message: "too many requests wait for the partition's log",
 	}
-	if len(q.requests) == 0 {
-		return nil
-	}
-	return q.requests[0]
-}
-
-func (q *requestQueue) removeFirst() {
-	q.requests[0] = nil
-	q.requests = q.requests[1:]
-}
-
-// admissionQueue serves batch priority only when no other request waits, so batch requests are refused first.
-type admissionQueue struct {
-	normal, batch requestQueue
-}
-
-func (a *admissionQueue) isEmpty() bool { return a.normal.peek() == nil && a.batch.peek() == nil }
-
-// pop returns the next request to propose, or nil.
-func (a *admissionQueue) pop() *request {
-	for _, queue := range []*requestQueue{&a.normal, &a.batch} {
-		if r := queue.peek(); r != nil {
-			queue.removeFirst()
-			queue.shedding = queue.shedding && queue.peek() != nil
-			return r
-		}
-	}
-	return nil
 }
 
 // admit queues r for the next entry, or refuses it.
@@ -86,42 +45,38 @@ func (l *leader) admit(r *request) {
 		l.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
-	r.queueTime = l.loop.GetElapsed()
-	if r.BatchPriority {
-		l.admission.batch.push(r)
-	} else {
-		l.admission.normal.push(r)
-	}
+	l.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }
 
-// shedQueuedRequests refuses the queued requests that may not, or should no longer, be proposed.
-func (l *leader) shedQueuedRequests() {
-	if l.admission.isEmpty() {
+// refuseQueuedIfUnavailable refuses the queued requests while none may be proposed.
+func (l *leader) refuseQueuedIfUnavailable() {
+	if _, queuedCount := l.flow.CountQueued(); queuedCount == 0 {
 		return
 	}
 	if reason := l.getUnavailableReason(); reason != "" {
-		for r := l.admission.pop(); r != nil; r = l.admission.pop() {
+		for r, isFound := l.flow.Dequeue(); isFound; r, isFound = l.flow.Dequeue() {
 			l.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
-		}
-		return
-	}
-	now := l.loop.GetElapsed()
-	for _, queue := range []*requestQueue{&l.admission.normal, &l.admission.batch} {
-		if now-queue.lastEmptyTime < overloadInterval {
-			continue
-		}
-		for r := queue.peek(); r != nil && now-r.queueTime > overloadedQueueTimeout; r = queue.peek() {
-			stepShedRequest.Record()
-			queue.shedding = true
-			l.answer(r, newCapacityRefusal("the admission queue of the partition is overloaded"))
 		}
 	}
 }
 
 // redirectQueued sends every request that has not been proposed to the next leader.
 func (l *leader) redirectQueued() {
-	for r := l.admission.pop(); r != nil; r = l.admission.pop() {
+	for r, isFound := l.flow.Dequeue(); isFound; r, isFound = l.flow.Dequeue() {
 		l.redirect(r)
 	}
+}
+
+// waitForSlot reports whether the leader must wait for the pacer, and then schedules its next proposal.
+func (l *leader) waitForSlot() bool {
+	delay := l.config.Pacer.GetDelay(l.lastStampUnixNanos, l.loop.GetUnixNanos())
+	if delay > 0 && !l.isWaitingForSlot {
+		l.isWaitingForSlot = true
+		l.loop.PostAfter(delay, func() {
+			l.isWaitingForSlot = false
+			l.triggerPropose()
+		})
+	}
+	return delay > 0
 }

@@ -125,7 +125,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	digest = p.machine.GetOutputDigest()
 	if len(entry.Data) > 0 {
 		p.lastEntryTime = p.loop.GetElapsed()
-		p.config.Pacer.recordItems(len(applied.Results), p.lastEntryTime)
+		p.config.Pacer.RecordItems(len(applied.Results), p.lastEntryTime)
 		p.workers.recordItems(len(applied.Results), startTime, p.lastEntryTime)
 	}
 	if entry.Epoch != nil || p.machine.IsHalted() {

@@ -149,7 +149,7 @@ func (p *Partition) answerFromTree(r *request, archived *audit.Archived, read fu
 	switch isComplete := machine.GetTree().ReadWithArchived(archived, func() { response, err = read() }); {
 	case isComplete && response == nil && err == nil:
 		p.loop.Post(func() {
-			if p.machine == machine && !r.isAnswered() {
+			if p.machine == machine && !r.IsAnswered() {
 				p.answerFromTree(r, audit.NewArchived(), read)
 			}
 		})
@@ -178,7 +178,7 @@ func (p *Partition) answerFromTree(r *request, archived *audit.Archived, read fu
 			case err != nil:
 				p.config.Logger.Error("cannot read the archive", "partition", p.config.ID, "error", err)
 				p.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, which cannot be read; see the log of node %s", p.config.NodeID)
-			case p.machine == machine && !r.isAnswered():
+			case p.machine == machine && !r.IsAnswered():
 				p.answerFromTree(r, archived, read)
 			}
 		})

@@ -19,7 +19,7 @@ type commandCounters struct {
 // countAnswer runs on the apply loop.
 func (p *Partition) countAnswer(r *request, code wire.Code) {
 	if code == wire.Code_CODE_OK && r.GetCommand() != nil {
-		p.inbox.counters.latencyCounts[wire.GetLatencyBucket(p.loop.GetElapsed()-r.arrival)]++
+		p.counters.latencyCounts[wire.GetLatencyBucket(p.loop.GetElapsed()-r.arrival)]++
 	} else if code != wire.Code_CODE_OK && code != wire.Code_CODE_NOT_LEADER {
 		p.countError(r.Request)
 	}
@@ -28,12 +28,12 @@ func (p *Partition) countAnswer(r *request, code wire.Code) {
 // countError is safe for concurrent use.
 func (p *Partition) countError(message *wire.Request) {
 	if message.GetCommand() != nil {
-		p.inbox.counters.errorCount.Add(1)
+		p.counters.errorCount.Add(1)
 	}
 }
 
 func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActivity {
-	counters := &p.inbox.counters
+	counters := &p.counters
 	holders, holderCount := machine.ListLockHolders()
 	return &wire.PartitionActivity{
 		Node: uint32(p.config.NodeID), LatencyCounts: slices.Clone(counters.latencyCounts[:]), ErrorCount: counters.errorCount.Load(),

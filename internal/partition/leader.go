@@ -11,26 +11,18 @@ import (
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const (
-	// maxProposalsInFlight bounds the entries that are proposed and not yet released. Whatever
-	// arrives meanwhile forms the next batch. Beyond maxPartialProposals, only a full entry is proposed.
-	maxProposalsInFlight = 4
-	maxPartialProposals  = 2
-	// An entry takes up to maxItemsPerEntry internal items and as many requests,
-	// and no more of either once it has maxEntryBytes.
-	maxItemsPerEntry = 128
-	maxEntryBytes    = 1 << 20
-)
+// An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has maxEntryBytes.
+const maxEntryBytes = 1 << 20
 
 // leader is a Partition's state for one term of leadership.
 type leader struct {
 	*Partition
 	term uint64
 
-	admission admissionQueue
 	// internalItems finish work that has been admitted, so they precede new
 	// requests and are never refused. Their senders' windows bound them.
 	internalItems []*corepb.Item
@@ -88,7 +80,6 @@ func (l *leader) stop() {
 	l.redirectReads(l.reads)
 	l.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
 	l.serveWaitingProofs()
-	l.limits.removeLimits()
 }
 
 func (l *leader) stopExecutor() {
@@ -107,8 +98,8 @@ func (l *leader) notifyExecuted() {
 
 // runTick reports whether there is work for another tick.
 func (l *leader) runTick() bool {
-	l.shedQueuedRequests()
-	l.deferredCount, l.limits.nodeShare = 0, l.workers.getNodeShare()
+	l.refuseQueuedIfUnavailable()
+	l.deferredCount = 0
 	l.triggerPropose()
 	isSigning := l.tickSigning()
 	return l.tickChannels() || isSigning || len(l.internalItems) > 0
@@ -123,7 +114,7 @@ func (l *leader) addInternalItem(item *corepb.Item) {
 // addDeferrableItem adds an item that no client waits for. While requests arrive, it joins their next
 // entry: between machines, the packets of an entry of its own cost more than applying it.
 func (l *leader) addDeferrableItem(item *corepb.Item) {
-	if l.loop.GetElapsed()-l.lastRequestTime < busyTickInterval && l.deferredCount < maxItemsPerEntry {
+	if l.loop.GetElapsed()-l.lastRequestTime < busyTickInterval && l.deferredCount < flow.MaxEntryItems {
 		l.deferredCount++
 	}
 	l.addInternalItem(item)
@@ -132,9 +123,11 @@ func (l *leader) addDeferrableItem(item *corepb.Item) {
 func (l *leader) proposeEntries() {
 	defer l.proposeDueSends()
 	for !l.isStopped() {
-		l.shedQueuedRequests()
-		hasItems := len(l.internalItems) > l.deferredCount || !l.admission.isEmpty()
-		if hasItems && !l.status.HandingOver && (!l.hasProposalSlot() || l.waitForSlot()) {
+		l.refuseQueuedIfUnavailable()
+		// Batch requests never open the wider window, in which they would delay the others.
+		normalCount, queuedCount := l.flow.CountQueued()
+		hasItems := len(l.internalItems) > l.deferredCount || queuedCount > 0
+		if hasItems && !l.status.HandingOver && (!flow.HasWindow(len(l.proposals), len(l.internalItems)+normalCount) || l.waitForSlot()) {
 			return
 		}
 		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
@@ -144,15 +137,9 @@ func (l *leader) proposeEntries() {
 	}
 }
 
-// hasProposalSlot reports whether the entries in flight leave room for one with what waits.
-func (l *leader) hasProposalSlot() bool {
-	waitingCount := len(l.internalItems) + len(l.admission.normal.requests) + len(l.admission.batch.requests)
-	return len(l.proposals) < maxPartialProposals || len(l.proposals) < maxProposalsInFlight && waitingCount >= maxItemsPerEntry
-}
-
 // proposeEntry proposes whatever waits, if the clock permits it.
 func (l *leader) proposeEntry() bool {
-	l.shedQueuedRequests() // An entry for housekeeping or for due sends takes queued requests too.
+	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
 	unixNanos, trusted := l.config.ReadTrustedClock()
 	if !trusted {
 		return false
@@ -171,7 +158,7 @@ func (l *leader) proposeEntry() bool {
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
 	byteCount := 0
-	for len(entry.Items) < min(len(l.internalItems), maxItemsPerEntry) && byteCount < maxEntryBytes {
+	for len(entry.Items) < min(len(l.internalItems), flow.MaxEntryItems) && byteCount < maxEntryBytes {
 		item := l.internalItems[len(entry.Items)]
 		entry.Items = append(entry.Items, item)
 		byteCount += item.SizeVT()
@@ -180,16 +167,16 @@ func (l *leader) proposeEntry() bool {
 
 	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
 	l.reads = nil
-	for len(proposed.requests) < maxItemsPerEntry && byteCount < maxEntryBytes {
-		r := l.admission.pop()
-		if r == nil {
+	for len(proposed.requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
+		r, isFound := l.flow.Dequeue()
+		if !isFound {
 			break
 		}
 		r.inLog, l.lastRequestTime = true, now
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
 		byteCount += r.byteCount
 	}
-	if len(l.internalItems) == 0 && l.admission.isEmpty() {
+	if _, queuedCount := l.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
 		l.lastStampUnixNanos = unixNanos
 	}
 	proposed.data = wire.Marshal(entry)

@@ -42,7 +42,7 @@ type proposal struct {
 
 // submit queues r for the log, behind the requests that wait for its home.
 func (p *Partition) submit(r *request) {
-	if p.refuseOnStalledRoute(r); r.isAnswered() {
+	if p.refuseOnStalledRoute(r); r.IsAnswered() {
 		return
 	}
 	if stage := r.GetStageModule(); stage != nil && p.machine.IsStaged(stage.CodeHash) {
@@ -69,7 +69,6 @@ func (p *Partition) joinLockQueue(entity string, r *request) {
 		p.refuse(r, wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(waiters))
 		return
 	}
-	r.releaseSlot()
 	r.conflictCount++
 	p.lockWaiters.add(entity, r)
 }
@@ -77,7 +76,7 @@ func (p *Partition) joinLockQueue(entity string, r *request) {
 func (p *Partition) enqueue(r *request) {
 	if p.leader == nil || p.status.HandingOver {
 		p.redirect(r)
-	} else if !r.isAnswered() {
+	} else if !r.IsAnswered() {
 		p.leader.admit(r)
 	}
 }
@@ -108,7 +107,7 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 			return
 		}
 		now, proposed := p.loop.GetElapsed(), p.popProposal()
-		p.limits.recordCommit(now-proposed.proposeTime, now)
+		p.flow.RecordRelease(now - proposed.proposeTime)
 		if p.leader != nil {
 			p.leader.recordConfirmation(entry.Index, now-proposed.proposeTime)
 		}
@@ -138,12 +137,11 @@ func (p *Partition) popProposal() *proposal {
 
 // handleResult takes a result of the released entry that summary describes.
 func (p *Partition) handleResult(r *request, result core.Result, summary *core.Summary) {
-	p.recordResult(r)
 	switch {
-	case r.isAnswered():
+	case r.IsAnswered():
 	case result.PendingAttempt != 0:
 		r.joinedAttempt = result.Replayed
-		waiters := slices.DeleteFunc(p.attemptWaiters[result.PendingAttempt], (*request).isAnswered)
+		waiters := slices.DeleteFunc(p.attemptWaiters[result.PendingAttempt], (*request).IsAnswered)
 		p.attemptWaiters[result.PendingAttempt] = append(waiters, r)
 	case result.Conflict:
 		r.inLog = false
@@ -179,7 +177,7 @@ func (w *lockWaiters) add(entity string, r *request) {
 	if !found {
 		w.entities = append(w.entities, entity)
 	}
-	waiters = slices.DeleteFunc(waiters, (*request).isAnswered)
+	waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
 	index, _ := slices.BinarySearchFunc(waiters, r.arrival+1, func(waiter *request, arrival time.Duration) int {
 		return cmp.Compare(waiter.arrival, arrival)
 	})
@@ -193,7 +191,7 @@ func (p *Partition) wakeLockWaiters() {
 	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
 		locked, commandCount := p.machine.IsLocked(entity), 0
 		remaining := slices.DeleteFunc(waiting.byEntity[entity], func(r *request) bool {
-			if r.isAnswered() {
+			if r.IsAnswered() {
 				return true
 			}
 			if r.GetQuery() == nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition/confirm"
+	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -55,7 +56,7 @@ type Config struct {
 	GetLeader          func(group.ID) group.NodeID
 	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
-	Pacer *Pacer
+	Pacer *flow.Pacer
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
 	ProcessorCount int
 	// Workers, if set, replaces the goroutines that execute handlers in parallel.
@@ -75,9 +76,9 @@ type Partition struct {
 	loop   loop.Loop
 
 	// Any goroutine may use these.
-	inbox           inbox
+	flow            flow.Controller[*request]
+	counters        commandCounters
 	paymentHolds    paymentHolds
-	limits          concurrencyLimits
 	ready           atomic.Bool
 	queuedPeerBytes atomic.Int64
 	divergence      atomic.Pointer[Divergence]
@@ -121,7 +122,7 @@ type Partition struct {
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
-	configuration.Pacer = cmp.Or(configuration.Pacer, &Pacer{})
+	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.triggerReport = loop.NewTrigger(p.loop, p.reportDigests)
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
@@ -223,7 +224,6 @@ func (p *Partition) armBusyTick() {
 func (p *Partition) runBusyTick() {
 	p.busyTickArmed = false
 	p.expireRequests()
-	p.limits.updateLimits(p.loop.GetElapsed())
 	if p.machine == nil {
 		return
 	}
@@ -241,7 +241,6 @@ func (p *Partition) runBusyTick() {
 }
 
 func (p *Partition) runIdleTick() {
-	p.limits.updateLimits(p.loop.GetElapsed())
 	if p.machine == nil {
 		return
 	}

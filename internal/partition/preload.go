@@ -27,7 +27,7 @@ type preloadReply struct {
 }
 
 func (p *Partition) answerWhenCompiled(r *request) {
-	if r.isAnswered() {
+	if r.IsAnswered() {
 		return
 	}
 	if p.leader == nil {

@@ -58,7 +58,7 @@ func (l *leader) serveWaitingProofs() {
 	for _, waiter := range waiters {
 		if l.isStopped() {
 			l.redirect(waiter.request)
-		} else if !waiter.isAnswered() {
+		} else if !waiter.IsAnswered() {
 			l.proveAtTreeSize(waiter.request, waiter.treeSize)
 		}
 	}

@@ -33,7 +33,7 @@ func (p *Partition) runWhenCurrent(r *request, read func()) {
 	p.config.Replica.ConfirmRead(func(confirmed bool) {
 		if !confirmed {
 			p.redirect(r)
-		} else if !r.isAnswered() {
+		} else if !r.IsAnswered() {
 			read()
 		}
 	})
@@ -102,7 +102,7 @@ func (p *Partition) wakeSessionWaiters() {
 	p.sessionWaiters = nil
 	for _, r := range waiters {
 		switch {
-		case r.isAnswered():
+		case r.IsAnswered():
 		case p.loop.GetElapsed()-r.arrival > sessionWaitTimeout:
 			p.redirect(r)
 		default:
@@ -128,10 +128,8 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		stepProposeQuery.Record()
 		p.enqueue(r)
 	case result.Conflict:
-		p.recordResult(r)
 		p.retryAfterConflict(r, result.LockedEntity)
 	default:
-		p.recordResult(r)
 		summary := p.machine.Summarize()
 		return p.makeResponse(r, result, &summary)
 	}
@@ -155,7 +153,7 @@ func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSiz
 
 // serveRoot waits briefly for tree_size, since a follower applies an entry a moment after the leader.
 func (p *Partition) serveRoot(r *request, operation *wire.RootRequest) {
-	if r.isAnswered() {
+	if r.IsAnswered() {
 		return
 	}
 	if operation.TreeSize > p.outputs.committed.TreeSize && p.loop.GetElapsed()-r.arrival < requestTimeout/2 {

@@ -112,7 +112,7 @@ func (p *Partition) releaseOutputs(releasedIndex uint64) {
 		if held.index <= releasedIndex {
 			p.answer(held.request, held.response)
 		}
-		return held.request.isAnswered()
+		return held.request.IsAnswered()
 	})
 	if len(q.unconfirmed) < unconfirmedCount {
 		p.wakeLockWaiters()

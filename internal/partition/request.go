@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/core"
@@ -14,13 +13,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const (
-	// requestTimeout is the time within which every request is answered.
-	requestTimeout = 1400 * time.Millisecond
-	// Bounds on the requests that have been accepted and not answered.
-	maxUnansweredCount = 16_384
-	maxUnansweredBytes = 64 << 20
-)
+// requestTimeout is the time within which every request is answered.
+const requestTimeout = 1400 * time.Millisecond
 
 var errStopped = errors.New("the partition has stopped after a fault")
 
@@ -34,8 +28,6 @@ type request struct {
 	arrival   time.Duration
 	byteCount int
 	session   session.Vector
-	// queueTime is when the request last entered an admission queue.
-	queueTime time.Duration
 	// inLog is true from the proposal until the log shows that the request did not execute.
 	inLog bool
 	// joinedAttempt is true if the request waits for an attempt that another one began.
@@ -43,63 +35,27 @@ type request struct {
 	// readsCommittedLeaves is true if no uncommitted entry can change the answer that the audit tree gives.
 	readsCommittedLeaves bool
 	conflictCount        int
-	// limit counts the request until its first result; otherwise it is nil.
-	limit *concurrencyLimit
 }
 
-func (r *request) isAnswered() bool { return r.respond == nil }
-
-// inbox passes requests from any goroutine to the apply loop, and bounds them until they are answered.
-type inbox struct {
-	mutex                   sync.Mutex
-	arrived                 []*request
-	requestCount, byteCount int
-	// counters does not need mutex.
-	counters commandCounters
-}
+// IsAnswered implements flow.Request.
+func (r *request) IsAnswered() bool { return r.respond == nil }
 
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
-	limit := p.limits.selectLimit(message)
-	if limit != nil && !limit.acquireSlot() {
+	r := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT()}
+	switch verdict := p.flow.Admit(r, getPriority(message), r.byteCount, r.arrival); {
+	case !verdict.IsAdmitted:
 		p.countError(message)
-		respond(newCapacityRefusal("the partition is at its concurrency limit"))
-		return
-	}
-	accepted := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT(), limit: limit}
-	box := &p.inbox
-	box.mutex.Lock()
-	full := box.requestCount >= maxUnansweredCount || box.byteCount+accepted.byteCount > maxUnansweredBytes
-	if !full {
-		box.arrived = append(box.arrived, accepted)
-		box.requestCount++
-		box.byteCount += accepted.byteCount
-	}
-	first := len(box.arrived) == 1
-	box.mutex.Unlock()
-	if full {
-		accepted.releaseSlot()
-		p.countError(message)
-		respond(newCapacityRefusal("the partition has too many unanswered requests"))
-	} else if first {
-		p.loop.Post(p.drainInbox)
+		respond(newCapacityRefusal(verdict.RetryDelay))
+	case verdict.IsFirst:
+		p.loop.Post(p.dispatchArrived)
 	}
 }
 
-func newCapacityRefusal(message string) *wire.Response {
-	return &wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, Message: message}
-}
-
-func (p *Partition) drainInbox() {
-	p.inbox.mutex.Lock()
-	arrived := p.inbox.arrived
-	p.inbox.arrived = nil
-	p.inbox.mutex.Unlock()
-	now := p.loop.GetElapsed()
-	for _, accepted := range arrived {
-		p.limits.totalLoopDelay += now - accepted.arrival
-		p.unanswered = append(p.unanswered, accepted)
-		p.dispatchRequest(accepted)
+func (p *Partition) dispatchArrived() {
+	for _, r := range p.flow.TakeArrived() {
+		p.unanswered = append(p.unanswered, r)
+		p.dispatchRequest(r)
 	}
 	p.armBusyTick()
 }
@@ -150,17 +106,13 @@ func (p *Partition) answer(r *request, response *wire.Response) {
 	}
 	r.respond = nil
 	p.countAnswer(r, response.Code)
-	r.releaseSlot()
-	p.inbox.mutex.Lock()
-	p.inbox.requestCount--
-	p.inbox.byteCount -= r.byteCount
-	p.inbox.mutex.Unlock()
+	p.flow.RecordAnswer(r.byteCount)
 	respond(response)
 }
 
 // refuse tells the client that r did not execute. An answered request is never proposed.
 func (p *Partition) refuse(r *request, code wire.Code, format string, arguments ...any) {
-	if !r.isAnswered() {
+	if !r.IsAnswered() {
 		p.answer(r, wire.NewErrorResponse(code, format, arguments...))
 	}
 }
@@ -175,7 +127,7 @@ func newLostSessionResponse(partition group.ID) *wire.Response {
 
 // abandon stops waiting for r. It refuses r with code only if r can never execute.
 func (p *Partition) abandon(r *request, code wire.Code, reason string) {
-	if r.inLog && r.GetQuery() == nil && !r.isAnswered() {
+	if r.inLog && r.GetQuery() == nil && !r.IsAnswered() {
 		stepOutcomeUnknown.Record()
 		code = wire.Code_CODE_OUTCOME_UNKNOWN
 	}
@@ -186,7 +138,7 @@ func (p *Partition) expireRequests() {
 	now := p.loop.GetElapsed()
 	for len(p.unanswered) > 0 {
 		oldest := p.unanswered[0]
-		if !oldest.isAnswered() && now-oldest.arrival < requestTimeout {
+		if !oldest.IsAnswered() && now-oldest.arrival < requestTimeout {
 			return
 		}
 		if oldest.conflictCount > 0 {

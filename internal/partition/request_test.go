@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -60,7 +61,7 @@ func TestOverloadShedsBatchPriorityFirst(t *testing.T) {
 func TestUnansweredRequestsAreBounded(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	query := newQuery("get:a/1:a", "a/1")
-	for range maxUnansweredCount {
+	for range flow.MaxUnansweredCount {
 		require.Nil(t, c.start(query).Response)
 	}
 	require.Equal(t, wire.Code_CODE_OVERLOADED, c.start(query).Code)
@@ -72,7 +73,7 @@ func TestUnansweredRequestsAreBounded(t *testing.T) {
 func (c *testCluster) stallProposals() []*pendingCall {
 	c.groups[0].isStalled = true
 	var calls []*pendingCall
-	for range maxPartialProposals {
+	for range flow.MaxPartialEntries {
 		calls = append(calls, c.start(c.newCommand("add:a/1:a", "a/1")))
 		c.RunFor(time.Millisecond)
 	}
@@ -82,7 +83,7 @@ func (c *testCluster) stallProposals() []*pendingCall {
 func TestStalledLeaderRefusesOnlyWhatItHasNotProposed(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	proposed := c.stallProposals()
-	require.Equal(t, wire.Code_CODE_OVERLOADED, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(c.newCommand("add:a/1:a", "a/1")).Code)
 	for _, call := range proposed {
 		require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, call.waitForResponse().Code)
 	}

@@ -115,7 +115,7 @@ func (l *leader) advanceSigning() {
 		return
 	}
 	s := &l.signing
-	s.proofWaiters = slices.DeleteFunc(s.proofWaiters, func(waiter proofWaiter) bool { return waiter.isAnswered() })
+	s.proofWaiters = slices.DeleteFunc(s.proofWaiters, func(waiter proofWaiter) bool { return waiter.IsAnswered() })
 	l.certifyVoters()
 	s.nextVoters = nil
 	if s.checkpointRound != nil && l.loop.GetElapsed()-s.checkpointRound.beginTime > checkpointTimeout {

@@ -3,6 +3,8 @@ package partition
 import (
 	"sync"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/partition/flow"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 // parallelWorkers implements core.Workers with goroutines. Speculation costs CPU time, so only
 // a partition with a busy apply loop gets workers, and only its share of the node's processors.
 type parallelWorkers struct {
-	pacer          *Pacer
+	pacer          *flow.Pacer
 	processorCount int
 	// itemCount and nodeItemCount are the items that this replica and its node have applied lately.
 	itemCount, nodeItemCount float64
@@ -27,14 +29,14 @@ type parallelWorkers struct {
 	lastEndTime                 time.Duration
 }
 
-// recordItems follows Pacer.recordItems for each entry of this replica, which was applied from startTime to endTime.
+// recordItems follows flow.Pacer.RecordItems for each entry of this replica, which was applied from startTime to endTime.
 func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Duration) {
 	const decay = 0.98
 	busyTime := endTime - startTime
 	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
 	// A long idle period must not hide the burst after it.
 	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime
-	nodeTotal := w.pacer.totalItemCount.Load()
+	nodeTotal := w.pacer.GetTotalItemCount()
 	w.itemCount = decay*w.itemCount + float64(itemCount)
 	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal
 }

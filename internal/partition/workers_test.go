@@ -5,15 +5,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/partition/flow"
 )
 
 func TestOnlyHotPartitionGetsWorkers(t *testing.T) {
-	var pacer Pacer
+	var pacer flow.Pacer
 	hot, cold := parallelWorkers{pacer: &pacer, processorCount: 4}, parallelWorkers{pacer: &pacer, processorCount: 4}
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
-		pacer.recordItems(80, 0)
+		pacer.RecordItems(80, 0)
 		hot.recordItems(80, now, now+3*time.Millisecond)
-		pacer.recordItems(20, 0)
+		pacer.RecordItems(20, 0)
 		cold.recordItems(20, now, now+3*time.Millisecond)
 	}
 	require.Equal(t, 3, hot.GetWorkerCount(128))
@@ -22,9 +24,9 @@ func TestOnlyHotPartitionGetsWorkers(t *testing.T) {
 }
 
 func TestMostlyIdleApplyLoopGetsNoWorkers(t *testing.T) {
-	workers := parallelWorkers{pacer: &Pacer{}, processorCount: 4}
+	workers := parallelWorkers{pacer: &flow.Pacer{}, processorCount: 4}
 	for now := time.Duration(0); now < time.Second; now += 5 * time.Millisecond {
-		workers.pacer.recordItems(80, now)
+		workers.pacer.RecordItems(80, now)
 		workers.recordItems(80, now, now+2*time.Millisecond)
 	}
 	require.Less(t, workers.GetWorkerCount(128), 2)

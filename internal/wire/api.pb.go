@@ -1010,6 +1010,8 @@ type Response struct {
 	LeaderNode uint32 `protobuf:"varint,10,opt,name=leader_node,json=leaderNode,proto3" json:"leader_node,omitempty"`
 	// With CODE_OVERLOADED: any request of this priority would have been refused, whatever its entities.
 	AtCapacity bool `protobuf:"varint,11,opt,name=at_capacity,json=atCapacity,proto3" json:"at_capacity,omitempty"`
+	// With at_capacity: how long the requests that wait are expected to take.
+	RetryDelayMillis uint32 `protobuf:"varint,60,opt,name=retry_delay_millis,json=retryDelayMillis,proto3" json:"retry_delay_millis,omitempty"`
 	// Types that are valid to be assigned to Detail:
 	//
 	//	*Response_Proof
@@ -1129,6 +1131,13 @@ func (x *Response) GetAtCapacity() bool {
 		return x.AtCapacity
 	}
 	return false
+}
+
+func (x *Response) GetRetryDelayMillis() uint32 {
+	if x != nil {
+		return x.RetryDelayMillis
+	}
+	return 0
 }
 
 func (x *Response) GetDetail() isResponse_Detail {
@@ -2649,7 +2658,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\x9f\x06\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xcd\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2664,7 +2673,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"leaderNode\x12\x1f\n" +
 	"\vat_capacity\x18\v \x01(\bR\n" +
-	"atCapacity\x12)\n" +
+	"atCapacity\x12,\n" +
+	"\x12retry_delay_millis\x18< \x01(\rR\x10retryDelayMillis\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +

@@ -414,6 +414,7 @@ func (m *Response) CloneVT() *Response {
 	r.Replayed = m.Replayed
 	r.LeaderNode = m.LeaderNode
 	r.AtCapacity = m.AtCapacity
+	r.RetryDelayMillis = m.RetryDelayMillis
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1913,6 +1914,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RetryDelayMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMillis))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.AtCapacity {
 		i--
@@ -3831,6 +3839,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Detail.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.RetryDelayMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7064,6 +7075,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Detail = &Response_FailedSends{FailedSends: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMillis", wireType)
+			}
+			m.RetryDelayMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13181,6 +13211,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Detail = &Response_FailedSends{FailedSends: v}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMillis", wireType)
+			}
+			m.RetryDelayMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

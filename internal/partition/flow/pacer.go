@@ -1,4 +1,4 @@
-package partition
+package flow
 
 import (
 	"math/bits"
@@ -30,8 +30,8 @@ type Pacer struct {
 	itemCount   int
 }
 
-// recordItems counts the items of an entry that any replica has applied at the monotonic time now.
-func (p *Pacer) recordItems(itemCount int, now time.Duration) {
+// RecordItems counts the items of an entry that any replica has applied at the monotonic time now.
+func (p *Pacer) RecordItems(itemCount int, now time.Duration) {
 	p.totalItemCount.Add(uint64(itemCount))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -48,8 +48,8 @@ func (p *Pacer) recordItems(itemCount int, now time.Duration) {
 	p.windowStart, p.itemCount = now, 0
 }
 
-// getDelay returns how long a leader that last proposed at lastUnixNanos must wait at unixNanos.
-func (p *Pacer) getDelay(lastUnixNanos, unixNanos int64) time.Duration {
+// GetDelay returns how long a leader that last proposed at lastUnixNanos must wait at unixNanos.
+func (p *Pacer) GetDelay(lastUnixNanos, unixNanos int64) time.Duration {
 	slot := p.slotNanos.Load()
 	if slot == 0 || lastUnixNanos/slot != unixNanos/slot {
 		return 0
@@ -57,15 +57,5 @@ func (p *Pacer) getDelay(lastUnixNanos, unixNanos int64) time.Duration {
 	return time.Duration(slot - unixNanos%slot)
 }
 
-// waitForSlot reports whether the leader must wait, and then schedules its next proposal.
-func (l *leader) waitForSlot() bool {
-	delay := l.config.Pacer.getDelay(l.lastStampUnixNanos, l.loop.GetUnixNanos())
-	if delay > 0 && !l.isWaitingForSlot {
-		l.isWaitingForSlot = true
-		l.loop.PostAfter(delay, func() {
-			l.isWaitingForSlot = false
-			l.triggerPropose()
-		})
-	}
-	return delay > 0
-}
+// GetTotalItemCount counts the items of all calls of RecordItems.
+func (p *Pacer) GetTotalItemCount() uint64 { return p.totalItemCount.Load() }

@@ -1,4 +1,4 @@
-package partition
+package flow
 
 import (
 	"testing"
@@ -20,8 +20,8 @@ func TestPacerDelaysOnlyBusyPartitionsOfBusyNodes(t *testing.T) {
 		{1000 * minPacedItemRate, maxSlot - time.Duration(offset)},
 		{1, 0},
 	} {
-		pacer.recordItems(row.itemRate, time.Duration(index+1)*time.Second)
-		require.Equal(t, row.expected, pacer.getDelay(slotStart, slotStart+offset), "itemRate %d", row.itemRate)
-		require.Zero(t, pacer.getDelay(slotStart-1, slotStart+offset), "no proposal in this slot")
+		pacer.RecordItems(row.itemRate, time.Duration(index+1)*time.Second)
+		require.Equal(t, row.expected, pacer.GetDelay(slotStart, slotStart+offset), "itemRate %d", row.itemRate)
+		require.Zero(t, pacer.GetDelay(slotStart-1, slotStart+offset), "no proposal in this slot")
 	}
 }
