@@ -41,7 +41,7 @@ func (p *Partition) openMachine(store kv.Store, appliedIndex uint64) (*core.Mach
 func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
 	if p.machine, err = p.openMachine(p.config.Store, appliedIndex); err == nil {
 		p.machine.PreloadActiveVersions()
-		err = p.machine.Err()
+		p.verifier, err = p.newVerifier(), p.machine.Err()
 	}
 	p.lastEntryTime = p.loop.GetElapsed()
 	p.armBusyTick()
@@ -63,7 +63,7 @@ func (p *Partition) dropMachineOnError(err error) error {
 // dropMachine forgets the state, and with it the fate of everything proposed.
 func (p *Partition) dropMachine() {
 	p.stopLeading()
-	p.machine, p.tracker, p.reportedIndex, p.outputs, p.notary = nil, nil, 0, outputQueue{}, notary{}
+	p.machine, p.tracker, p.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
 	p.sessionToken = nil
 	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
@@ -166,7 +166,7 @@ func (p *Partition) RollBack(committedIndex uint64) error {
 		return nil
 	}
 	p.stopLeading()
-	p.outputs.uncommitted, p.outputs.requestedIndex, p.sessionToken, p.notary = nil, 0, nil, notary{}
+	p.outputs.uncommitted, p.outputs.requestedIndex, p.sessionToken = nil, 0, nil
 	p.tracker.RollBack()
 	p.certifiedVoters.Store(nil)
 	for _, pending := range p.unanswered {

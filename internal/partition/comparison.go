@@ -2,8 +2,6 @@ package partition
 
 import (
 	"fmt"
-
-	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
 // maxListedPeers bounds the partitions that a message names.
@@ -16,18 +14,4 @@ func (p *Partition) getUnreadableReason() string {
 			len(peers), peers[:min(len(peers), maxListedPeers)])
 	}
 	return p.machine.GetHaltReason()
-}
-
-// proposeComparison logs the cursors of batch if either end waits for that after a cold start.
-func (l *leader) proposeComparison(channel *peerChannel, batch *corepb.ChannelBatch) {
-	loggedEpoch := max(channel.proposedEpoch, l.machine.GetChannel(channel.peer).GetPeerEpoch())
-	stage := l.machine.GetBatchStage(batch)
-	if stage <= max(channel.proposedStage, l.machine.GetComparisonStage(channel.peer)) && (!batch.ComparisonRequested || batch.SenderEpoch <= loggedEpoch) {
-		return
-	}
-	channel.proposedEpoch = batch.SenderEpoch
-	channel.proposedStage = max(channel.proposedStage, stage)
-	cursors := batch.CloneVT()
-	cursors.Messages, cursors.Positions = nil, nil
-	l.addChannelBatch(cursors)
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/partition/channel"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -41,14 +43,15 @@ type leader struct {
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
 
-	channels channelTable
-	archiver archiver
+	channels     *channel.Table
+	collector    *checkpoint.Collector
+	proofWaiters []proofWaiter
+	archiver     archiver
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
 	released         core.Summary
 	releasedOutboxes []*wire.OutboxState
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
 	reads                  []heldAnswer
-	signing                signingState
 	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
@@ -57,11 +60,15 @@ type leader struct {
 func newLeader(p *Partition) *leader {
 	l := &leader{Partition: p, term: p.status.Term}
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
-	l.openChannels()
-	l.openSigning()
+	l.channels = channel.NewTable(channel.Config{
+		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
+		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
+		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick,
+	})
+	l.collector = l.newCollector()
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
-	l.copyOutputs(initial, l.channels.changed, true)
+	l.copyOutputs(initial, l.channels.ListPeers(), true)
 	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
 	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
 	p.paymentHolds.replace(initial.paymentHolds)
@@ -75,6 +82,8 @@ func (l *leader) isStopped() bool { return l.leader != l }
 
 func (l *leader) stop() {
 	l.paymentHolds.replace(nil)
+	l.channels.Stop()
+	l.collector.Stop()
 	l.stopExecutor()
 	l.redirectQueued()
 	l.redirectReads(l.reads)
@@ -101,8 +110,8 @@ func (l *leader) runTick() bool {
 	l.refuseQueuedIfUnavailable()
 	l.deferredCount = 0
 	l.triggerPropose()
-	isSigning := l.tickSigning()
-	return l.tickChannels() || isSigning || len(l.internalItems) > 0
+	isSigning := l.collector.Tick()
+	return l.channels.Tick() || isSigning || len(l.internalItems) > 0
 }
 
 func (l *leader) addInternalItem(item *corepb.Item) {
@@ -208,7 +217,7 @@ func (l *leader) proposeHousekeeping() {
 	if l.status.HandingOver || l.machine.IsHalted() {
 		return
 	}
-	l.proposeAcknowledgements()
+	l.channels.ProposeAcknowledgements()
 	l.proposeDueSends()
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
 	if len(l.proposals) == 0 && l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval {

@@ -21,6 +21,8 @@ import (
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/partition/channel"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/partition/confirm"
 	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/session"
@@ -114,7 +116,9 @@ type Partition struct {
 	// reportedIndex is the last entry whose digest the leader has been sent.
 	reportedIndex uint64
 	triggerReport func()
-	notary        notary
+	// verifier is nil while machine is.
+	verifier *checkpoint.Verifier
+	router   channel.Router
 
 	archiveReadCount int
 	busyTickArmed    bool
@@ -125,6 +129,10 @@ func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.triggerReport = loop.NewTrigger(p.loop, p.reportDigests)
+	p.router = channel.Router{
+		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
+		GetStatus: func() *group.Status { return &p.status }, Send: p.sendPeerMessage,
+	}
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
 	// The partitions of a node take turns, so that their periodic work does not add up to a pause.
 	offset := idleTickInterval * time.Duration(configuration.ID) / time.Duration(configuration.Cluster.Placement.PartitionCount)
@@ -182,7 +190,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 	p.loop.Post(func() {
 		p.queuedPeerBytes.Add(-byteCount)
 		message := &corepb.PeerMessage{}
-		if message.UnmarshalVTUnsafe(payload) != nil || p.relayMessage(message) {
+		if message.UnmarshalVTUnsafe(payload) != nil || p.router.RelayMessage(message) {
 			return
 		}
 		if p.receivePreloadMessage(from, message); p.machine == nil {
@@ -190,7 +198,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		}
 		switch {
 		case message.ChannelBatch != nil && p.leader != nil:
-			p.leader.receiveChannelBatch(from, message)
+			p.leader.channels.ReceiveBatch(from, message)
 		case message.EndedEpoch != 0:
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
@@ -198,9 +206,11 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		case message.CommitRequested && p.leader != nil:
 			p.leader.updateFollowers()
 		case message.SignatureRequest != nil:
-			p.receiveSignatureRequest(from, message.SignatureRequest.Text)
+			p.verifier.ReceiveRequest(from, message.SignatureRequest.Text)
 		case message.SignatureReply != nil:
-			p.receiveSignatureReply(from, message.SignatureReply)
+			if p.verifier.RecordKey(from, message.SignatureReply); p.leader != nil {
+				p.leader.collector.ReceiveSignature(from, message.SignatureReply)
+			}
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -25,36 +26,36 @@ func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
 
 func (p *Partition) proveAtTreeSize(r *request, treeSize uint64) {
 	leafIndex := r.GetProof().LeafIndex
-	checkpoint, isSigned := p.findCheckpoint(treeSize)
+	signed, isSigned := p.verifier.FindCheckpoint(treeSize)
 	switch {
 	case leafIndex >= treeSize:
 		p.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", leafIndex, treeSize)
 	case isSigned || treeSize > p.outputs.committed.TreeSize:
-		p.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return p.readProof(leafIndex, treeSize, checkpoint) })
+		p.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return p.readProof(leafIndex, treeSize, signed) })
 	case p.leader == nil:
 		p.redirect(r)
 	default:
-		p.leader.signing.proofWaiters = append(p.leader.signing.proofWaiters, proofWaiter{r, treeSize})
-		p.leader.signForWaitingProofs()
+		p.leader.proofWaiters = append(p.leader.proofWaiters, proofWaiter{r, treeSize})
+		p.leader.collector.SignIfRequested()
 	}
 }
 
-func (p *Partition) readProof(leafIndex, treeSize uint64, checkpoint signedCheckpoint) (*wire.Response, error) {
+func (p *Partition) readProof(leafIndex, treeSize uint64, signed checkpoint.Signed) (*wire.Response, error) {
 	tree := p.machine.GetTree()
 	proof, err := tree.Prove(leafIndex, treeSize)
 	if err != nil {
 		return nil, err
 	}
-	proof.Checkpoint, proof.MembershipChain = checkpoint.signedNote, checkpoint.membership.listChain()
+	proof.Checkpoint, proof.MembershipChain = signed.Note, signed.ListMemberships()
 	proof.Code = p.machine.ReadCodeDescription(proof.CodeHash)
-	proof.ConsistencyPath, err = tree.ProveConsistency(treeSize, checkpoint.treeSize)
+	proof.ConsistencyPath, err = tree.ProveConsistency(treeSize, signed.TreeSize)
 	return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
 }
 
 // serveWaitingProofs follows a new checkpoint, or the end of leadership.
 func (l *leader) serveWaitingProofs() {
-	waiters := l.signing.proofWaiters
-	l.signing.proofWaiters = nil
+	waiters := l.proofWaiters
+	l.proofWaiters = nil
 	for _, waiter := range waiters {
 		if l.isStopped() {
 			l.redirect(waiter.request)

@@ -90,9 +90,9 @@ func TestEachEpochHasAnOriginThatNamesItsParent(t *testing.T) {
 	require.Equal(t, before.Checkpoint.TreeSize, after.Checkpoint.TreeSize)
 	require.NotEqual(t, before.Checkpoint.Root, after.Checkpoint.Root)
 	require.Equal(t, audit.Origin{Authority: "quorate/test", Epoch: 2, ParentSize: kept.TreeSize, ParentRoot: audit.Hash(kept.AuditRoot)}, after.Checkpoint.Origin)
-	require.False(t, g.replicas[1].isOwnCheckpoint(before.Checkpoint.Format()))
+	require.False(t, g.replicas[1].verifier.IsOwnCheckpoint(before.Checkpoint.Format()))
 	before.Checkpoint.Origin = after.Checkpoint.Origin
-	require.False(t, g.replicas[1].isOwnCheckpoint(before.Checkpoint.Format()))
+	require.False(t, g.replicas[1].verifier.IsOwnCheckpoint(before.Checkpoint.Format()))
 }
 
 func TestChainSurvivesTheReplacementOfEveryNode(t *testing.T) {
@@ -136,14 +136,16 @@ func TestReplicaSignsNoMembershipOfOtherNodesOrKeys(t *testing.T) {
 	c.startNode(4)
 	c.startNode(5)
 	follower := c.groups[0].replicas[1]
+	founding, err := audit.ParseMembership(audit.GetNoteText(c.config.AuditMemberships[0]))
+	require.NoError(t, err)
 	isAcceptable := func(keys *audittest.Keys, nodes ...group.NodeID) bool {
-		membership := audit.Membership{Authority: "quorate/test", Parent: follower.loadMemberships()[0].hash}
+		membership := audit.Membership{Authority: "quorate/test", Parent: founding.ComputeHash()}
 		for _, node := range nodes {
 			membership.Members = append(membership.Members, audit.Member{Node: node, VerifierKey: keys.GetSigner(node).GetVerifierKey()})
 		}
-		follower.isAcceptableMembership(membership.Format()) // Asks the nodes for their keys.
+		follower.verifier.IsAcceptableMembership(membership.Format()) // Asks the nodes for their keys.
 		c.RunFor(time.Millisecond)
-		return follower.isAcceptableMembership(membership.Format())
+		return follower.verifier.IsAcceptableMembership(membership.Format())
 	}
 	require.True(t, isAcceptable(c.keys, 1, 2, 4))
 	require.False(t, isAcceptable(c.keys, 1, 4, 5))

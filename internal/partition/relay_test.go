@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/partition/channel"
+	"github.com/nivara-health/quorate/internal/probe"
 )
 
 func TestTransactionsContinueWhenTwoLeadersCannotReachEachOther(t *testing.T) {
@@ -33,10 +35,11 @@ func TestTransactionsContinueWhenTwoLeadersCannotReachEachOther(t *testing.T) {
 			c.requireResult("2 2", c.call(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")))
 
 			c.isLinkCut = nil
-			c.RunFor(relayLifetime)
+			c.RunFor(channel.RelayLifetime)
+			relayedCount := probe.GetCounts()["partition.relay_channel_batch"]
 			c.requireResult("3 3", c.call(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")))
 			c.RunFor(time.Second)
-			require.Zero(t, c.groups[0].getLeader().leader.channels.peers[1].path.relayNode)
+			require.Equal(t, relayedCount, probe.GetCounts()["partition.relay_channel_batch"])
 			c.requireIdle()
 		})
 	}

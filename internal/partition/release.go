@@ -37,20 +37,13 @@ type heldAnswer struct {
 	index    uint64
 }
 
-// heldSignatureRequest waits for the commit of the leaves that it names.
-type heldSignatureRequest struct {
-	from group.NodeID
-	text string
-}
-
 // outputQueue holds what may not leave yet. Its queues are oldest first.
 type outputQueue struct {
 	uncommitted []*executedEntry
 	// unconfirmed are the committed entries that need a release.
 	unconfirmed []*executedEntry
 	// answers wait for the release of their entry on a leader, and for its commit on a follower.
-	answers          []heldAnswer
-	signatureRequest heldSignatureRequest
+	answers []heldAnswer
 	// committed describes the last committed entry.
 	committed core.Summary
 	// requestedIndex is the last entry whose commit this follower has asked the leader for.
@@ -86,10 +79,7 @@ func (p *Partition) recordCommit() {
 		p.armBusyTick()
 	}
 	p.tracker.RecordCommit()
-	if held := q.signatureRequest; held.text != "" {
-		q.signatureRequest = heldSignatureRequest{}
-		p.receiveSignatureRequest(held.from, held.text)
-	}
+	p.verifier.RecordCommit(entry.summary.TreeSize)
 	if p.machine != nil && len(q.unconfirmed)+len(q.answers) > 0 {
 		p.compareDigests()
 	}
@@ -172,10 +162,7 @@ func (l *leader) copyOutputs(entry *executedEntry, peers []group.ID, areOutboxes
 // releaseEntry lets channel messages, intents, checkpoints and archive segments leave.
 func (l *leader) releaseEntry(entry *executedEntry) {
 	l.released = entry.summary
-	for _, channel := range entry.channels {
-		l.channels.peers[channel.Peer].released = channel
-		l.markChannelChanged(channel.Peer)
-	}
+	l.channels.Release(&entry.summary, entry.channels)
 	if entry.outboxes != nil {
 		l.releasedOutboxes = entry.outboxes
 	}
@@ -183,7 +170,7 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 	if l.executor != nil {
 		l.executor.Notify()
 	}
-	l.signForWaitingProofs()
+	l.collector.Release(entry.summary.TreeSize, entry.summary.AuditRoot)
 	l.triggerPropose()
 	l.updateArchive()
 }

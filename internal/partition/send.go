@@ -27,7 +27,7 @@ func (l *leader) proposeDueSends() {
 func (p *Partition) serveFailedSendList(r *request, operation *wire.ListFailedSendsRequest) {
 	p.runWhenCurrent(r, func() {
 		if list := p.machine.ListFailedSends(operation.Cursor); p.checkMachine() {
-			p.answer(r, &wire.Response{Detail: &wire.Response_FailedSends{FailedSends: list}})
+			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_FailedSends{FailedSends: list}})
 		}
 	})
 }

@@ -1,4 +1,4 @@
-package partition
+package channel
 
 // In a partial network partition, two leaders can both keep their quorums and
 // yet not reach each other. A leader whose channel makes no progress therefore
@@ -17,8 +17,8 @@ import (
 const (
 	// pathTimeout without an acknowledgement makes a leader try the next path.
 	pathTimeout = time.Second
-	// relayLifetime is how long a relay is used before the direct path is tried again.
-	relayLifetime = 30 * time.Second
+	// RelayLifetime is how long a relay is used before the direct path is tried again.
+	RelayLifetime = 30 * time.Second
 )
 
 var (
@@ -42,9 +42,9 @@ type channelPath struct {
 }
 
 // updatePath runs on each tick. isWaiting says whether the channel waits for its peer.
-func (l *leader) updatePath(channel *peerChannel, isWaiting bool) {
-	path, now := &channel.path, l.loop.GetElapsed()
-	peerNode := cmp.Or(l.config.GetLeader(channel.peer), path.peerNode)
+func (t *Table) updatePath(channel *peerChannel, isWaiting bool) {
+	path, now := &channel.path, t.config.Loop.GetElapsed()
+	peerNode := cmp.Or(t.router.GetLeader(channel.peer), path.peerNode)
 	switch {
 	case peerNode != path.peerNode || path.relayNode != 0 && now > path.expiryTime:
 		*path = channelPath{}
@@ -52,30 +52,30 @@ func (l *leader) updatePath(channel *peerChannel, isWaiting bool) {
 	case now-path.waitTime < pathTimeout:
 		return
 	default:
-		*path = channelPath{relayNode: l.getNextRelay(path.relayNode), expiryTime: now + relayLifetime}
+		*path = channelPath{relayNode: t.getNextRelay(path.relayNode), expiryTime: now + RelayLifetime}
 	}
 	path.isWaiting, path.waitTime, path.peerNode, path.acknowledgedSequence = isWaiting, now, peerNode, channel.getAcknowledgedSequence()
 }
 
 // getNextRelay returns the current follower after previous, or 0 after the last.
-func (l *leader) getNextRelay(previous group.NodeID) group.NodeID {
-	nodes := l.status.CurrentNodes
-	if index := slices.IndexFunc(nodes, func(node group.NodeID) bool { return node > previous && node != l.config.NodeID }); index >= 0 {
+func (t *Table) getNextRelay(previous group.NodeID) group.NodeID {
+	nodes := t.router.GetStatus().CurrentNodes
+	if index := slices.IndexFunc(nodes, func(node group.NodeID) bool { return node > previous && node != t.router.NodeID }); index >= 0 {
 		return nodes[index]
 	}
 	return 0
 }
 
 // sendOnPath sends message to the peer's leader, which is on node as far as this node knows.
-func (l *leader) sendOnPath(channel *peerChannel, node group.NodeID, message *corepb.PeerMessage) bool {
+func (t *Table) sendOnPath(channel *peerChannel, node group.NodeID, message *corepb.PeerMessage) bool {
 	switch path := &channel.path; {
 	case path.relayNode != 0:
 		message.Hop, message.RelayPartition = corepb.Hop_HOP_TO_RELAY, uint32(channel.peer)
-		return l.sendPeerMessage(path.relayNode, l.config.ID, message)
+		return t.router.Send(path.relayNode, t.router.ID, message)
 	case path.returnNode != 0:
 		message.Hop, node = corepb.Hop_HOP_RETURN_TO_RELAY, path.returnNode
 	}
-	return l.sendPeerMessage(node, channel.peer, message)
+	return t.router.Send(node, channel.peer, message)
 }
 
 // recordSender notes the path on which a batch has arrived.
@@ -90,14 +90,26 @@ func (c *peerChannel) recordSender(from group.NodeID, hop corepb.Hop) {
 	}
 }
 
-// relayMessage passes message on if this replica is its relay, and reports whether it is.
-func (p *Partition) relayMessage(message *corepb.PeerMessage) bool {
-	node, partition := p.status.Leader, p.config.ID
+// Router is how a replica reaches other partitions.
+type Router struct {
+	ID     group.ID
+	NodeID group.NodeID
+	// GetStatus returns the replica's role.
+	GetStatus func() *group.Status
+	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
+	GetLeader func(group.ID) group.NodeID
+	// Send returns false if message will certainly not be delivered.
+	Send func(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool
+}
+
+// RelayMessage passes message on if this replica is its relay, and reports whether it is.
+func (r *Router) RelayMessage(message *corepb.PeerMessage) bool {
+	node, partition := r.GetStatus().Leader, r.ID
 	switch message.Hop {
 	case corepb.Hop_HOP_TO_RELAY:
 		stepRelayBatch.Record()
 		partition = group.ID(message.RelayPartition)
-		node, message.Hop = p.config.GetLeader(partition), corepb.Hop_HOP_FROM_RELAY
+		node, message.Hop = r.GetLeader(partition), corepb.Hop_HOP_FROM_RELAY
 	case corepb.Hop_HOP_RETURN_TO_RELAY:
 		stepReturnBatch.Record()
 		message.Hop = corepb.Hop_HOP_RETURN_FROM_RELAY
@@ -105,7 +117,7 @@ func (p *Partition) relayMessage(message *corepb.PeerMessage) bool {
 		return false
 	}
 	if node != 0 {
-		p.sendPeerMessage(node, partition, message)
+		r.Send(node, partition, message)
 	}
 	return true
 }
