@@ -55,8 +55,8 @@ func computeChecksum(key, value []byte) uint32 {
 
 func (s *checksumStore) Set(key, value []byte) {
 	if s.isEnabled && needsChecksum(key) {
-		header := binary.LittleEndian.AppendUint32(append(resetBuffer(s.buffer), checksumMarker), computeChecksum(key, value))
-		s.buffer = append(header, value...)
+		s.buffer = binary.LittleEndian.AppendUint32(append(resetBuffer(s.buffer), checksumMarker), computeChecksum(key, value))
+		s.buffer = append(s.buffer, value...)
 		value = s.buffer
 	}
 	s.Store.Set(key, value)

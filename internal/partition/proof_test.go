@@ -123,6 +123,7 @@ func TestLeaderCertifiesVotersAndKeysThatHaveChanged(t *testing.T) {
 	g.setVoters(1, 2, 4)
 	c.RunFor(3 * idleTickInterval)
 	g.replicas[3].config.Signer = audittest.DeriveSigner("n4", "rotated")
+	g.replicas[3].verifier = g.replicas[3].newVerifier()
 	g.getLeader().requireProof(g.submitCommand())
 	c.RunFor(3 * idleTickInterval)
 

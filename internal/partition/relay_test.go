@@ -36,8 +36,10 @@ func TestTransactionsContinueWhenTwoLeadersCannotReachEachOther(t *testing.T) {
 
 			c.isLinkCut = nil
 			c.RunFor(channel.RelayLifetime)
-			relayedCount := probe.GetCounts()["partition.relay_channel_batch"]
 			c.requireResult("3 3", c.call(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")))
+			c.RunFor(time.Second)
+			relayedCount := probe.GetCounts()["partition.relay_channel_batch"]
+			c.requireResult("4 4", c.call(c.newCommand("add:a/1:a add:b/1:a", "a/1", "b/1")))
 			c.RunFor(time.Second)
 			require.Equal(t, relayedCount, probe.GetCounts()["partition.relay_channel_batch"])
 			c.requireIdle()

@@ -16,12 +16,13 @@ import (
 const (
 	// MaxEntryItems is the number of requests in a full entry.
 	MaxEntryItems = 128
-	// MaxPartialEntries may be in flight whatever their size, and MaxEntries if the later ones are full.
+	// MaxPartialEntries may be in flight whatever their size.
 	MaxPartialEntries = 2
-	MaxEntries        = 4
-	// MaxUnansweredCount and MaxUnansweredBytes bound the requests that have been admitted and not answered.
+	// maxEntries may be in flight if the later ones are full.
+	maxEntries = 4
+	// MaxUnansweredCount and maxUnansweredBytes bound the requests that have been admitted and not answered.
 	MaxUnansweredCount = 16_384
-	MaxUnansweredBytes = 64 << 20
+	maxUnansweredBytes = 64 << 20
 
 	// waitBudget and batchWaitBudget are the waits before a proposal above which a request is refused.
 	waitBudget      = 100 * time.Millisecond
@@ -86,7 +87,7 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 	}
 	wait, waitingCount := c.estimateWait(priority, now)
 	isLate := wait > budget && waitingCount >= c.getReservedCount(budget) && priority != PriorityOperator
-	if isLate || c.unansweredCount >= MaxUnansweredCount || c.unansweredBytes+byteCount > MaxUnansweredBytes {
+	if isLate || c.unansweredCount >= MaxUnansweredCount || c.unansweredBytes+byteCount > maxUnansweredBytes {
 		stepRefuseRequest.Record()
 		return Verdict{RetryDelay: max(wait, budget)}
 	}
@@ -111,7 +112,7 @@ func (c *Controller[R]) estimateWait(priority Priority, now time.Duration) (wait
 	if addQueue(c.normal); priority == PriorityBatch {
 		addQueue(c.batch)
 	}
-	return max(wait, c.entryLatency*time.Duration(waitingCount)/(MaxEntries*MaxEntryItems)), waitingCount
+	return max(wait, c.entryLatency*time.Duration(waitingCount)/(maxEntries*MaxEntryItems)), waitingCount
 }
 
 // getReservedCount returns how many requests may wait however long: a full entry, so that a stall refuses
@@ -196,5 +197,5 @@ func (c *Controller[R]) RecordRelease(latency time.Duration) {
 
 // HasWindow reports whether an entry of itemCount items may join inFlightCount others.
 func HasWindow(inFlightCount, itemCount int) bool {
-	return inFlightCount < MaxPartialEntries || inFlightCount < MaxEntries && itemCount >= MaxEntryItems
+	return inFlightCount < MaxPartialEntries || inFlightCount < maxEntries && itemCount >= MaxEntryItems
 }
