@@ -207,6 +207,13 @@ func TestRestoreDoesNotRepeatALostTransfer(t *testing.T) {
 	n.addClaim("C", 500)
 	n.runTransfer("2027-01-04")
 	n.requirePaid(8500)
+
+	// This backup records the scope of its payments, which moving the stub to another port must keep.
+	n.createBackup()
+	n.restoreToDevCluster()
+	n.addClaim("D", 1)
+	n.runTransfer("2027-01-05")
+	n.requirePaid(8501)
 }
 
 func TestSecondRestoreMatchesTheFirstLoss(t *testing.T) {
@@ -365,6 +372,14 @@ func TestRestoreOfAReleasedBackupHoldsPayments(t *testing.T) {
 	submitClaim("resubmitted")
 	waitForBankTotal(300)
 
+	// The released build's archive has no identity, so a restore needs its partitions' records.
+	waitUntil(t, func() error {
+		epochs, err := filepath.Glob(filepath.Join(directory, "archive", "ledger", "*", "epochs", "*"))
+		if err == nil && len(epochs) < 2 {
+			err = fmt.Errorf("%d partitions are archived, expected 2", len(epochs))
+		}
+		return err
+	})
 	n.dev = old
 	n.restoreToDevCluster()
 	submitClaim("new")

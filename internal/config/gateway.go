@@ -41,6 +41,8 @@ type Gateway struct {
 	// so that changing those moves no intent to review. It is empty by default, because a wrong statement pays
 	// twice. Set it if the gateway documents that keys belong to the account (journal/key-scope.md).
 	KeyScope string `json:"key_scope,omitempty"`
+	// ScopeURLs, if set, replace URL and LookupURL in the key scope. A restore sets them if it moves the stub.
+	ScopeURLs [2]string `json:"scope_urls,omitzero"`
 	// AssumeUnchangedScope states that sends under protocol 1, which recorded no scope, had the present one. It
 	// keeps an upgrade from moving the intents in flight to review. It is off by default, because a wrong
 	// statement pays twice. Set it for an upgrade that changes no URL or credential (journal/key-scope.md).

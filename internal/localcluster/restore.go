@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/group"
 )
 
 // Restoration makes a restored cluster one that Start can resume.
@@ -35,9 +36,13 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 	}
 	options.Gateways = slices.Clone(options.Gateways)
 	for index := range options.Gateways {
-		stubURL := "http://" + formatAddress(r.BasePort-1) + gatewaystub.PayoutsPath
-		options.Gateways[index].URL, options.Gateways[index].LookupURL = stubURL, stubURL
-		options.Gateways[index].ListURL = "http://" + formatAddress(r.BasePort-1) + gatewaystub.PaymentsPath
+		gateway, stubURL := &options.Gateways[index], "http://"+formatAddress(r.BasePort-1)
+		payoutsURL := stubURL + gatewaystub.PayoutsPath
+		if gateway.ScopeURLs[0] == "" && gateway.URL != payoutsURL {
+			// The stub keeps its keys at the new address.
+			gateway.ScopeURLs = [2]string{gateway.URL, gateway.LookupURL}
+		}
+		gateway.URL, gateway.LookupURL, gateway.ListURL = payoutsURL, payoutsURL, stubURL+gatewaystub.PaymentsPath
 	}
 	configureNode := options.ConfigureNode
 	options.ConfigureNode = func(node *config.Node) {
@@ -52,6 +57,12 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 func (r *Restoration) WriteFiles(directory, token string) error {
 	if err := os.Symlink(r.GatewayDirectory, filepath.Join(directory, gatewayDirectoryName)); err != nil {
 		return err
+	}
+	// A backup of protocol version 1 records no key scope, but the stub has only one.
+	for id := range group.NodeID(r.NodeCount) {
+		if err := os.WriteFile(daemon.GetConfigPath(directory, id+1)+daemon.UnchangedScopeSuffix, nil, 0o600); err != nil {
+			return err
+		}
 	}
 	return config.WriteJSONFile(filepath.Join(directory, stateFileName), savedState{FormatVersion: stateFormatVersion, Token: token, BasePort: r.BasePort})
 }

@@ -153,6 +153,9 @@ func (f *credentialFiles) buildTLSConfig() (*tls.Config, error) {
 // computeScope returns a fingerprint of all by which a gateway can tell callers apart. Its top bit is set.
 func computeScope(gateway *config.Gateway, headers string, tlsConfig *tls.Config) (uint64, error) {
 	parts := []string{gateway.URL, gateway.LookupURL, headers}
+	if gateway.ScopeURLs[0] != "" {
+		copy(parts, gateway.ScopeURLs[:])
+	}
 	for _, certificate := range tlsConfig.Certificates {
 		parts = append(parts, string(certificate.Certificate[0]))
 	}
