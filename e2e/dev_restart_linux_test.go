@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A cold start would make each ID too old.
+func TestCommandIDFromBeforeARestartOfDevIsAccepted(t *testing.T) {
+	t.Parallel()
+	cluster := createDevCluster(t, "--nodes", "3", "--partitions", "2")
+	cluster.createEntities(t, "r00/M1", "r01/P1")
+	for claimID, signal := range map[string]syscall.Signal{"C1": syscall.SIGTERM, "C2": syscall.SIGKILL} {
+		id := newCommandID(time.Now())
+		cluster.stopWithSignal(signal)
+		waitUntil(t, func() error { return checkNoProcessUses(cluster.directory) })
+		cluster = startDevCluster(t, cluster.directory)
+		response := cluster.postCommand(t, "submit_claim", formatClaim(claimID, "r00/M1", "r01/P1", 20_000), "Idempotency-Key", id)
+		require.NotEmpty(t, response.requireResult(t, `{}`).Receipt)
+	}
+	cluster.waitForLedger(t, "r01/P1", `{"claim_count": 2}`)
+}

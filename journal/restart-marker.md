@@ -1,0 +1,49 @@
+# Keeping a vote across a restart
+
+## Problem
+
+Every start was treated as a possible old disk. With two of five machines down, one restart stopped a group. A restart of three
+processes was a cold start, whose fence ended 90% of the commands begun meanwhile as `too_old`. [docs/recovery.md](../docs/recovery.md#restarts-within-one-boot)
+describes the result.
+
+## Naming the log
+
+The marker must reject an older log, a longer one, and a fork: a copy that was restored and continued, and then replaced by the original.
+
+| Option | Verdict |
+|---|---|
+| The position of the last synced frame, which the log must reach | Accepts a fork, and a log that an older binary has extended with a promise. `WITHOUT_EXACT_DIGEST` loses an entry in the model. |
+| That position and the frame's checksum | Idle logs end in an empty frame, so two forks of equal length agree. |
+| A nonce in a record, or in the frame header's unused flags | Sound, but a change of format, and a record must be written again as segments are removed. |
+| A CRC-64 over the frame headers of the last segment | Chosen. Each header holds its payload's checksum and the segment's random salt, which is the nonce. No format changes. |
+
+A kill can leave the frame in progress in the page cache, so the marker holds two digests during a write and one afterwards. Accepting
+"one frame more" without that would accept the one frame in which another binary promised. The two stores take 45 ns each and
+no system call (`BenchmarkRecordLog`, on a busy machine). A group's record is written only when it changes, and once a second.
+
+## What the starting design lacked
+
+1. **Two slots can bring back an old vote.** If the newer slot is damaged later, a reader falls back to the older. The writer now empties
+   the old slot, which also made a sequence number unnecessary.
+2. **The applied configuration is not enough.** Raft lets a member acknowledge two configuration entries before it applies the first,
+   and relies on its commit index to keep it from campaigning. A restart loses that index. Storing it in the marker is wrong too, because
+   it can cover an entry whose replacement is not yet synced. There is simply no record while two entries are pending.
+3. **A resumed follower looked caught up at once**, since its admission is old. It now asks the leader for a read index first.
+4. **A snapshot's sender never noticed that its receiver had restarted** under the same ID, and would have probed for ever.
+5. **A panic runs no code of ours** on an arbitrary goroutine. `debug.SetCrashOutput` points the runtime's report at the marker's header,
+   which covers fatal errors too.
+
+Resuming needs protocol version 2, because a released leader has the fault of item 4 and drops the request of item 3.
+
+## What failed
+
+The first version locked the descriptor that it mapped. After `SIGKILL`, the next process then found the marker locked, in five of five
+test runs, although the parent had seen the old one end: the mapping held the lock a little longer. The lock now has its own descriptor.
+
+The first model had two terms and a cold start, with every store a separate step on every machine, and did not finish in 100 s. Separate searches for
+the two, and separate stores only on machines whose disk can differ, take 4.7 and 0.4 million states.
+
+## Left open
+
+- Reverted memory restores marker and disk together. `WITH_MEMORY_REVERT` elects two leaders in the model; the expiry only narrows the window.
+- A kill during the installation of a snapshot costs the vote. Keeping it would need the record to tell that reset of the log from one by a foreign state.
