@@ -58,6 +58,7 @@ func TestFaultCatalogue(t *testing.T) {
 		{name: "Restore", faults: []string{"restore"}},
 		{name: "Snapshots", faults: []string{"snapshot", "rollback-state"}},
 		{name: "RestartsDuringRecovery", faults: []string{"restart-rejoin", "restart-cold-start"}},
+		{name: "RestartsWithinOneBoot", faults: []string{"restart-processes"}},
 		{name: "DedupExpiryAndClocks", faults: []string{"clock", "clock-all", "kill"}, dedupRetention: 4 * time.Second, requireEvidence: requireExpiredRetry},
 		{
 			name: "GatewayWithPausedLeader", faults: []string{"gateway-forget", "gateway-limit", "gateway-drop", "gateway-errors"},

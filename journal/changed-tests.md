@@ -90,7 +90,7 @@ A model that wrote none of this code read every edit to an existing test, the si
 | Two tests of held commit notices were deleted | Their feature was removed in the same commit. | |
 | `TestGarbageStaysConstantAsHeapGrows` allowed twice the changes, and an error of 0.30 instead of 0.26 | The count follows from its wider range of heaps. The error needed no change. | 0.26 restored |
 | After seed 311902 failed, `divergence` cancels a corruption that is still armed when its wait ends (`857a4fa`) | As strict. A move had taken the replica before any row was corrupted, and the injection then hit a later replica while the fault compared rows. A corruption that has happened has already disarmed the injector, and no assertion or timeout changed. | |
-| After seed 400563 failed, a rollback of all disks counts a machine as absent if a replica has moved to it since its copy (`8abb1b4`) | Accepted, but narrower: no assertion or timeout changed, and further damage now waits until that machine has caught up. The failure was of liveness only. The group used its later members although every disk predated the move, and two of those three were empty. The former member still had complete data, so the older members could have resumed. Probably a delayed poll carried the later configuration; that was not traced. | |
+| After seed 400563 failed, a rollback of all disks counts a machine as absent if a replica has moved to it since its copy (`8abb1b4`) | Accepted, but narrower: no assertion or timeout changed, and further damage now waits until that machine has caught up. The failure was of liveness only. The group used its later members although every disk predated the move, and two of those three were empty. The former member still had complete data, so the older members could have resumed. Probably a delayed poll carried the later configuration; that was not traced. | Traced, fixed and restored: [stale-configuration.md](stale-configuration.md) |
 
 Two comparisons with a build of `4da200c` were run once, and are not in the repository:
 

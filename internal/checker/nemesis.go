@@ -39,6 +39,7 @@ var faultKinds = []faultKind{
 	{"rollback", false, (*injection).rollBackMinority},
 	{"kill-all", false, (*injection).killAll},
 	{"kill-all-damaged", false, (*injection).killAllAndDamage},
+	{"restart-processes", false, (*injection).restartProcesses},
 	{"power-loss", false, (*injection).cutAllPower},
 	{"slow-disk", false, impairDisk(faultdisk.FaultSlow)},
 	{"stuck-disk", false, impairDisk(faultdisk.FaultStuck)},
