@@ -45,11 +45,11 @@ func (m *Machine) getVersion(codeHash []byte) *moduleVersion {
 	if version := m.modules.versions[execution.CodeHash(codeHash)]; version != nil {
 		return version
 	}
-	manifest := &wire.Manifest{}
-	if !m.readRecord(append([]byte{manifestPrefix}, codeHash...), manifest) {
+	manifest := m.store.Get(append([]byte{manifestPrefix}, codeHash...))
+	if manifest == nil {
 		return nil
 	}
-	module, err := schema.Compile(manifest)
+	module, err := schema.CompileShared(manifest)
 	if err != nil {
 		m.recordFault(fmt.Errorf("compile the stored manifest of version %x: %w", codeHash, err))
 		return nil
@@ -80,11 +80,7 @@ func (m *Machine) stageModule(stage *wire.StageModule) Result {
 	if !bytes.Equal(codeHash[:], stage.CodeHash) {
 		return refuse(wire.Code_CODE_INVALID_REQUEST, "artifact has code hash %x, expected %x", codeHash, stage.CodeHash)
 	}
-	manifest := &wire.Manifest{}
-	if err = manifest.UnmarshalVT(artifact.Manifest); err == nil {
-		_, err = schema.Compile(manifest)
-	}
-	if err != nil {
+	if _, err = schema.CompileShared(artifact.Manifest); err != nil {
 		return refuse(wire.Code_CODE_INVALID_REQUEST, "manifest: %v", err)
 	}
 	m.store.Set(makeArtifactKey(codeHash[:]), stage.CompressedArtifact)
