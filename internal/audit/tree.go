@@ -38,10 +38,7 @@ const (
 
 // rangeFactory hashes as rfc6962.DefaultHasher does, with one allocation per node.
 var rangeFactory = &compact.RangeFactory{Hash: func(left, right []byte) []byte {
-	input := [1 + 2*sha256.Size]byte{rfc6962.RFC6962NodeHashPrefix}
-	copy(input[1:], left)
-	copy(input[1+sha256.Size:], right)
-	sum := sha256.Sum256(input[:])
+	sum := hashChildren(left, right)
 	return sum[:]
 }}
 
@@ -53,7 +50,7 @@ func hashLeaf(encoded []byte) Hash {
 // Tree is a Merkle tree in a kv.Store.
 type Tree struct {
 	store    kv.Store
-	frontier *compact.Range
+	frontier liveFrontier
 	root     []byte
 	// run holds the leaves appended since the last Commit.
 	run, lastRun []byte
@@ -71,15 +68,16 @@ func OpenTree(store kv.Store, size uint64) (*Tree, error) {
 	if tree.pruned, err = readPrunedFrontier(store); err != nil {
 		return nil, err
 	}
-	if tree.frontier, err = tree.readFrontier(size); err != nil {
+	frontier, err := tree.readFrontier(size)
+	if err != nil {
 		return nil, err
 	}
-	tree.root = computeRoot(tree.frontier)
+	tree.frontier, tree.root = newLiveFrontier(frontier), computeRoot(frontier)
 	return tree, nil
 }
 
 // GetSize counts the leaves.
-func (t *Tree) GetSize() uint64 { return t.frontier.End() }
+func (t *Tree) GetSize() uint64 { return t.frontier.size }
 
 // GetRoot returns the root as of the last Commit.
 func (t *Tree) GetRoot() []byte { return t.root }
@@ -90,9 +88,7 @@ func (t *Tree) Append(leaf *Leaf) (uint64, Hash) {
 	t.run = leaf.Append(append(t.run, 0))
 	t.run[start-1] = byte(len(t.run) - start)
 	leafHash := hashLeaf(t.run[start:])
-	if err := t.frontier.Append(leafHash[:], t.storeNode); err != nil {
-		panic(fmt.Sprintf("audit frontier of size %d is inconsistent: %v", t.GetSize(), err))
-	}
+	t.frontier.appendLeaf(leafHash, t.storeNode)
 	return t.GetSize() - 1, leafHash
 }
 
@@ -103,7 +99,7 @@ func (t *Tree) Commit() {
 	}
 	t.lastRun, t.run = t.run, t.lastRun[:0]
 	t.store.Set(makeKey(leafRunPrefix, t.GetSize()), t.lastRun)
-	t.root = computeRoot(t.frontier)
+	t.root = t.frontier.computeRoot()
 }
 
 // ReadRoot returns the root that the tree had at size.
