@@ -45,7 +45,7 @@ type compareCommand struct {
 	Quorate       string        `placeholder:"FILE" help:"The quorate binary. If it is empty, only the peer is measured."`
 	Runs          int           `default:"3" help:"Runs of each side."`
 	NodeCPUs      string        `name:"node-cpus" placeholder:"LIST" help:"Pin the servers of both sides to these CPUs, such as 0-11."`
-	Payouts       string        `enum:"deliver,pause" default:"pause" help:"deliver payouts (PostgreSQL only), or pause their delivery."`
+	Payouts       string        `enum:"deliver,bulk,pause" default:"pause" help:"deliver payouts by single calls or in bulk (PostgreSQL only), or pause their delivery."`
 	P99           time.Duration `name:"p99" default:"50ms" help:"Latency limit of the search."`
 	Duration      time.Duration `default:"10s" help:"Measured time at each rate."`
 	Warmup        time.Duration `default:"2s" help:"Unmeasured time before it."`
@@ -62,8 +62,8 @@ func (c *compareCommand) Validate() error {
 	switch {
 	case c.Runs < 1 || c.Partitions < 1 || c.Workers < 0:
 		return fmt.Errorf("--runs is %d, --partitions is %d and --workers is %d, expected positive values", c.Runs, c.Partitions, c.Workers)
-	case c.Payouts == "deliver" && !strings.HasPrefix(c.Peer, "postgres"):
-		return fmt.Errorf("--payouts deliver is not implemented for %s", c.Peer)
+	case c.Payouts != "pause" && !strings.HasPrefix(c.Peer, "postgres"):
+		return fmt.Errorf("--payouts %s is not implemented for %s", c.Payouts, c.Peer)
 	}
 	return nil
 }
@@ -108,11 +108,12 @@ func (c *compareCommand) appendBestTrial(trials []*bench.Trial, name string, res
 
 func (c *compareCommand) measurePeer(ctx context.Context, parameters workload.Parameters) (_ *bench.Result, err error) {
 	selected := peersByName[c.Peer]
-	d, err := newDeployment(ctx, c.NodeCPUs, c.Payouts == "deliver")
+	d, err := newDeployment(ctx, c.NodeCPUs, c.Payouts != "pause")
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, d.removeDeployment()) }()
+	d.usesBulkCalls = c.Payouts == "bulk"
 	workerCount := cmp.Or(c.Workers, selected.workerCount)
 	b := &backend{deployment: d, partitionCount: c.Partitions}
 	if b.system, err = selected.start(ctx, d, workerCount); b.system != nil {

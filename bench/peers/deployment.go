@@ -32,8 +32,9 @@ type deployment struct {
 	ports     *localcluster.PortReservation
 	processes []*localcluster.Process
 	// gatewayURL is empty if payouts are not delivered.
-	gatewayURL  string
-	stopGateway func() error
+	gatewayURL    string
+	usesBulkCalls bool
+	stopGateway   func() error
 }
 
 func newDeployment(ctx context.Context, nodeCPUs string, deliversPayouts bool) (_ *deployment, err error) {

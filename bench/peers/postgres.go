@@ -83,7 +83,7 @@ func startPostgres(ctx context.Context, d *deployment, connectionCount int, hasL
 		return err
 	})
 	if err == nil && d.gatewayURL != "" {
-		err = d.startSubcommand("dispatch-payouts", url, d.gatewayURL)
+		err = d.startSubcommand("dispatch-payouts", url, d.gatewayURL, fmt.Sprintf("--bulk=%t", d.usesBulkCalls))
 	}
 	return &postgres{pool}, err
 }

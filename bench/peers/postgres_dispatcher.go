@@ -3,13 +3,13 @@ package main
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
@@ -29,6 +29,7 @@ const (
 type dispatchCommand struct {
 	DatabaseURL string `arg:""`
 	GatewayURL  string `arg:""`
+	Bulk        bool   `help:"Send each batch in one bulk call."`
 }
 
 // payout is a row of the outbox, and the body of its gateway call.
@@ -72,45 +73,89 @@ func (c *dispatchCommand) deliverBatch(ctx context.Context, transaction pgx.Tx, 
 	if err != nil || len(payouts) == 0 {
 		return 0, err
 	}
-	providerIDs, settledCents, failedCents := make([]string, len(payouts)), make([]int64, len(payouts)), make([]int64, len(payouts))
-	var senders errgroup.Group
-	for senderIndex := range dispatchConcurrency {
-		senders.Go(func() error {
-			for index := senderIndex; index < len(payouts); index += dispatchConcurrency {
-				isApplied, err := c.sendPayout(ctx, httpClient, &payouts[index])
-				if err != nil {
-					return err
-				}
-				if providerIDs[index] = payouts[index].ProviderID; isApplied {
-					settledCents[index] = payouts[index].AmountCents
-				} else {
-					failedCents[index] = payouts[index].AmountCents
-				}
-			}
-			return nil
-		})
+	send := c.sendSingleCalls
+	if c.Bulk {
+		send = c.sendBulkCall
 	}
-	if err := senders.Wait(); err != nil {
+	statuses, err := send(ctx, httpClient, payouts)
+	if err != nil {
 		return 0, err
+	}
+	providerIDs := make([]string, len(payouts))
+	settledCents, failedCents := make([]int64, len(payouts)), make([]int64, len(payouts))
+	for index, status := range statuses {
+		switch providerIDs[index] = payouts[index].ProviderID; status {
+		case http.StatusOK:
+			settledCents[index] = payouts[index].AmountCents
+		case http.StatusPaymentRequired:
+			failedCents[index] = payouts[index].AmountCents
+		default:
+			return 0, fmt.Errorf("the gateway's status is %d, expected 200 or 402", status)
+		}
 	}
 	_, err = transaction.Exec(ctx, "SELECT record_payouts($1, $2, $3)", providerIDs, settledCents, failedCents)
 	return len(payouts), err
 }
 
-func (c *dispatchCommand) sendPayout(ctx context.Context, httpClient *http.Client, payout *payout) (isApplied bool, err error) {
-	body, _ := json.Marshal(payout) // Strings and an integer always encode.
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, c.GatewayURL+gatewaystub.PayoutsPath, bytes.NewReader(body))
+// sendSingleCalls returns the HTTP status of each of payouts.
+func (c *dispatchCommand) sendSingleCalls(ctx context.Context, client *http.Client, payouts []payout) ([]int, error) {
+	statuses := make([]int, len(payouts))
+	var senders errgroup.Group
+	for senderIndex := range dispatchConcurrency {
+		senders.Go(func() (err error) {
+			for index := senderIndex; index < len(payouts) && err == nil; index += dispatchConcurrency {
+				body, _ := json.Marshal(&payouts[index]) // Strings and an integer always encode.
+				header := http.Header{"Idempotency-Key": {payouts[index].Key}}
+				statuses[index], _, err = postBody(ctx, client, c.GatewayURL+gatewaystub.PayoutsPath, header, body)
+			}
+			return err
+		})
+	}
+	return statuses, senders.Wait()
+}
+
+// sendBulkCall returns the HTTP status of each of payouts, which is 0 if the answer has no line for it.
+func (c *dispatchCommand) sendBulkCall(ctx context.Context, client *http.Client, payouts []payout) ([]int, error) {
+	type line struct {
+		Key  string  `json:"idempotency_key"`
+		Body *payout `json:"body"`
+	}
+	var request bytes.Buffer
+	indexByKey := make(map[string]int, len(payouts))
+	for index := range payouts {
+		indexByKey[payouts[index].Key] = index
+		_ = json.MarshalWrite(&request, &line{payouts[index].Key, &payouts[index]}) // It always encodes.
+		request.WriteByte('\n')
+	}
+	_, answer, err := postBody(ctx, client, c.GatewayURL+gatewaystub.BulkPath, http.Header{}, request.Bytes())
+	statuses := make([]int, len(payouts))
+	for encoded := range bytes.Lines(answer) {
+		var element struct {
+			Key    string `json:"idempotency_key"`
+			Status int    `json:"http_status"`
+		}
+		if err := json.Unmarshal(encoded, &element); err != nil {
+			return nil, fmt.Errorf("decode the bulk answer: %w", err)
+		}
+		if index, found := indexByKey[element.Key]; found {
+			statuses[index] = element.Status
+		}
+	}
+	return statuses, err
+}
+
+func postBody(ctx context.Context, client *http.Client, url string, header http.Header, body []byte) (
+	status int, answer []byte, err error,
+) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return false, err
+		return 0, nil, err
 	}
-	httpRequest.Header.Set("Idempotency-Key", payout.Key)
-	httpResponse, err := httpClient.Do(httpRequest)
+	request.Header = header
+	response, err := client.Do(request)
 	if err != nil {
-		return false, err
+		return 0, nil, err
 	}
-	_, err = io.Copy(io.Discard, httpResponse.Body)
-	if status := httpResponse.StatusCode; status != http.StatusOK && status != http.StatusPaymentRequired {
-		err = fmt.Errorf("the gateway's status is %d, expected 200 or 402", status)
-	}
-	return httpResponse.StatusCode == http.StatusOK, errors.Join(err, httpResponse.Body.Close())
+	answer, err = io.ReadAll(response.Body)
+	return response.StatusCode, answer, errors.Join(err, response.Body.Close())
 }

@@ -30,7 +30,7 @@ type benchCommand struct {
 	StartRate int           `default:"2000" help:"First rate of the search."`
 	Duration  time.Duration `default:"10s" help:"Measured time at each rate."`
 	Warmup    time.Duration `default:"2s" help:"Unmeasured time before it."`
-	Payouts   string        `enum:"deliver,pause" default:"deliver" help:"deliver payouts, or pause their delivery."`
+	Payouts   string        `enum:"deliver,bulk,pause" default:"deliver" help:"deliver payouts by single calls or in bulk, or pause their delivery."`
 	JSON      bool          `help:"Print JSON, with every trial."`
 
 	Scenario scenarioFlags `embed:"" group:"Scenario"`
@@ -166,12 +166,16 @@ func (c *benchCommand) Run(ctx context.Context) error {
 func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 	if c.Cluster == "" {
 		options.LocalCluster.Directory, options.LocalCluster.UseTLS = c.DataDir, c.TLS
+		options.LocalCluster.UseBulkCalls = c.Payouts == "bulk"
 		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling, node.UseHugePages = c.Profiling, true }
 		options.LocalCluster.NodeCPUs, err = parseCPUList(c.NodeCPUs)
 		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster))
 	}
 	if c.Size != (sizeFlags{}) || c.NodeCPUs != "" || c.DataDir != "" || c.Profiling || c.TLS {
 		return newUsageError("--cluster cannot be combined with the flags of a temporary cluster")
+	}
+	if c.Payouts == "bulk" {
+		return newUsageError("--payouts bulk cannot be combined with --cluster, whose bulk_url selects the form of its calls")
 	}
 	options.ClusterFile, err = c.loadClusterFile()
 	return err

@@ -39,6 +39,7 @@ type clusterCreateCommand struct {
 	NodeZone  []string `placeholder:"NAME" help:"The zone of each of --node-url."`
 	replicationFlags
 	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
+	GatewayBulkURL   string `placeholder:"URL" help:"URL that receives many effects in one call."`
 	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
 	GatewayListURL   string `placeholder:"URL" help:"URL that lists the payments of a period, for matching after a cold start or a restore."`
 	gatewayFlags
@@ -60,7 +61,9 @@ func (c *clusterCreateCommand) Run() error {
 }
 
 func (c *clusterCreateCommand) createFromFlags() error {
-	gateway := config.Gateway{URL: c.GatewayURL, LookupURL: c.GatewayLookupURL, ListURL: c.GatewayListURL}
+	gateway := config.Gateway{
+		URL: c.GatewayURL, BulkURL: c.GatewayBulkURL, LookupURL: c.GatewayLookupURL, ListURL: c.GatewayListURL,
+	}
 	options := localcluster.Options{NodeCount: len(c.NodeURL), Gateway: gateway}
 	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway)); err != nil {
 		return err

@@ -158,7 +158,7 @@ func (r *runner) startCluster(ctx context.Context, onUnexpectedExit func(error))
 	}
 	r.cluster, err = localcluster.Start(ctx, localcluster.Options{
 		Directory: r.Directory, Executable: r.Executable, OnUnexpectedExit: onUnexpectedExit,
-		Gateway: gateway, DedupRetention: r.DedupRetention,
+		Gateway: gateway, UseBulkCalls: r.Seed%2 == 0, DedupRetention: r.DedupRetention,
 		ConfigureNode: func(node *config.Node) {
 			r.network.ConfigureNode(node)
 			localcluster.EnableFaultFiles(node)

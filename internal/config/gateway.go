@@ -14,6 +14,9 @@ type Gateway struct {
 	Name string `json:"name"`
 	// URL receives each intent as a POST.
 	URL string `json:"url"`
+	// BulkURL receives many intents in one POST, and shares its keys with URL. It saves the nodes most of the cost
+	// of a call, and is empty by default because few gateways have it (journal/bulk-gateway-calls.md).
+	BulkURL string `json:"bulk_url,omitempty"`
 	// LookupURL finds an intent by its idempotency_key parameter; empty if the gateway has no look-up.
 	LookupURL string `json:"lookup_url,omitempty"`
 	// ListURL lists the payments of a period; empty if the gateway cannot. It is matched after each cold start.
@@ -41,8 +44,8 @@ type Gateway struct {
 	// so that changing those moves no intent to review. It is empty by default, because a wrong statement pays
 	// twice. Set it if the gateway documents that keys belong to the account (journal/key-scope.md).
 	KeyScope string `json:"key_scope,omitempty"`
-	// ScopeURLs, if set, replace URL and LookupURL in the key scope. A restore sets them if it moves the stub.
-	ScopeURLs [2]string `json:"scope_urls,omitzero"`
+	// ScopeURLs, if set, replace URL, LookupURL and BulkURL in the key scope. A restore that moves the stub sets them.
+	ScopeURLs [3]string `json:"scope_urls,omitzero"`
 	// AssumeUnchangedScope states that sends under protocol 1, which recorded no scope, had the present one. It
 	// keeps an upgrade from moving the intents in flight to review. It is off by default, because a wrong
 	// statement pays twice. Set it for an upgrade that changes no URL or credential (journal/key-scope.md).
@@ -93,6 +96,8 @@ func (c *Cluster) validateGateways() error {
 			return fmt.Errorf("gateways[%d].name is %q, expected a unique non-empty name", index, gateway.Name)
 		case !isHTTPURL(gateway.URL):
 			return fmt.Errorf("gateways[%d].url is not an http or https URL", index)
+		case gateway.BulkURL != "" && !isHTTPURL(gateway.BulkURL):
+			return fmt.Errorf("gateways[%d].bulk_url is not an http or https URL", index)
 		case gateway.LookupURL != "" && !isHTTPURL(gateway.LookupURL):
 			return fmt.Errorf("gateways[%d].lookup_url is not an http or https URL", index)
 		case gateway.ListURL != "" && !isHTTPURL(gateway.ListURL):

@@ -2,9 +2,11 @@ package executor
 
 import (
 	"bytes"
-	"encoding/json"
 	"slices"
 	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/nivara-health/quorate/internal/config"
 )
@@ -28,23 +30,23 @@ type answer struct {
 	// hasKey is true if the answer repeats the key.
 	hasKey bool
 	// body is the request that a look-up has found.
-	body json.RawMessage
+	body []byte
 }
 
 func parseAnswer(outcome *config.GatewayOutcome, body []byte, key string) answer {
-	members := decodeObject(bytes.TrimPrefix(body, []byte("\uFEFF")))
-	encodedKey, hasKey := members["idempotency_key"]
-	if hasKey && decodeScalar(encodedKey) != key {
+	name, rest, isNested := strings.Cut(outcome.Field, ".")
+	var members [3][]byte
+	findMembers(trimByteOrderMark(body), members[:], name, "idempotency_key", "body")
+	result := answer{hasKey: members[1] != nil, body: members[2]}
+	if result.hasKey && string(decodeScalar(members[1])) != key {
 		return answer{}
 	}
-	result := answer{hasKey: hasKey, body: members["body"]}
-	name, rest, isNested := strings.Cut(outcome.Field, ".")
 	for isNested {
-		members = decodeObject(members[name])
 		name, rest, isNested = strings.Cut(rest, ".")
+		findMembers(members[0], members[:1], name)
 	}
-	switch value := decodeScalar(members[name]); {
-	case members[name] == nil:
+	switch value := string(decodeScalar(members[0])); {
+	case members[0] == nil:
 	case slices.Contains(outcome.Applied, value):
 		result.statement = statementApplied
 	case slices.Contains(outcome.Declined, value):
@@ -57,33 +59,67 @@ func parseAnswer(outcome *config.GatewayOutcome, body []byte, key string) answer
 	return result
 }
 
-// decodeObject returns nil unless encoded is one JSON object without a repeated name, which would be ambiguous.
-func decodeObject(encoded []byte) map[string]json.RawMessage {
-	if !json.Valid(encoded) {
-		return nil
+func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\uFEFF")) }
+
+// objectReader is reused, because a new decoder costs more than reading an answer.
+type objectReader struct {
+	source  bytes.Reader
+	decoder jsontext.Decoder
+}
+
+var (
+	objectReaders    = sync.Pool{New: func() any { return &objectReader{} }}
+	allowInvalidUTF8 = jsontext.AllowInvalidUTF8(true)
+)
+
+// findMembers sets each of values to the part of encoded that is the member with the name at its index, or to nil.
+// All are nil unless encoded is one JSON object without a repeated name, which would be ambiguous.
+func findMembers(encoded []byte, values [][]byte, names ...string) {
+	reader, _ := objectReaders.Get().(*objectReader)
+	defer objectReaders.Put(reader)
+	reader.source.Reset(encoded)
+	decoder := &reader.decoder
+	decoder.Reset(&reader.source, allowInvalidUTF8)
+	readValue := func() ([]byte, error) {
+		value, err := decoder.ReadValue()
+		end := int(decoder.InputOffset())
+		return encoded[end-len(value) : end], err
 	}
-	decoder := json.NewDecoder(bytes.NewReader(encoded))
-	if token, _ := decoder.Token(); token != json.Delim('{') {
-		return nil
+	clear(values)
+	token, err := decoder.ReadToken()
+	if err != nil || token.Kind() != '{' {
+		return
 	}
-	members := map[string]json.RawMessage{}
-	for decoder.More() {
-		token, _ := decoder.Token()
-		name, _ := token.(string)
-		var value json.RawMessage
-		if members[name] != nil || decoder.Decode(&value) != nil {
-			return nil
+	for err == nil && decoder.PeekKind() == '"' {
+		var name, value []byte
+		if name, err = readValue(); err == nil {
+			value, err = readValue()
 		}
-		members[name] = value
+		name = decodeScalar(name)
+		for index := range names {
+			if names[index] == string(name) {
+				values[index] = value
+			}
+		}
 	}
-	return members
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	if err != nil || len(bytes.Trim(encoded[decoder.InputOffset():], " \t\r\n")) > 0 {
+		clear(values)
+	}
 }
 
 // decodeScalar returns the content of a JSON string, nothing for null, and the text of any other value.
-func decodeScalar(encoded json.RawMessage) string {
-	var text string
-	if json.Unmarshal(encoded, &text) != nil {
-		return string(encoded)
+func decodeScalar(encoded []byte) []byte {
+	switch {
+	case len(encoded) == 0 || encoded[0] == 'n':
+		return nil
+	case encoded[0] != '"':
+		return encoded
+	case bytes.IndexByte(encoded, '\\') < 0:
+		return encoded[1 : len(encoded)-1]
 	}
+	text, _ := jsontext.AppendUnquote(nil, encoded) // The only error, invalid UTF-8, gives U+FFFD.
 	return text
 }

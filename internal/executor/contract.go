@@ -59,6 +59,9 @@ type Call struct {
 	ListQuery string
 	Key       string
 	Body      []byte
+	// ReceiveLines, if set, selects a POST of Body to Gateway.BulkURL. If the status is 200, it receives the answer
+	// as it arrives, in whole lines except at the end, before done and never concurrently. It retains no argument.
+	ReceiveLines func(lines []byte)
 	// NotAfterUnixNanos is the wall time after which the call must have no effect.
 	NotAfterUnixNanos int64
 	// Timeout bounds the whole call.

@@ -104,18 +104,37 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	w.transmitCall(d, call)
 }
 
-// transmitCall classifies the reply off the loop, where it reads only the immutable fields of d.
+// attempt is a call for one delivery. Its methods run off the loop, and read only the delivery's immutable fields.
+type attempt struct {
+	window   *window
+	delivery *delivery
+	isLookup bool
+	report   callReport
+}
+
+func (a *attempt) classifyReply(reply *Reply) verdict {
+	return classifyReply(&a.window.limiter.outcome, reply, a.delivery, a.isLookup)
+}
+
+func (a *attempt) finishCall(result *verdict) {
+	result.startTime = a.report.startTime
+	a.report.signal, a.report.failure = result.signal, result.failure
+	a.window.limiter.releasePermit(&a.report)
+	a.window.executor.postCompletion(completion{a.window, a.delivery, *result})
+}
+
 func (w *window) transmitCall(d *delivery, call Call) {
-	e, isLookup := w.executor, call.IsLookup
-	report := callReport{
+	e := w.executor
+	started := attempt{window: w, delivery: d, isLookup: call.IsLookup, report: callReport{
 		entity: d.entity, isRetry: d.failures.count > 0, isSuspect: d.failures.isSuspect(), startTime: e.now.elapsed,
+	}}
+	if sender := w.limiter.bulkSender; sender != nil && sender.addSend(&started, &call, e.now) {
+		return
 	}
+	single := started
 	e.dispatcher.config.Client.StartCall(call, func(reply Reply) {
-		result := classifyReply(&w.limiter.outcome, &reply, d, isLookup)
-		result.startTime = report.startTime
-		report.signal, report.failure = result.signal, result.failure
-		w.limiter.releasePermit(&report)
-		e.postCompletion(completion{w, d, result})
+		result := single.classifyReply(&reply)
+		single.finishCall(&result)
 	})
 }
 
@@ -131,6 +150,8 @@ func (w *window) handleVerdict(d *delivery, result verdict) {
 	switch {
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		w.resolveDelivery(d, &result)
+	case result.isCancelled:
+		w.due = append(w.due, d)
 	case result.isAbsent && d.isForeign:
 		w.requestReview(d, foreignScopeReason)
 	case result.isAbsent:

@@ -66,7 +66,11 @@ func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
 		d.coordinators = append(d.coordinators, peer.ID)
 	}
 	for index := range cluster.Gateways {
-		d.limiters = append(d.limiters, newLimiter(&cluster.Gateways[index], len(cluster.Nodes), configuration.Loop, configuration.Logger))
+		created := newLimiter(&cluster.Gateways[index], len(cluster.Nodes), configuration.Loop, configuration.Logger)
+		if created.gateway.BulkURL != "" {
+			created.bulkSender = &bulkSender{config: &d.config, limiter: created}
+		}
+		d.limiters = append(d.limiters, created)
 	}
 	if len(d.limiters) > 0 {
 		configuration.Loop.Post(func() {

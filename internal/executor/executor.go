@@ -64,6 +64,10 @@ func (i instant) getTimeUntil(deadline instant) time.Duration {
 	return min(time.Duration(deadline.unixNanos-i.unixNanos), deadline.elapsed-i.elapsed)
 }
 
+func (i instant) isStallSince(previous instant) bool {
+	return max(i.elapsed-previous.elapsed, time.Duration(i.unixNanos-previous.unixNanos).Abs()) > stallThreshold
+}
+
 type completion struct {
 	window   *window
 	delivery *delivery
@@ -147,7 +151,7 @@ func (e *Executor) runWindows() {
 func (e *Executor) readClocks() {
 	previous := e.now
 	e.now = instant{e.loop.GetUnixNanos(), e.loop.GetElapsed()}
-	if max(e.now.elapsed-previous.elapsed, time.Duration(e.now.unixNanos-previous.unixNanos).Abs()) > stallThreshold {
+	if e.now.isStallSince(previous) {
 		stepStallDetected.Record()
 		e.stallTime = e.now.elapsed
 	}

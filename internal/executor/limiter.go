@@ -50,6 +50,8 @@ type limiter struct {
 	logger   *slog.Logger
 	fallback share
 	outcome  config.GatewayOutcome
+	// bulkSender is nil if the gateway has no bulk URL. Its mutex is taken before the limiter's.
+	bulkSender *bulkSender
 
 	mutex           sync.Mutex
 	lease           share
@@ -135,6 +137,12 @@ func (l *limiter) isBreakerOpen() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.breaker.isOpen()
+}
+
+func (l *limiter) getConcurrency() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return int(l.getShare(l.loop.GetElapsed()).concurrency)
 }
 
 func (l *limiter) setLease(lease share, expiry time.Duration) {

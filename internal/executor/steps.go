@@ -4,6 +4,7 @@ import "github.com/nivara-health/quorate/internal/probe"
 
 var (
 	stepSent               = probe.NewStep("executor.sent")
+	stepBulkSent           = probe.NewStep("executor.bulk_sent")
 	stepRetried            = probe.NewStep("executor.retried")
 	stepLookupFound        = probe.NewStep("executor.lookup_found")
 	stepLookupNotFound     = probe.NewStep("executor.lookup_not_found")

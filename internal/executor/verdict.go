@@ -24,6 +24,8 @@ type verdict struct {
 	detail  string
 	// body is the answer that stated the outcome.
 	body []byte
+	// isCancelled is true if the call was not made.
+	isCancelled bool
 	// isAbsent is true if a look-up found nothing under the key.
 	isAbsent bool
 	// mayBeApplied is true if a send may have had an effect.

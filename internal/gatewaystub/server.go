@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 )
@@ -105,6 +106,7 @@ func openServer(dataDirectory string, stop func(error)) (*server, error) {
 func (s *server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+PayoutsPath, s.handleCall)
+	mux.HandleFunc("POST "+BulkPath, s.handleBulkCall)
 	mux.HandleFunc("GET "+PayoutsPath, s.handleCall)
 	mux.HandleFunc("GET "+PaymentsPath, s.handleListing)
 	mux.HandleFunc("POST "+controlPath, s.handleControl)
@@ -138,14 +140,7 @@ func readRequest(httpRequest *http.Request) Request {
 }
 
 func (s *server) handleCall(writer http.ResponseWriter, httpRequest *http.Request) {
-	response, err := s.executeCall(ParseRequest(readRequest(httpRequest)))
-	if err != nil {
-		s.stop(fmt.Errorf("call log: %w", err))
-	}
-	if err != nil || response.Dropped {
-		// net/http closes the connection without a response.
-		panic(http.ErrAbortHandler)
-	}
+	response := s.executeCalls(ParseRequest(readRequest(httpRequest)))[0]
 	writer.Header().Set("Content-Type", "application/json")
 	if response.Replayed {
 		writer.Header().Set("Idempotent-Replayed", "true")
@@ -154,23 +149,38 @@ func (s *server) handleCall(writer http.ResponseWriter, httpRequest *http.Reques
 	_, _ = writer.Write(response.Body)
 }
 
-// executeCall returns once call is in the log file. Like a real bank, it
-// continues if the caller disconnects.
-func (s *server) executeCall(call *PendingCall) (Response, error) {
+// executeCalls returns once calls are in the log file. Like a real bank, it continues if the caller
+// disconnects. It aborts the HTTP handler if the log fails or every response is dropped.
+func (s *server) executeCalls(calls ...*PendingCall) []Response {
 	s.mutex.Lock()
-	s.bank.BeginCall(call, time.Now())
-	if call.Latency > 0 {
+	var latency time.Duration
+	for _, call := range calls {
+		s.bank.BeginCall(call, time.Now())
+		latency = max(latency, call.Latency)
+	}
+	if latency > 0 {
 		s.mutex.Unlock()
-		time.Sleep(call.Latency)
+		time.Sleep(latency)
 		s.mutex.Lock()
 	}
-	response, err := s.bank.FinishCall(call, time.Now())
+	responses := make([]Response, len(calls))
+	var err error
+	for index := 0; index < len(calls) && err == nil; index++ {
+		responses[index], err = s.bank.FinishCall(calls[index], time.Now())
+	}
 	size := s.log.getSize()
 	s.mutex.Unlock()
-	if err != nil {
-		return response, err
+	if err == nil {
+		err = s.log.flushTo(size)
 	}
-	return response, s.log.flushTo(size)
+	if err != nil {
+		s.stop(fmt.Errorf("call log: %w", err))
+	}
+	if err != nil || !slices.ContainsFunc(responses, func(response Response) bool { return !response.Dropped }) {
+		// net/http closes the connection without a response.
+		panic(http.ErrAbortHandler)
+	}
+	return responses
 }
 
 func (s *server) handleControl(writer http.ResponseWriter, request *http.Request) {

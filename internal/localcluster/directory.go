@@ -112,6 +112,9 @@ func (c *Cluster) createFiles() (err error) {
 	options.Gateway.URL = c.GetGatewayURL() + gatewaystub.PayoutsPath
 	options.Gateway.LookupURL = options.Gateway.URL
 	options.Gateway.ListURL = c.GetGatewayURL() + gatewaystub.PaymentsPath
+	if options.Gateway.BulkURL = ""; options.UseBulkCalls {
+		options.Gateway.BulkURL = c.GetGatewayURL() + gatewaystub.BulkPath
+	}
 	var nodeURLs, nodeZones []string
 	scheme := "http://"
 	if options.UseTLS {

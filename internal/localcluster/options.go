@@ -53,6 +53,8 @@ type Options struct {
 
 	// Gateway is how nodes call the stub. Its URLs are ignored.
 	Gateway config.Gateway
+	// UseBulkCalls gives the gateway of a new cluster the stub's bulk URL.
+	UseBulkCalls bool
 	// ModuleDirectory is a module to build and deploy. If it is empty, the
 	// claims module is deployed, unless the cluster already has a module.
 	ModuleDirectory string
@@ -115,6 +117,7 @@ func CompleteGateway(gateway config.Gateway) config.Gateway {
 	return mergeGateway(gateway, config.Gateway{
 		Name:              DefaultGatewayName,
 		URL:               gateway.URL,
+		BulkURL:           gateway.BulkURL,
 		LookupURL:         gateway.LookupURL,
 		ListURL:           gateway.ListURL,
 		KeyRetention:      config.Duration(DefaultGatewayKeyRetention),

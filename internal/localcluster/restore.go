@@ -40,7 +40,10 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 		payoutsURL := stubURL + gatewaystub.PayoutsPath
 		if gateway.ScopeURLs[0] == "" && gateway.URL != payoutsURL {
 			// The stub keeps its keys at the new address.
-			gateway.ScopeURLs = [2]string{gateway.URL, gateway.LookupURL}
+			gateway.ScopeURLs = [3]string{gateway.URL, gateway.LookupURL, gateway.BulkURL}
+		}
+		if gateway.BulkURL != "" {
+			gateway.BulkURL = stubURL + gatewaystub.BulkPath
 		}
 		gateway.URL, gateway.LookupURL, gateway.ListURL = payoutsURL, payoutsURL, stubURL+gatewaystub.PaymentsPath
 	}

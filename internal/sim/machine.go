@@ -83,7 +83,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		Name: gatewayName, URL: "simulated", LookupURL: drawElement(s, "simulated", "simulated", ""),
 		KeyRetention: config.Duration(gatewayKeyRetention), RequestTimeout: config.Duration(time.Second),
 		RequestsPerSecond: 1000, MaxConcurrency: 200,
-		ListURL: drawElement(s, "simulated", ""),
+		ListURL: drawElement(s, "simulated", ""), BulkURL: drawElement(s, "simulated", ""),
 	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
 	s.cluster = &config.Cluster{

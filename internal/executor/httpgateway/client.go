@@ -135,9 +135,12 @@ func (c *Client) assignJob(next job) error {
 		return errors.New("the call's credentials are not loaded")
 	}
 	target := current.sendEndpoint
-	if next.call.ListQuery != "" {
+	switch {
+	case next.call.ReceiveLines != nil:
+		target = current.bulkEndpoint
+	case next.call.ListQuery != "":
 		target = current.listEndpoint
-	} else if next.call.IsLookup {
+	case next.call.IsLookup:
 		target = current.lookupEndpoint
 	}
 	if lastIndex := len(target.idle) - 1; lastIndex >= 0 {

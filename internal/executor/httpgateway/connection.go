@@ -71,6 +71,9 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 		}
 	}
 	switch {
+	case call.ReceiveLines != nil:
+		appendText("POST ", e.target, e.commonHeaders,
+			"Content-Type: application/x-ndjson\r\nContent-Length: ", strconv.Itoa(len(call.Body)), "\r\n")
 	case call.ListQuery != "":
 		appendText("GET ", strings.TrimSuffix(e.lookupTarget, "idempotency_key="), call.ListQuery, e.commonHeaders)
 	case call.IsLookup:
@@ -97,6 +100,7 @@ type worker struct {
 	limitedReader io.LimitedReader
 	reader        *bufio.Reader
 	request       []byte
+	lineBuffer    []byte
 }
 
 func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
@@ -116,7 +120,7 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	}
 	var reply executor.Reply
 	if err == nil {
-		reply, err = w.readReply()
+		reply, err = w.readReply(next.call.ReceiveLines)
 	}
 	if err != nil {
 		w.closeConnection()
@@ -149,7 +153,7 @@ func (w *worker) closeConnection() {
 	}
 }
 
-func (w *worker) readReply() (executor.Reply, error) {
+func (w *worker) readReply(receiveLines func([]byte)) (executor.Reply, error) {
 	w.limitedReader.N = maxResponseBytes
 	// Closing a body would drain it. Each is read to its end here, or its connection is closed.
 	response, err := http.ReadResponse(w.reader, nil) //nolint:bodyclose // See above.
@@ -164,7 +168,11 @@ func (w *worker) readReply() (executor.Reply, error) {
 		Replayed:   response.Header.Get("Idempotent-Replayed") == "true",
 		RetryAfter: parseRetryAfter(response.Header.Get("Retry-After")),
 	}
-	reply.Body, err = io.ReadAll(response.Body)
+	if receiveLines != nil && reply.Status == http.StatusOK {
+		err = w.readLines(response.Body, receiveLines)
+	} else {
+		reply.Body, err = io.ReadAll(response.Body)
+	}
 	if err != nil {
 		return executor.Reply{}, redactReadError(err)
 	}

@@ -43,9 +43,9 @@ type credentialFiles struct{ bearerToken, headers, certificate, authority string
 
 // profile is a gateway with one version of its files. Only the idle lists of its endpoints change.
 type profile struct {
-	files                                      credentialFiles
-	scope                                      uint64
-	sendEndpoint, lookupEndpoint, listEndpoint *endpoint
+	files                                                    credentialFiles
+	scope                                                    uint64
+	sendEndpoint, lookupEndpoint, listEndpoint, bulkEndpoint *endpoint
 }
 
 func readCredentialFiles(gateway *config.Gateway) (credentialFiles, error) {
@@ -94,13 +94,13 @@ func newProfile(gateway *config.Gateway, files credentialFiles) (*profile, error
 	created := &profile{files: files}
 	// Calls to equal URLs share their connections.
 	endpoints := map[string]*endpoint{}
-	for _, rawURL := range []string{gateway.URL, gateway.LookupURL, gateway.ListURL} {
+	for _, rawURL := range []string{gateway.URL, gateway.LookupURL, gateway.ListURL, gateway.BulkURL} {
 		if endpoints[rawURL], err = parseEndpoint(cmp.Or(rawURL, gateway.URL), headers, tlsConfig); err != nil {
 			return nil, err
 		}
 	}
 	created.sendEndpoint, created.lookupEndpoint = endpoints[gateway.URL], endpoints[gateway.LookupURL]
-	created.listEndpoint = endpoints[gateway.ListURL]
+	created.listEndpoint, created.bulkEndpoint = endpoints[gateway.ListURL], endpoints[gateway.BulkURL]
 	created.scope, err = computeScope(gateway, headers, tlsConfig)
 	return created, err
 }
@@ -152,12 +152,13 @@ func (f *credentialFiles) buildTLSConfig() (*tls.Config, error) {
 
 // computeScope returns a fingerprint of all by which a gateway can tell callers apart. Its top bit is set.
 func computeScope(gateway *config.Gateway, headers string, tlsConfig *tls.Config) (uint64, error) {
-	parts := []string{gateway.URL, gateway.LookupURL, headers}
-	if gateway.ScopeURLs[0] != "" {
-		copy(parts, gateway.ScopeURLs[:])
-	}
+	urls := cmp.Or(gateway.ScopeURLs, [3]string{gateway.URL, gateway.LookupURL, gateway.BulkURL})
+	parts := []string{urls[0], urls[1], headers}
 	for _, certificate := range tlsConfig.Certificates {
 		parts = append(parts, string(certificate.Certificate[0]))
+	}
+	if bulkURL := urls[2]; bulkURL != "" {
+		parts = append(parts, bulkURL)
 	}
 	if gateway.KeyScope != "" {
 		parts = []string{gateway.KeyScope}

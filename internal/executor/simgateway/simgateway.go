@@ -58,6 +58,10 @@ func (g *Gateway) StartCall(call executor.Call, done func(executor.Reply)) {
 		g.startListing(call, done)
 		return
 	}
+	if call.ReceiveLines != nil {
+		g.startBulkCall(call, done)
+		return
+	}
 	deadline := g.scheduler.GetElapsed() + call.Timeout
 	// scheduleTimeout reports whether a step of delay would end after deadline.
 	scheduleTimeout := func(delay time.Duration) bool {
