@@ -57,7 +57,7 @@ func (m *Machine) executeWithCandidate(recorded call, fetched []*corepb.Read, un
 	comparison := &Comparison{Command: recorded.command, LogIndex: m.appliedIndex}
 	if handler := c.version.GetHandler(recorded.handler.Name); handler != nil && handler.Kind == recorded.handler.Kind {
 		repeated := recorded
-		repeated.version, repeated.handler = c.version, handler
+		repeated.version, repeated.handler, repeated.fuelLimit = c.version, handler, 0
 		comparison.Candidate = Run{handler, m.execute(&repeated, fetched, unixNanos, seed).CloneVT()}
 	}
 	outcome := m.execute(&recorded, fetched, unixNanos, seed)

@@ -22,6 +22,8 @@ type call struct {
 	speculation *speculation
 	// send is nil unless the command was sent under protocol 2. It is the Send without its command.
 	send *corepb.Send
+	// fuelLimit is 0 unless the module is throttled. A run that reaches it is aborted.
+	fuelLimit uint64
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -116,10 +118,12 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
 	seed := m.deriveSeed()
-	outcome := m.takeSpeculation(resolved, seed)
-	if outcome == nil {
-		outcome = m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
-	}
+	outcome := m.getEntryThrottle(resolved).executeThrottled(m, resolved, false, func() *corepb.Outcome {
+		if speculated := m.takeSpeculation(resolved, seed); speculated != nil {
+			return speculated
+		}
+		return m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
+	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		return m.finishCall(resolved, identity, m.limitSends(resolved, outcome, nil), seed, m.workspace.lockedEntity)
 	}
@@ -137,6 +141,8 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 		return refuse(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
 		return Result{SendFailure: outcome.Rejection}
+	case isAborted(outcome) && !isSent(c.command.Id):
+		return refuseThrottled(c)
 	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	case c.isQuery():
@@ -148,7 +154,7 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 	})
 }
 
-// RunQuery runs query on this replica's state and changes nothing. Of the
+// RunQuery runs query on this replica's state, which it does not change. Of the
 // Result's receipt, only the code hash is set. It returns false if the query
 // must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
 func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (Result, bool) {
@@ -161,8 +167,11 @@ func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) 
 		return Result{}, false
 	}
 	var outcome *corepb.Outcome
+	unixNanos = max(unixNanos, m.metadata.LogUnixNanos)
 	uncheckedKeys := m.checksums.listUncheckedKeys(func() {
-		outcome = m.execute(&resolved, nil, max(unixNanos, m.metadata.LogUnixNanos), seed)
+		outcome = m.getQueryThrottle(unixNanos).executeThrottled(m, &resolved, false, func() *corepb.Outcome {
+			return m.execute(&resolved, nil, unixNanos, seed)
+		})
 	})
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ || len(uncheckedKeys) > 0 {
 		return Result{}, false

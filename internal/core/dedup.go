@@ -16,11 +16,7 @@ const (
 	nanosPerMillisecond = 1_000_000
 	// idToleranceNanos is how far a command ID may be ahead of log time.
 	idToleranceNanos = 1000 * nanosPerMillisecond
-	// The floor rises by retention/collectionsPerRetention, and at least by
-	// minCollectionNanos, between two deletions of dedup records.
-	collectionsPerRetention = 1024
-	minCollectionNanos      = 1000 * nanosPerMillisecond
-	commandIDBytes          = 16
+	commandIDBytes   = 16
 )
 
 var (
@@ -28,7 +24,6 @@ var (
 	stepJoinAttempt = probe.NewStep("core.join_attempt")
 	stepBelowFloor  = probe.NewStep("core.refuse_below_floor")
 	stepBeforeFence = probe.NewStep("core.refuse_before_fence")
-	stepCollect     = probe.NewStep("core.collect_dedup_records")
 )
 
 // requestIdentity is what dedup knows of a request.
@@ -174,33 +169,5 @@ func (m *Machine) advanceFloor(elapsedNanos, retentionNanos int64) {
 		metadata.CollectedUnixNanos = metadata.FloorUnixNanos
 	}
 	metadata.FloorUnixNanos = max(metadata.FloorUnixNanos, min(target, metadata.FloorUnixNanos+elapsedNanos))
-	if metadata.FloorUnixNanos-metadata.CollectedUnixNanos >= GetCollectionIntervalNanos(retentionNanos) {
-		m.collectDedupRecords()
-	}
-}
-
-// GetCollectionIntervalNanos returns how far the floor rises between two deletions.
-func GetCollectionIntervalNanos(retentionNanos int64) int64 {
-	return max(retentionNanos/collectionsPerRetention, minCollectionNanos)
-}
-
-// HasDedupRecords reports whether a rise of the floor could free storage.
-func (m *Machine) HasDedupRecords() bool { return m.metadata.DedupRecordCount > 0 }
-
-func (m *Machine) collectDedupRecords() {
-	makeBound := func(unixNanos int64) []byte {
-		return binary.BigEndian.AppendUint64([]byte{dedupPrefix}, uint64(unixNanos/nanosPerMillisecond)<<16)
-	}
-	start, end := makeBound(m.metadata.CollectedUnixNanos), makeBound(m.metadata.FloorUnixNanos)
-	m.metadata.CollectedUnixNanos = m.metadata.FloorUnixNanos
-	var recordCount uint64
-	m.store.Scan(start, end, func(_, _ []byte) bool {
-		recordCount++
-		return true
-	})
-	if recordCount > 0 {
-		stepCollect.Record()
-		m.store.DeleteRange(start, end)
-		m.metadata.DedupRecordCount -= recordCount
-	}
+	m.collectDedupRecords(retentionNanos)
 }

@@ -41,7 +41,9 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 	}
 	space := &m.workspace
 	space.reset(m, c, fetched)
-	space.invocation = execution.Invocation{HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed}
+	space.invocation = execution.Invocation{
+		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed, FuelLimit: c.fuelLimit,
+	}
 	copy(space.invocation.CommandID[:], c.command.Id)
 
 	var returned execution.Outcome
@@ -67,7 +69,14 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 		outcome.Result, outcome.Writes, outcome.Intents = returned.Result, space.writes, space.intents
 		outcome.Sends = space.sends
 	}
+	if c.reachesFuelLimit(space.consumedFuel) {
+		*outcome = corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
+	}
 	return outcome
+}
+
+func (c *call) reachesFuelLimit(consumedFuel uint64) bool {
+	return c.fuelLimit > 0 && consumedFuel >= c.fuelLimit
 }
 
 // loadProgram remembers the last program, since most runs use the same one.

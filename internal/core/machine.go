@@ -102,6 +102,8 @@ type Machine struct {
 	lastProgram execution.Program
 	// candidate is nil except in a replay.
 	candidate *candidate
+	// queryDebts are not replicated. See getQueryThrottle.
+	queryDebts []*corepb.RunDebt
 }
 
 // entryState lives from the beginning to the end of one Apply.

@@ -37,7 +37,8 @@ type speculation struct {
 	call *call
 	seed audit.Hash
 	// outcome is nil unless the run ended with a result.
-	outcome *corepb.Outcome
+	outcome      *corepb.Outcome
+	consumedFuel uint64
 	// reads and entities are what the handler accessed.
 	reads    []observedRow
 	entities []string
@@ -71,9 +72,10 @@ func (m *Machine) speculateCommands(commands []plannedCommand, firstIndex int) {
 	}
 	m.prepareShadows(workerCount)
 	var takenCount atomic.Int64
+	var isStopped atomic.Bool
 	m.config.Workers.RunWorkers(workerCount, func(workerIndex int) {
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
-			m.speculator.shadows[workerIndex].executeChain(chains[index], m.metadata.LogUnixNanos)
+			m.speculator.shadows[workerIndex].executeChain(chains[index], m.metadata.LogUnixNanos, &isStopped)
 		}
 	})
 }
@@ -120,12 +122,20 @@ func (m *Machine) prepareShadows(workerCount int) {
 }
 
 // executeChain runs on a shadow. A fault leaves no outcome, so the Machine itself meets it again.
-func (m *Machine) executeChain(first *speculation, unixNanos int64) {
+// A run that may throttle its module stops every worker, since the throttle would have prevented their runs.
+func (m *Machine) executeChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
 	overlay := m.store.(*overlayStore)
 	clear(overlay.written)
-	for current := first; current != nil; current = current.next {
+	for current := first; current != nil && !isStopped.Load(); current = current.next {
+		throttle := m.getEntryThrottle(current.call)
+		if !throttle.limitFuel(current.call, false) {
+			continue
+		}
 		overlay.reads, overlay.hasScanned, m.fault = make([]observedRow, 0, 4), false, nil
 		outcome := m.execute(current.call, nil, unixNanos, current.seed)
+		if current.consumedFuel = m.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
+			isStopped.Store(true)
+		}
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || m.fault != nil {
 			continue
 		}
@@ -148,7 +158,7 @@ func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
 	if speculated == nil || speculated.outcome == nil {
 		return nil
 	}
-	isValid := speculated.seed == seed
+	isValid := speculated.seed == seed && !c.reachesFuelLimit(speculated.consumedFuel)
 	for _, entity := range speculated.entities {
 		isValid = isValid && !m.IsLocked(entity)
 	}
@@ -160,6 +170,7 @@ func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
 		return nil
 	}
 	stepUseSpeculation.Record()
+	m.workspace.consumedFuel = speculated.consumedFuel
 	return speculated.outcome
 }
 

@@ -175,16 +175,26 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	m.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
 }
 
-// decide runs the handler and commits the decider's share of its changes.
-func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
-	seed := m.deriveSeed()
-	outcome := m.execute(c, attempt.Fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos), seed)
+// executeAttempt runs the handler on the decider. It replaces seed if the run used another.
+func (m *Machine) executeAttempt(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
+	outcome := m.execute(c, attempt.Fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos), *seed)
 	// If a row key depends on the time or the seed, each fresh run misses another
 	// row, and only the first run's inputs lead to the rows that were fetched.
 	if first := attempt.FirstRun; first != nil && outcome.MissingRead != nil {
+		earlierFuel := m.workspace.consumedFuel
 		copy(seed[:], first.Seed)
-		outcome = m.execute(c, attempt.Fetched, first.UnixNanos, seed)
+		outcome = m.execute(c, attempt.Fetched, first.UnixNanos, *seed)
+		m.workspace.consumedFuel += earlierFuel
 	}
+	return outcome
+}
+
+// decide runs the handler and commits the decider's share of its changes.
+func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
+	seed := m.deriveSeed()
+	outcome := m.getEntryThrottle(c).executeThrottled(m, c, len(attempt.Discovered) > 0, func() *corepb.Outcome {
+		return m.executeAttempt(attempt, c, &seed)
+	})
 	outcome = m.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
 		return outcome

@@ -37,6 +37,8 @@ type Invocation struct {
 	UnixNanos    int64
 	Seed         [32]byte
 	CommandID    [16]byte
+	// FuelLimit, unless it is 0, lowers the module's limit for this run.
+	FuelLimit uint64
 }
 
 // Outcome is a handler's result or, if Rejection is set, its rejection.
@@ -44,6 +46,7 @@ type Outcome struct {
 	Result    []byte
 	Rejection *wire.Rejection
 	// ConsumedFuel is the same on every replica. It is also set beside an error of the Host.
+	// It includes the cost of grown memory, which does not count toward the fuel limit.
 	ConsumedFuel uint64
 }
 

@@ -220,7 +220,8 @@ func (l *leader) proposeHousekeeping() {
 	l.channels.ProposeAcknowledgements()
 	l.proposeDueSends()
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
-	if len(l.proposals) == 0 && l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval {
+	isCollectionDue := l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
+	if len(l.proposals) == 0 && (isCollectionDue || l.machine.IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }

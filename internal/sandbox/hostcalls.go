@@ -20,6 +20,8 @@ const (
 	hostByteFuel = 2
 	// rowFuel is charged for each row or intent accessed.
 	rowFuel = 10_000
+	// grownByteFuel covers the page faults of grown memory and its release. It counts only toward a module's share.
+	grownByteFuel = 1
 )
 
 // Longer rejection codes, rejection messages and log messages are truncated.

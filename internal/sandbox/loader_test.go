@@ -72,8 +72,8 @@ func TestHostFailureIsAnError(t *testing.T) {
 		host.err = errTestHost
 		outcome, err := module.Invoke(module.newInvocation(t, handler, formatRequest(0)), host)
 		require.Same(t, errTestHost, err)
-	require.Equal(t, execution.Outcome{ConsumedFuel: outcome.ConsumedFuel}, outcome)
-	require.Positive(t, outcome.ConsumedFuel)
+		require.Equal(t, execution.Outcome{ConsumedFuel: outcome.ConsumedFuel}, outcome)
+		require.Positive(t, outcome.ConsumedFuel)
 		requireWorkingModule(t, module)
 	}
 	_, err := module.Invoke(module.newInvocation(t, "use_globals", formatRequest(0)), panickingHost{})

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"runtime"
 	"sync"
@@ -63,8 +64,10 @@ func (p *program) Invoke(invocation *execution.Invocation, host execution.Host) 
 		}
 	}
 	in := s.instance
-	outcome, err := in.call(in.invokeExport, invocation, host, p.pool.module.fuelLimit)
-	outcome.ConsumedFuel = p.pool.module.fuelLimit - uint64(max(in.fuelReserve+int64(in.fuel.Get()), 0))
+	fuelLimit := min(in.module.fuelLimit, cmp.Or(invocation.FuelLimit, MaxFuelLimit))
+	outcome, err := in.call(in.invokeExport, invocation, host, fuelLimit)
+	outcome.ConsumedFuel = fuelLimit - uint64(max(in.fuelReserve+int64(in.fuel.Get()), 0))
+	outcome.ConsumedFuel += uint64(len(in.memory.guest)-len(in.module.image.memory)) * grownByteFuel
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
 	}

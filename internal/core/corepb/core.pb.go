@@ -38,7 +38,7 @@ const (
 	OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL OutcomeStatus = 5
 	// A sent command ended in a panic, an error or an exhausted limit, which rejection describes. Nothing is committed.
 	OutcomeStatus_OUTCOME_STATUS_SEND_FAILED OutcomeStatus = 20
-	// The decider did not run a sent command, because its module is throttled there.
+	// The decider did not run the handler, or aborted it, because its module is throttled there.
 	OutcomeStatus_OUTCOME_STATUS_THROTTLED OutcomeStatus = 21
 )
 
@@ -1608,10 +1608,13 @@ type Metadata struct {
 	OutputDigest            uint64               `protobuf:"fixed64,41,opt,name=output_digest,json=outputDigest,proto3" json:"output_digest,omitempty"`
 	MembershipCount         uint64               `protobuf:"varint,42,opt,name=membership_count,json=membershipCount,proto3" json:"membership_count,omitempty"`
 	// The tree that the current epoch inherited.
-	ParentTreeSize uint64 `protobuf:"varint,43,opt,name=parent_tree_size,json=parentTreeSize,proto3" json:"parent_tree_size,omitempty"`
-	ParentRoot     []byte `protobuf:"bytes,44,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ParentTreeSize uint64     `protobuf:"varint,43,opt,name=parent_tree_size,json=parentTreeSize,proto3" json:"parent_tree_size,omitempty"`
+	ParentRoot     []byte     `protobuf:"bytes,44,opt,name=parent_root,json=parentRoot,proto3" json:"parent_root,omitempty"`
+	RunDebts       []*RunDebt `protobuf:"bytes,60,rep,name=run_debts,json=runDebts,proto3" json:"run_debts,omitempty"`
+	// Set while the expired dedup records before collected_unix_nanos are counted, ahead of their deletion.
+	DedupCollection *DedupCollection `protobuf:"bytes,61,opt,name=dedup_collection,json=dedupCollection,proto3" json:"dedup_collection,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -1749,6 +1752,144 @@ func (x *Metadata) GetParentRoot() []byte {
 	return nil
 }
 
+func (x *Metadata) GetRunDebts() []*RunDebt {
+	if x != nil {
+		return x.RunDebts
+	}
+	return nil
+}
+
+func (x *Metadata) GetDedupCollection() *DedupCollection {
+	if x != nil {
+		return x.DedupCollection
+	}
+	return nil
+}
+
+// RunDebt is the fuel that clients' requests have used beyond their share, as the time at which it is repaid.
+type RunDebt struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	CodeHash []byte                 `protobuf:"bytes,1,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	// The handler whose runs were aborted, or -1 for the long runs of the whole version.
+	HandlerIndex int32 `protobuf:"varint,2,opt,name=handler_index,json=handlerIndex,proto3" json:"handler_index,omitempty"`
+	EndUnixNanos int64 `protobuf:"varint,3,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
+	// The price of the next run that exhausts its fuel limit is doubled this many times.
+	DoublingCount uint32 `protobuf:"varint,4,opt,name=doubling_count,json=doublingCount,proto3" json:"doubling_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunDebt) Reset() {
+	*x = RunDebt{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunDebt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunDebt) ProtoMessage() {}
+
+func (x *RunDebt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
+func (*RunDebt) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RunDebt) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *RunDebt) GetHandlerIndex() int32 {
+	if x != nil {
+		return x.HandlerIndex
+	}
+	return 0
+}
+
+func (x *RunDebt) GetEndUnixNanos() int64 {
+	if x != nil {
+		return x.EndUnixNanos
+	}
+	return 0
+}
+
+func (x *RunDebt) GetDoublingCount() uint32 {
+	if x != nil {
+		return x.DoublingCount
+	}
+	return 0
+}
+
+type DedupCollection struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixNanos int64                  `protobuf:"varint,1,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
+	// The first key that has not been counted.
+	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DedupCollection) Reset() {
+	*x = DedupCollection{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DedupCollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DedupCollection) ProtoMessage() {}
+
+func (x *DedupCollection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
+func (*DedupCollection) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DedupCollection) GetStartUnixNanos() int64 {
+	if x != nil {
+		return x.StartUnixNanos
+	}
+	return 0
+}
+
+func (x *DedupCollection) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 // ScrubProgress holds the next key of each scrubbed range; empty at its beginning.
 type ScrubProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1760,7 +1901,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1772,7 +1913,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1785,7 +1926,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -1811,7 +1952,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1964,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1977,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -1852,7 +1993,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1864,7 +2005,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1877,7 +2018,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -1918,7 +2059,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2071,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2084,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -2009,7 +2150,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2162,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2175,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2077,7 +2218,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2089,7 +2230,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2102,7 +2243,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2139,7 +2280,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2292,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2305,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2234,7 +2375,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2387,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2400,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2302,7 +2443,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2314,7 +2455,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2327,7 +2468,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -2424,7 +2565,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2577,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2590,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -2471,7 +2612,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2624,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2637,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -2532,7 +2673,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2685,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2698,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -2710,7 +2851,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
-	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\x89\x05\n" +
+	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\x8d\x06\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -2727,7 +2868,17 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x10membership_count\x18* \x01(\x04R\x0fmembershipCount\x12(\n" +
 	"\x10parent_tree_size\x18+ \x01(\x04R\x0eparentTreeSize\x12\x1f\n" +
 	"\vparent_root\x18, \x01(\fR\n" +
-	"parentRoot\"H\n" +
+	"parentRoot\x125\n" +
+	"\trun_debts\x18< \x03(\v2\x18.quorate.core.v1.RunDebtR\brunDebts\x12K\n" +
+	"\x10dedup_collection\x18= \x01(\v2 .quorate.core.v1.DedupCollectionR\x0fdedupCollection\"\x98\x01\n" +
+	"\aRunDebt\x12\x1b\n" +
+	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
+	"\rhandler_index\x18\x02 \x01(\x05R\fhandlerIndex\x12$\n" +
+	"\x0eend_unix_nanos\x18\x03 \x01(\x03R\fendUnixNanos\x12%\n" +
+	"\x0edoubling_count\x18\x04 \x01(\rR\rdoublingCount\"S\n" +
+	"\x0fDedupCollection\x12(\n" +
+	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +
 	"\rScrubProgress\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x04R\tstepCount\x12\x18\n" +
@@ -2825,7 +2976,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(Hop)(0),                     // 1: quorate.core.v1.Hop
@@ -2844,56 +2995,58 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Row)(nil),                  // 14: quorate.core.v1.Row
 	(*Outcome)(nil),              // 15: quorate.core.v1.Outcome
 	(*Metadata)(nil),             // 16: quorate.core.v1.Metadata
-	(*ScrubProgress)(nil),        // 17: quorate.core.v1.ScrubProgress
-	(*FullScrubStep)(nil),        // 18: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 19: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 20: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 21: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 22: quorate.core.v1.Hold
-	(*Channel)(nil),              // 23: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 24: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 25: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 26: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 27: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 28: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 29: quorate.v1.Command
-	(*wire.Query)(nil),           // 30: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 31: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 32: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 33: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 34: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 35: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 36: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 37: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 38: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 39: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 40: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 41: quorate.v1.Receipt
+	(*RunDebt)(nil),              // 17: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),      // 18: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),        // 19: quorate.core.v1.ScrubProgress
+	(*FullScrubStep)(nil),        // 20: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 21: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 22: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 23: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 24: quorate.core.v1.Hold
+	(*Channel)(nil),              // 25: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 26: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 27: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 28: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 29: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 30: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 31: quorate.v1.Command
+	(*wire.Query)(nil),           // 32: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 33: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 34: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 35: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 36: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 37: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 38: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 39: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 40: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 41: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 42: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 43: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	29, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	30, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	31, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	32, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	8,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	31, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	32, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	33, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	34, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	33, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	34, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	35, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	36, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	35, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	37, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	5,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	4,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	18, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	20, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
 	7,  // 13: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	7,  // 14: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
 	11, // 15: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
 	15, // 16: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
 	10, // 17: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	29, // 18: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	36, // 19: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	31, // 18: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	38, // 19: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	10, // 20: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	11, // 21: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	29, // 22: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	31, // 22: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	13, // 23: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	13, // 24: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	12, // 25: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -2901,29 +3054,31 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	14, // 27: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	0,  // 28: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	13, // 29: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	37, // 30: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	39, // 30: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	14, // 31: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	38, // 32: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	40, // 32: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	12, // 33: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	10, // 34: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	39, // 35: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	40, // 36: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	41, // 37: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	37, // 38: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	11, // 39: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	7,  // 40: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 41: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 42: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 43: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 44: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	28, // 45: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	26, // 46: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	27, // 47: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	41, // 35: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	42, // 36: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	17, // 37: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	18, // 38: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	43, // 39: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	39, // 40: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 41: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 42: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 43: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 44: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 45: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 46: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	30, // 47: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	28, // 48: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	29, // 49: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -2956,7 +3111,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

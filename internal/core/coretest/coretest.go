@@ -166,6 +166,9 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 			}
 			outputs = append(outputs, output...)
 		}
+		if invocation.FuelLimit > 0 && outcome.ConsumedFuel >= invocation.FuelLimit {
+			outcome.Rejection, outcome.ConsumedFuel = &wire.Rejection{Code: execution.RejectionFuelExhausted}, invocation.FuelLimit
+		}
 		if outcome.Rejection != nil {
 			return outcome, nil
 		}

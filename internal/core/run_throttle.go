@@ -1,0 +1,144 @@
+package core
+
+// A run blocks its partition's apply loop, and its cost is known only afterwards. The fuel of a client's
+// command or query beyond shortRunFuel is therefore a debt of its module version, which time repays.
+// A version in debt is throttled: its runs get only shortRunFuel, so that its ordinary requests continue.
+// A run that needs more is aborted and refused. Aborted runs are a debt of their handler, which then gets no run.
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// shortRunFuel is about 3 ms, and four times the fuel of a claim with 999 lines.
+	shortRunFuel = 8_000_000
+	// toleratedDebtNanos of debt restrict nothing, so that a burst of long runs passes.
+	toleratedDebtNanos = int64(time.Second)
+	// maxDebtNanos bounds a debt. Each exhausted fuel limit doubles the price of the next, until a version has had no debt for as long.
+	maxDebtNanos = int64(64 * time.Second)
+	// maxDoublingCount makes the default fuel limit cost maxDebtNanos.
+	maxDoublingCount = 4
+	// versionDebtIndex is the HandlerIndex of a whole version's debt.
+	versionDebtIndex = -1
+)
+
+var stepThrottleRun = probe.NewStep("core.throttle_run")
+
+// runThrottle is a list of debts at one time.
+type runThrottle struct {
+	debts     *[]*corepb.RunDebt
+	unixNanos int64
+	// hasOtherModules is false if a long run that ends can delay only its own module. It is then free.
+	hasOtherModules bool
+}
+
+// getEntryThrottle returns the replicated throttle. Its debts are nil under protocol 1, and for a send, which has a sendBudget.
+func (m *Machine) getEntryThrottle(c *call) runThrottle {
+	if m.metadata.Version < version.Second || c.send != nil {
+		return runThrottle{}
+	}
+	return runThrottle{&m.metadata.RunDebts, m.metadata.LogUnixNanos, len(m.modules.active) > 1}
+}
+
+// getQueryThrottle returns this replica's own throttle, for the queries that take no entry.
+func (m *Machine) getQueryThrottle(unixNanos int64) runThrottle {
+	return runThrottle{&m.queryDebts, unixNanos, len(m.modules.active) > 1}
+}
+
+func (t runThrottle) findDebt(c *call, handlerIndex int) *corepb.RunDebt {
+	for _, debt := range *t.debts {
+		if int(debt.HandlerIndex) == handlerIndex && bytes.Equal(debt.CodeHash, c.version.codeHash[:]) {
+			return debt
+		}
+	}
+	return nil
+}
+
+func (t runThrottle) getDebtNanos(c *call, handlerIndex int) int64 {
+	return max(t.findDebt(c, handlerIndex).GetEndUnixNanos()-t.unixNanos, 0)
+}
+
+// limitFuel sets c.fuelLimit, and reports whether c may run. isRestart exempts an attempt whose first
+// run has been admitted, which would otherwise be aborted by its own debt, until that reaches its bound.
+func (t runThrottle) limitFuel(c *call, isRestart bool) (mayRun bool) {
+	if c.fuelLimit = 0; t.debts == nil {
+		return true
+	}
+	freeDebtNanos := toleratedDebtNanos
+	if isRestart {
+		freeDebtNanos = maxDebtNanos / 2
+	}
+	if t.getDebtNanos(c, versionDebtIndex) > freeDebtNanos {
+		c.fuelLimit = shortRunFuel
+	}
+	return t.getDebtNanos(c, c.handler.Index) <= freeDebtNanos
+}
+
+// isCharged reports whether a run with outcome adds to a debt.
+func (t runThrottle) isCharged(outcome *corepb.Outcome, consumedFuel uint64) bool {
+	return t.debts != nil && consumedFuel >= shortRunFuel && (t.hasOtherModules || isAborted(outcome) || isExhausted(outcome))
+}
+
+func isAborted(outcome *corepb.Outcome) bool {
+	return outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED
+}
+
+func isExhausted(outcome *corepb.Outcome) bool {
+	return outcome.Rejection.GetCode() == execution.RejectionFuelExhausted
+}
+
+func (t runThrottle) chargeRun(c *call, outcome *corepb.Outcome, consumedFuel uint64) {
+	if !t.isCharged(outcome, consumedFuel) {
+		return
+	}
+	handlerIndex, nanos := versionDebtIndex, int64(consumedFuel-shortRunFuel)*throttleNanosPerFuel
+	if isAborted(outcome) {
+		handlerIndex, nanos = c.handler.Index, int64(consumedFuel)*retryThrottleNanosPerFuel
+	}
+	debt := t.findDebt(c, handlerIndex)
+	if debt == nil {
+		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.version.codeHash[:]), HandlerIndex: int32(handlerIndex)}
+		*t.debts = append(*t.debts, debt)
+	}
+	if isExhausted(outcome) {
+		nanos <<= debt.DoublingCount
+		debt.DoublingCount = min(debt.DoublingCount+1, maxDoublingCount)
+	}
+	debt.EndUnixNanos = t.unixNanos + min(t.getDebtNanos(c, handlerIndex)+nanos, maxDebtNanos)
+}
+
+// expireDebts also shortens the debts that were stamped before the clock stepped back.
+func (t runThrottle) expireDebts() {
+	if t.debts == nil || len(*t.debts) == 0 {
+		return
+	}
+	*t.debts = slices.DeleteFunc(*t.debts, func(debt *corepb.RunDebt) bool {
+		debt.EndUnixNanos = min(debt.EndUnixNanos, t.unixNanos+maxDebtNanos)
+		return debt.EndUnixNanos+maxDebtNanos < t.unixNanos
+	})
+}
+
+// executeThrottled calls execute, which runs c on m, unless c's handler is in debt.
+func (t runThrottle) executeThrottled(m *Machine, c *call, isRestart bool, execute func() *corepb.Outcome) *corepb.Outcome {
+	if t.expireDebts(); !t.limitFuel(c, isRestart) {
+		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
+	}
+	outcome := execute()
+	t.chargeRun(c, outcome, m.workspace.consumedFuel)
+	return outcome
+}
+
+func refuseThrottled(c *call) Result {
+	stepThrottleRun.Record()
+	return refuse(wire.Code_CODE_OVERLOADED,
+		"module %s is throttled after runs that used too much fuel, and %s has needed more than %d fuel; retry within %v",
+		c.version.Manifest.Module, c.handler.Name, shortRunFuel, time.Duration(maxDebtNanos))
+}
