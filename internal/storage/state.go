@@ -30,6 +30,8 @@ type State struct {
 	frozenMarker stateMarker
 	// frozen is nil, or on its way to the engine. spare is nil, or empty.
 	dirty, frozen, spare *writeBuffer
+	// emptyEngineRanges may contain rows of frozen, and is therefore dropped with it.
+	emptyEngineRanges emptyRanges
 	// reportedDirtyBytes is this state's part of Store.dirtyBytes.
 	reportedDirtyBytes int
 	engineKey          []byte
@@ -177,16 +179,20 @@ func (s *State) Scan(start, end []byte, visit func(key, value []byte) bool) {
 		return
 	}
 	scanEngine := func(start, end []byte, visit visitFunc) error {
-		return s.store.engine.Scan(s.prefix.encodeKey(nil, start), s.prefix.encodeKey(nil, end),
-			func(key, value []byte) bool { return visit(key[statePrefixBytes:], value) })
+		return s.emptyEngineRanges.scanAround(start, end, visit, s.scanEngine)
 	}
 	scanOlder := scanEngine
-	if frozen := s.frozen; frozen != nil && !frozen.isCommitted.Load() {
+	if frozen := s.frozen; frozen != nil {
 		scanOlder = func(start, end []byte, visit visitFunc) error { return frozen.scanOver(start, end, visit, scanEngine) }
 	}
 	if err := s.dirty.scanOver(start, end, visit, scanOlder); err != nil {
 		s.store.reportFault(err)
 	}
+}
+
+func (s *State) scanEngine(start, end []byte, skippedCount *int, visit visitFunc) error {
+	return s.store.engine.ScanCounting(s.prefix.encodeKey(nil, start), s.prefix.encodeKey(nil, end), skippedCount,
+		func(key, value []byte) bool { return visit(key[statePrefixBytes:], value) })
 }
 
 // Set implements kv.Store.

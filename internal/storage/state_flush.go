@@ -57,7 +57,7 @@ func (s *State) Close() {
 
 // resetRows discards what memory holds of a generation that was replaced.
 func (s *State) resetRows() {
-	s.dirty, s.frozen, s.isInEntry = newWriteBuffer(), nil, false
+	s.dirty, s.frozen, s.isInEntry, s.emptyEngineRanges = newWriteBuffer(), nil, false, emptyRanges{}
 	s.reportDirtyBytes()
 	s.cache.dropRows()
 }
@@ -180,7 +180,7 @@ func (s *State) commitFrozen() {
 func (s *State) releaseFrozen() {
 	if s.frozen != nil && s.frozen.isCommitted.Load() {
 		s.frozen.reset()
-		s.frozen, s.spare = nil, s.frozen
+		s.frozen, s.spare, s.emptyEngineRanges = nil, s.frozen, emptyRanges{}
 	}
 }
 

@@ -65,7 +65,7 @@ type rowClass struct {
 }
 
 // writeBuffer holds writes that the engine does not have yet. Its rows take
-// precedence over its ranges. Once frozen, only its scan order changes.
+// precedence over its ranges. Once frozen, only its scan order and emptyRanges change.
 // The keys and values that it returns are valid until its next write or reset.
 type writeBuffer struct {
 	// table is a hash table with linear probing, at most half full.
@@ -82,6 +82,9 @@ type writeBuffer struct {
 	hasOneRegion bool
 	// pivotKey is the key of pivotAddress in the order of a class.
 	pivotKey []byte
+	// deletionCount is at least the number of deleted rows.
+	deletionCount int
+	emptyRanges   emptyRanges
 
 	// marker is set when the buffer is frozen.
 	marker      stateMarker
@@ -104,7 +107,7 @@ func (b *writeBuffer) reset() {
 		*class = rowClass{addresses: class.addresses[:0]}
 	}
 	b.usedClasses, b.valueRegion, b.ranges, b.rowCount, b.size = b.usedClasses[:0], arenaRegion{}, nil, 0, 0
-	b.pivotKey, b.marker = nil, stateMarker{}
+	b.pivotKey, b.marker, b.deletionCount, b.emptyRanges = nil, stateMarker{}, 0, emptyRanges{}
 	b.isCommitted.Store(false)
 }
 
@@ -173,6 +176,9 @@ func (b *writeBuffer) isInDeletedRange(key []byte) bool {
 // writeRow sets key, or deletes it if value is empty. isAbsent means
 // that key has no value in an older layer, unless the buffer has a row for it.
 func (b *writeBuffer) writeRow(key []byte, hash uint64, value []byte, isAbsent bool) {
+	if b.emptyRanges.ranges != nil && len(value) > 0 {
+		b.emptyRanges.excludeKey(key)
+	}
 	row := b.findRow(key, hash)
 	if row == nil {
 		row = b.addRow(key, hash, isAbsent)
@@ -211,7 +217,9 @@ func (b *writeBuffer) addRow(key []byte, hash uint64, isNew bool) dirtyRow {
 }
 
 func (b *writeBuffer) setRowValue(row dirtyRow, value []byte) {
-	if len(value) > row.getValueCapacity() {
+	if len(value) == 0 {
+		b.deletionCount++
+	} else if len(value) > row.getValueCapacity() {
 		capacity := roundUp(len(value), dirtyValueAlignment)
 		binary.LittleEndian.PutUint32(row[8:], uint32(capacity))
 		binary.LittleEndian.PutUint32(row[12:], uint32(b.arena.allocateBytes(&b.valueRegion, capacity)))

@@ -112,14 +112,31 @@ func (c *rowCursor) selectFromOrder(class *rowClass) (isComplete bool) {
 	return len(c.selected) < batchRows
 }
 
-type visitFunc = func(key, value []byte) bool
+type (
+	visitFunc = func(key, value []byte) bool
+	scanFunc  = func(start, end []byte, visit visitFunc) error
+)
 
 // scanOver visits [start, end) of the buffer merged over the older rows that scanOlder visits.
-func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder func(start, end []byte, visit visitFunc) error) (err error) {
+func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder scanFunc) error {
+	if b.deletionCount < minSkippedRowCount {
+		var skippedCount int
+		return b.mergeOver(start, end, &skippedCount, visit, scanOlder)
+	}
+	return b.emptyRanges.scanAround(start, end, visit, func(start, end []byte, skippedCount *int, visit visitFunc) error {
+		return b.mergeOver(start, end, skippedCount, visit, scanOlder)
+	})
+}
+
+// mergeOver is scanOver as a countingScan, which passes every deleted row.
+func (b *writeBuffer) mergeOver(start, end []byte, skippedCount *int, visit visitFunc, scanOlder scanFunc) (err error) {
 	cursor := b.openCursor(start, end)
 	next, shouldContinue := cursor.readRow(), true
 	visitNext := func() {
 		value := b.getRowValue(next)
+		if value == nil {
+			*skippedCount++
+		}
 		if shouldContinue = value == nil || visit(slices.Clip(next.getKey()), slices.Clip(value)); shouldContinue {
 			next = cursor.readRow()
 		}

@@ -59,6 +59,9 @@ type Scanner interface {
 // It is safe for concurrent use, and copies the keys and values that it keeps.
 type Engine interface {
 	Scanner
+	// ScanCounting is Scan. Before each visit and before it returns, it adds the
+	// deleted and overwritten keys that it has passed to skippedCount.
+	ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error
 	// Get returns the value of key, or nil. The value stays valid.
 	Get(key []byte) ([]byte, error)
 	// EstimateKeyCount returns about the number of keys in [start, end), without reading them.

@@ -210,6 +210,11 @@ func (e engine) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 	return e.Engine.Scan(start, end, visit)
 }
 
+func (e engine) ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error {
+	e.disk.blockDuring(FaultStuck, FaultStuckState)
+	return e.Engine.ScanCounting(start, end, skippedCount, visit)
+}
+
 func (e engine) NewBatch(sizeHint int) disk.Batch { return batch{e.Engine.NewBatch(sizeHint), e.disk} }
 
 func (e engine) NewBulkBatch() disk.BulkBatch { return bulkBatch{e.Engine.NewBulkBatch(), e.disk} }

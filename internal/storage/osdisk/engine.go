@@ -77,18 +77,38 @@ func (e *engine) Scan(start, end []byte, visit func(key, value []byte) bool) err
 	return scanReader(e.db, start, end, visit)
 }
 
+func (e *engine) ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error {
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return classifyError(err)
+	}
+	countSkipped := func(visitedCount int) {
+		*skippedCount += max(int(iterator.Stats().InternalStats.PointCount)-visitedCount, 0)
+		iterator.ResetStats()
+	}
+	err = visitRows(iterator, func(key, value []byte) bool {
+		countSkipped(1)
+		return visit(key, value)
+	})
+	countSkipped(0)
+	return classifyError(errors.Join(err, iterator.Close()))
+}
+
 func scanReader(reader pebble.Reader, start, end []byte, visit func(key, value []byte) bool) error {
 	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return classifyError(err)
 	}
+	return classifyError(errors.Join(visitRows(iterator, visit), iterator.Close()))
+}
+
+func visitRows(iterator *pebble.Iterator, visit func(key, value []byte) bool) error {
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
-			break
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			return err
 		}
 	}
-	return classifyError(errors.Join(err, iterator.Close()))
+	return nil
 }
 
 func (e *engine) Flush() error { return classifyError(e.faults.runInterruptibly(e.db.Flush)) }

@@ -51,6 +51,18 @@ func (snapshot) Close() {}
 
 type engine struct{ view }
 
+// ScanCounting has no deleted keys to pass. It reports many in some gaps, so that simulations cover the caller's use of them.
+func (e *engine) ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error {
+	const reportedCount, keysPerReport = 1000, 8
+	*skippedCount += reportedCount
+	return e.Scan(start, end, func(key, value []byte) bool {
+		if key[len(key)-1]%keysPerReport == 0 {
+			*skippedCount += reportedCount
+		}
+		return visit(key, value)
+	})
+}
+
 func (e *engine) EstimateKeyCount(start, end []byte) (keyCount int, err error) {
 	err = e.Scan(start, end, func(_, _ []byte) bool {
 		keyCount++
