@@ -43,6 +43,19 @@ groups:
         annotations:
           summary: "Partition {{ $labels.group }} has a leader, but admits no commands."
           runbook: docs/runbook.md#lost-quorum
+      - alert: QuorateApplyLoopStuck
+        expr: quorate_replica_apply_delay_seconds > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} applies no entries of group {{ $labels.group }}."
+          runbook: docs/runbook.md#stuck-apply-loop
+      - alert: QuorateModuleThrottled
+        expr: sum by (job) (increase(quorate_protocol_steps_total{step="core.throttle_run"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A module's requests are refused because its handlers use too much fuel."
+          runbook: docs/runbook.md#throttled-module
       - alert: QuorateClockUntrusted
         expr: quorate_clock_trusted == 0
         for: 2m

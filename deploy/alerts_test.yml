@@ -16,6 +16,17 @@ tests:
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateGroupWithoutLeader", group="3"}', value: 1}]
 
+  - name: a blocked apply loop and a lasting throttle alert, and a short delay does not
+    interval: 1m
+    input_series:
+      - {series: 'quorate_replica_apply_delay_seconds{job="quorate", instance="n1", group="0"}', values: 0 2 0 0 20+60x6}
+      - {series: 'quorate_protocol_steps_total{job="quorate", instance="n1", step="core.throttle_run"}', values: 0+5x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 3m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="QuorateApplyLoopStuck"}', value: 1}, {labels: '{alertname="QuorateModuleThrottled"}', value: 1}]
+
   - name: three of five voters leave no spare one, and four do
     interval: 1m
     input_series:

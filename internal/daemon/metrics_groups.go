@@ -22,10 +22,11 @@ func (m *metrics) collectGroups(emit emitter) {
 	reports := m.ListReplicas()
 	responses, requestCount := make(chan *wire.Response, len(reports)), 0
 	for _, report := range reports {
+		name := node.FormatGroupID(report.Group)
+		emit("replica_apply_delay_seconds", "How long the apply loop has been blocked.", report.ApplyDelay.Seconds(), "group", name)
 		if !report.Status.Leading {
 			continue
 		}
-		name := node.FormatGroupID(report.Group)
 		emit("group_voters", "Machines that hold a vote.", float64(len(report.Status.Voters)), "group", name)
 		emit("group_current_voters", "Voters whose replica is running and current.", float64(len(report.Status.CurrentNodes)), "group", name)
 		if report.Group != group.ControlID {

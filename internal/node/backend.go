@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/group"
@@ -84,7 +85,7 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 // that had succeeded before the call, or the control group has not answered. done must not block.
 func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
-// IsReady reports whether the hosted voters have caught up, every group's
+// IsReady reports whether the hosted voters have caught up and apply entries, every group's
 // leader is known, and the node has a catalog and a token lease.
 func (n *Node) IsReady() bool {
 	for _, entry := range n.directory {
@@ -96,8 +97,12 @@ func (n *Node) IsReady() bool {
 	return n.GetCatalog() != nil && n.HasTokenLease() && !n.isStopping.Load()
 }
 
+// maxReadyApplyDelay is several times the longest run under the default fuel limit.
+const maxReadyApplyDelay = 5 * time.Second
+
 func (h *hostedGroup) isReady() bool {
-	return h.entry.status.Load().CaughtUp && (h.partition == nil || h.partition.IsReady())
+	return h.replica.GetApplyDelay() < maxReadyApplyDelay &&
+		h.entry.status.Load().CaughtUp && (h.partition == nil || h.partition.IsReady())
 }
 
 // GetUnixNanos returns the time that clients should follow, or 0 while the clock is untrusted.
@@ -130,6 +135,7 @@ type ReplicaReport struct {
 	Status     group.Status
 	Details    replica.Details
 	Divergence partition.Divergence
+	ApplyDelay time.Duration
 }
 
 // ListReplicas describes the hosted replicas that are not retired, in order of group.
@@ -137,6 +143,7 @@ func (n *Node) ListReplicas() []ReplicaReport {
 	var reports []ReplicaReport
 	for hosted := range n.listHosted {
 		report := ReplicaReport{Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails()}
+		report.ApplyDelay = hosted.replica.GetApplyDelay()
 		if hosted.partition != nil {
 			report.Divergence = hosted.partition.GetDivergence()
 		}

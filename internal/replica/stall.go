@@ -5,6 +5,9 @@ package replica
 // unapplied entry need show that: the raft loop sends it a task and counts ticks.
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 )
@@ -25,6 +28,13 @@ var stepApplyStall = probe.NewStep("replica.apply_loop_stalled")
 type applyProbe struct {
 	sendTick  int
 	isPending bool
+	// waitedTicks is how long the pending task has waited, for other goroutines.
+	waitedTicks atomic.Int64
+}
+
+// GetApplyDelay returns how long the apply loop has run no new task, within half a second.
+func (r *Replica) GetApplyDelay() time.Duration {
+	return time.Duration(r.applyProbe.waitedTicks.Load()) * tickPeriod
 }
 
 func (r *Replica) isApplyStalled() bool {
@@ -41,9 +51,14 @@ func (r *Replica) checkApplyLoop() {
 		stepApplyStall.Record()
 		r.logger.Warn("the apply loop is stalled; this replica declines leadership until it continues")
 	case !r.applyProbe.isPending && elapsedTicks >= applyProbeIntervalTicks:
-		r.applyProbe = applyProbe{sendTick: r.tickCount, isPending: true}
+		r.applyProbe.sendTick, r.applyProbe.isPending = r.tickCount, true
 		r.config.ApplyLoop.Post(func() { r.post(func() { r.applyProbe.isPending = false }) })
 	}
+	waitedTicks := 0
+	if r.applyProbe.isPending {
+		waitedTicks = r.tickCount - r.applyProbe.sendTick
+	}
+	r.applyProbe.waitedTicks.Store(int64(waitedTicks))
 }
 
 // reportStalledStatus lets the node route requests to the new leader while status waits

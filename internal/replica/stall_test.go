@@ -48,3 +48,13 @@ func TestStalledApplyLoopsEverywhereMoveNothing(t *testing.T) {
 	c.RunFor(2 * time.Minute)
 	require.Equal(t, term, c.getLeader().getStatus().Term)
 }
+
+func TestApplyDelayShowsAStallUntilItEnds(t *testing.T) {
+	c := startCluster(t, 3)
+	c.stallApplyLoops(c.machines[1])
+	c.RunFor(30 * time.Second)
+	require.InDelta(t, 30, c.machines[1].replica.GetApplyDelay().Seconds(), 1)
+	require.Zero(t, c.machines[0].replica.GetApplyDelay())
+	c.RunFor(31 * time.Second)
+	require.Zero(t, c.machines[1].replica.GetApplyDelay())
+}
