@@ -8,7 +8,6 @@ package core
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
@@ -21,9 +20,10 @@ const (
 	// shortRunFuel is about 3 ms, and four times the fuel of a claim with 999 lines.
 	shortRunFuel = 8_000_000
 	// toleratedDebtNanos of debt restrict nothing, so that a burst of long runs passes.
-	toleratedDebtNanos = int64(time.Second)
-	// maxDebtNanos bounds a debt. Each exhausted fuel limit doubles the price of the next, until a version has had no debt for as long.
-	maxDebtNanos = int64(64 * time.Second)
+	toleratedDebtNanos = int64(1000 * nanosPerMillisecond)
+	// maxDebtNanos bounds a debt. Each exhausted fuel limit doubles the price
+	// of the next, until the version has had no debt for this long.
+	maxDebtNanos = int64(64_000 * nanosPerMillisecond)
 	// maxDoublingCount makes the default fuel limit cost maxDebtNanos.
 	maxDoublingCount = 4
 	// versionDebtIndex is the HandlerIndex of a whole version's debt.
@@ -40,7 +40,8 @@ type runThrottle struct {
 	hasOtherModules bool
 }
 
-// getEntryThrottle returns the replicated throttle. Its debts are nil under protocol 1, and for a send, which has a sendBudget.
+// getEntryThrottle returns the replicated throttle. Its debts are nil under
+// protocol 1, and for a send, which has a sendBudget.
 func (m *Machine) getEntryThrottle(c *call) runThrottle {
 	if m.metadata.Version < version.Second || c.send != nil {
 		return runThrottle{}
@@ -139,6 +140,6 @@ func (t runThrottle) executeThrottled(m *Machine, c *call, isRestart bool, execu
 func refuseThrottled(c *call) Result {
 	stepThrottleRun.Record()
 	return refuse(wire.Code_CODE_OVERLOADED,
-		"module %s is throttled after runs that used too much fuel, and %s has needed more than %d fuel; retry within %v",
-		c.version.Manifest.Module, c.handler.Name, shortRunFuel, time.Duration(maxDebtNanos))
+		"module %s is throttled after runs that used too much fuel, and runs of %s have needed more than %d fuel",
+		c.version.Manifest.Module, c.handler.Name, shortRunFuel)
 }

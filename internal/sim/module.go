@@ -53,7 +53,7 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 		m.Close()
 		return nil, err
 	}
-	m.compiledModule = compiled[0]
+	m.compiledModule, compiled[1].program = compiled[0], longRunProgram{compiled[1].program}
 	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2], nondeterministicModule: compiled[3]}
 	m.examples[nightlyModule] = compiled[4]
 	return m, nil
