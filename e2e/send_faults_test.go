@@ -96,13 +96,18 @@ func main() {}
 `
 
 func deployCounters(t *testing.T, cluster *localcluster.Cluster, faultStatement string) client.Hash {
+	return deploySource(t, cluster, strings.Replace(counterSource, "FAULT", faultStatement, 1))
+}
+
+// deploySource deploys a module of one file, in which an apostrophe stands for a backquote.
+func deploySource(t *testing.T, cluster *localcluster.Cluster, source string) client.Hash {
 	root := t.TempDir()
-	directory := filepath.Join(root, "counters")
+	directory := filepath.Join(root, "module")
 	require.NoError(t, os.CopyFS(root, quorate.ModuleSources))
 	require.NoError(t, os.Mkdir(directory, 0o700))
 	for path, content := range map[string]string{
 		filepath.Join(root, "go.mod"):       "module github.com/nivara-health/quorate\n\ngo 1.26\n",
-		filepath.Join(directory, "main.go"): strings.NewReplacer("'", "`", "FAULT", faultStatement).Replace(counterSource),
+		filepath.Join(directory, "main.go"): strings.ReplaceAll(source, "'", "`"),
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	}
