@@ -159,6 +159,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has invalid certificate files, and could not start with them."
           runbook: docs/runbook.md#certificates-and-tokens
+      - alert: QuorateDuplicateNode
+        expr: sum by (job) (increase(quorate_peer_duplicate_refusals_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A second process has the identity of a node."
+          runbook: docs/runbook.md#certificates-and-tokens
       - alert: QuorateTokensRefused
         expr: sum by (job, code) (rate(quorate_token_refusals_total[5m])) > 0.1
         for: 10m

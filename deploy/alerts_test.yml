@@ -70,3 +70,13 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 7m
         exp_samples: [{labels: '{alertname="QuorateSendsNeedOperator"}', value: 1}]
+
+  - name: one refusal of a cloned node alerts
+    interval: 1m
+    input_series:
+      - {series: 'quorate_peer_duplicate_refusals_total{job="quorate", instance="n1"}', values: 0x3 1x4}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 3m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="QuorateDuplicateNode"}', value: 1}]
