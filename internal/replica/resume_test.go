@@ -203,7 +203,9 @@ func TestSnapshotStartsAgainWhenItsReceiverResumes(t *testing.T) {
 		u := leader.replica.member.leadership.getPeer(receiver.id).upload
 		return u != nil && u.ackedCount > 1
 	})
-	restartMachines(receiver)
+	receiver.killProcess()
+	c.RunFor(time.Second) // The chunks in flight are lost, so the next message is a probe.
+	receiver.startProcess()
 	c.waitUntilHealthy()
 	require.Equal(t, raftID, receiver.replica.raftID)
 }
