@@ -131,12 +131,12 @@ func measureHolds(t *testing.T, cluster *localcluster.Cluster, name string, run 
 	return latencies
 }
 
+// deleteManyRows leaves 100,000 tombstones. A compaction would drop them within seconds on an idle cluster.
 func deleteManyRows(t *testing.T, cluster *localcluster.Cluster) {
 	for _, name := range []string{"fill", "clear"} {
 		for first := 0; first < 100_000; first += 10_000 {
 			submitAccepted(t, cluster.Client, "inboxes", name, fmt.Sprintf(`{"id": "I", "first": %d}`, first))
 		}
-		time.Sleep(7 * time.Second) // The rows, and then their tombstones, reach the engine.
 	}
 }
 

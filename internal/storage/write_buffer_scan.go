@@ -78,7 +78,8 @@ func (c *rowCursor) selectInOnePass(class *rowClass) (isComplete bool) {
 	b, bounds := c.buffer, c.keyRange
 	isComplete = true
 	for _, address := range class.addresses {
-		if !bounds.containsKey(b.getRow(address).getKey()) {
+		// The deletion of a new row hides no older one.
+		if row := b.getRow(address); row.isNew() && row.getValueLength() == 0 || !bounds.containsKey(row.getKey()) {
 			continue
 		}
 		if c.selected = append(c.selected, address); len(c.selected) == 2*minSelectedRows {
