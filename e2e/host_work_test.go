@@ -83,7 +83,8 @@ func main() {}
 // startInboxCluster has one partition, which the module "inboxes" shares with an account of the module "transfers".
 func startInboxCluster(t *testing.T) *localcluster.Cluster {
 	cluster := startLocalCluster(t, localcluster.Options{
-		NodeCount: 3, PartitionCount: 1, ModuleDirectory: "../examples/transfers", ConfigureNode: localcluster.EnableFaultFiles,
+		NodeCount: 3, PartitionCount: 1, ModuleDirectory: "../examples/transfers",
+		ConfigureNode: localcluster.EnableFaultFiles,
 	})
 	deploySource(t, cluster, inboxSource)
 	submitAccepted(t, cluster.Client, "transfers", "open_account", `{"account_id": "A", "amount_cents": 1000000}`)
@@ -113,8 +114,9 @@ func measureHolds(t *testing.T, cluster *localcluster.Cluster, name string, run 
 	var mutex sync.Mutex
 	stop := runAtRate(t, 10*time.Millisecond, func(index int) {
 		submitTime := time.Now()
-		result, err := cluster.Client.Submit(t.Context(), client.Command{Module: "transfers", Name: "place_hold", Request: fmt.Sprintf(
-			`{"account_id": "A", "hold_id": "%s-%d", "amount_cents": 1, "duration_ms": 1}`, name, index)})
+		command := client.Command{Module: "transfers", Name: "place_hold", Request: fmt.Sprintf(
+			`{"account_id": "A", "hold_id": "%s-%d", "amount_cents": 1, "duration_ms": 1}`, name, index)}
+		result, err := cluster.Client.Submit(t.Context(), command)
 		if err != nil || result.Rejection != nil {
 			t.Errorf("hold %d failed during %s: %v, %v", index, name, err, result)
 		}

@@ -27,7 +27,8 @@ func (s *scanCounter) Scan(start, end []byte, visit func(key, value []byte) bool
 
 func TestEntryReadsABoundedPartOfTheExpiredRecords(t *testing.T) {
 	const recordCount = 3000
-	for protocolVersion, expectedKeyCounts := range map[uint32][]int{version.First: {3000}, version.Second: {1025, 1025, 952}} {
+	keyCountsByVersion := map[uint32][]int{version.First: {3000}, version.Second: {1025, 1025, 952}}
+	for protocolVersion, expectedKeyCounts := range keyCountsByVersion {
 		c := newTestClusterAtVersion(t, protocolVersion, 0)
 		partition := c.partitions[0]
 		var items []*corepb.Item

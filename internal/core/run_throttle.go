@@ -85,7 +85,8 @@ func (t runThrottle) limitFuel(c *call, isRestart bool) (mayRun bool) {
 
 // isCharged reports whether a run with outcome adds to a debt.
 func (t runThrottle) isCharged(outcome *corepb.Outcome, consumedFuel uint64) bool {
-	return t.debts != nil && consumedFuel >= shortRunFuel && (t.hasOtherModules || isAborted(outcome) || isExhausted(outcome))
+	return t.debts != nil && consumedFuel >= shortRunFuel &&
+		(t.hasOtherModules || isAborted(outcome) || isExhausted(outcome))
 }
 
 func isAborted(outcome *corepb.Outcome) bool {
@@ -128,7 +129,9 @@ func (t runThrottle) expireDebts() {
 }
 
 // executeThrottled calls execute, which runs c on m, unless c's handler is in debt.
-func (t runThrottle) executeThrottled(m *Machine, c *call, isRestart bool, execute func() *corepb.Outcome) *corepb.Outcome {
+func (t runThrottle) executeThrottled(
+	m *Machine, c *call, isRestart bool, execute func() *corepb.Outcome,
+) *corepb.Outcome {
 	if t.expireDebts(); !t.limitFuel(c, isRestart) {
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}

@@ -65,7 +65,8 @@ func (e *emptyRanges) addRange(start, end []byte) {
 	e.ranges.ReplaceOrInsert(added)
 }
 
-// excludeKey ends the range that contains key before it. Keeping the part after key too would cost each later scan a seek.
+// excludeKey ends the range that contains key before it.
+// Keeping the part after key too would cost each later scan a seek.
 func (e *emptyRanges) excludeKey(key []byte) {
 	r, isFound := e.findRange(key)
 	switch {

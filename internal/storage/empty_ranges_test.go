@@ -112,7 +112,8 @@ func TestScansAfterRunsOfDeletionsMatchModel(t *testing.T) {
 			case operation < 47:
 				state.commitFrozen()
 			default:
-				require.Equal(t, scanRows(expected, start, end, length), scanRows(overlay, start, end, length), "step %d", step)
+				expectedRows := scanRows(expected, start, end, length)
+				require.Equal(t, expectedRows, scanRows(overlay, start, end, length), "step %d", step)
 			}
 		}
 	})

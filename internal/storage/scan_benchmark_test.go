@@ -6,7 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// BenchmarkFirstScanOfShortLivedRows is core.Open's scan of the holds, after four seconds of 10,000 transactions a second.
+// BenchmarkFirstScanOfShortLivedRows is core.Open's scan of the holds,
+// after four seconds of 10,000 transactions a second.
 func BenchmarkFirstScanOfShortLivedRows(b *testing.B) {
 	const rowCount = 40_000
 	f := newRealFixture(b, 1)

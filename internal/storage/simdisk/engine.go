@@ -51,7 +51,8 @@ func (snapshot) Close() {}
 
 type engine struct{ view }
 
-// ScanCounting has no deleted keys to pass. It reports many in some gaps, so that simulations cover the caller's use of them.
+// ScanCounting has no deleted keys to pass. It reports many in some gaps,
+// so that simulations cover the caller's use of them.
 func (e *engine) ScanCounting(start, end []byte, skippedCount *int, visit func(key, value []byte) bool) error {
 	const reportedCount, keysPerReport = 1000, 8
 	*skippedCount += reportedCount
