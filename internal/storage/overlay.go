@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/nivara-health/quorate/internal/kv"
 )
@@ -16,9 +17,14 @@ type Overlay struct {
 	state *State
 	// layers is oldest first. Writes go to the last.
 	layers []*writeBuffer
-	// spareLayers are empty.
-	spareLayers []*writeBuffer
 }
+
+// spareLayers are empty. All groups share them, since a processor's last layer is likely to be in its cache.
+var spareLayers = sync.Pool{New: func() any {
+	layer := newWriteBuffer()
+	layer.hasOneRegion = true
+	return layer
+}}
 
 var _ kv.Store = (*Overlay)(nil)
 
@@ -26,15 +32,7 @@ var _ kv.Store = (*Overlay)(nil)
 func (s *State) GetOverlay() *Overlay { return &s.overlay }
 
 // AddLayer begins the writes of an uncommitted entry.
-func (o *Overlay) AddLayer() {
-	if count := len(o.spareLayers); count > 0 {
-		o.layers, o.spareLayers = append(o.layers, o.spareLayers[count-1]), o.spareLayers[:count-1]
-		return
-	}
-	layer := newWriteBuffer()
-	layer.hasOneRegion = true
-	o.layers = append(o.layers, layer)
-}
+func (o *Overlay) AddLayer() { o.layers = append(o.layers, spareLayers.Get().(*writeBuffer)) }
 
 // MergeOldestLayer writes that layer to the State. The caller then calls State.FinishEntry.
 func (o *Overlay) MergeOldestLayer() {
@@ -50,7 +48,7 @@ func (o *Overlay) MergeOldestLayer() {
 		}
 	}
 	layer.reset()
-	o.spareLayers = append(o.spareLayers, layer)
+	spareLayers.Put(layer)
 }
 
 // DropLayers discards the writes of every uncommitted entry.

@@ -115,7 +115,7 @@ func (s *State) writeOldRows() {
 	switch {
 	case !s.hasUnfrozenEntries():
 		// An idle group keeps no buffer memory.
-		if s.spare, s.overlay.spareLayers = nil, nil; len(s.dirty.table) > minTableSlots {
+		if s.spare = nil; len(s.dirty.table) > minTableSlots {
 			s.dirty = newWriteBuffer()
 		}
 	case !s.isInEntry && s.frozen == nil:
