@@ -1,7 +1,7 @@
 package client
 
 import (
-	"slices"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +33,8 @@ type backlog struct {
 	// credit is the number of calls that may be released.
 	credit           float64
 	isProbeScheduled bool
+	// retryDelay is that of the last refusal; 0 once an answer has followed it.
+	retryDelay time.Duration
 }
 
 // holdNewCall reports whether pending must wait for its first attempt.
@@ -48,18 +50,14 @@ func (b *backlog) holdNewCall(pending *call) bool {
 	pending.mutex.Lock()
 	pending.history.recordFailure(errBacklogged)
 	pending.mutex.Unlock()
-	// At most cap(slots) calls are unfinished. findFirstQueue drops finished ones only at the front.
-	if len(b.unsent) >= 2*cap(pending.client.slots) {
-		b.unsent = slices.DeleteFunc(b.unsent, (*call).hasFinished)
-	}
-	b.unsent = append(b.unsent, pending)
+	b.unsent = appendCall(b.unsent, pending)
 	return true
 }
 
-func (b *backlog) holdRefusedCall(pending *call) {
+func (b *backlog) holdRefusedCall(pending *call, retryDelay time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.refused = append(b.refused, pending)
+	b.refused, b.retryDelay = append(b.refused, pending), min(retryDelay, maxOverloadBackoff)
 	b.isActive.Store(true)
 	b.scheduleProbe()
 }
@@ -74,13 +72,15 @@ func (b *backlog) recordAnswer() {
 	}
 }
 
-// scheduleProbe releases one call after a backoff, since none may be in flight. It requires the mutex.
+// scheduleProbe releases one call after the partition's delay or a backoff, since none may be in flight.
+// It requires the mutex.
 func (b *backlog) scheduleProbe() {
 	if b.isProbeScheduled {
 		return
 	}
 	b.isProbeScheduled = true
-	time.AfterFunc(getBackoff(int(b.probeCount.Add(1)), CodeUnavailable), func() {
+	jitteredDelay := b.retryDelay + rand.N(b.retryDelay/4+1)
+	time.AfterFunc(max(jitteredDelay, getBackoff(int(b.probeCount.Add(1)), CodeUnavailable)), func() {
 		b.mutex.Lock()
 		b.isProbeScheduled = false
 		b.mutex.Unlock()
@@ -93,6 +93,7 @@ func (b *backlog) releaseCalls(isAnswer bool) {
 	b.mutex.Lock()
 	queue := b.findFirstQueue()
 	if isAnswer && queue != nil {
+		b.retryDelay = 0
 		age := time.Since((*queue)[0].startTime)
 		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*age.Seconds()/(age+midpointAge).Seconds()
 	} else {
@@ -111,7 +112,7 @@ func (b *backlog) releaseCalls(isAnswer bool) {
 	}
 	b.mutex.Unlock()
 	for _, next := range released {
-		next.startAttempt(nil)
+		next.startAttempt()
 	}
 }
 
@@ -131,6 +132,10 @@ func (b *backlog) findFirstQueue() *[]*call {
 // takeCall removes the first call of queue or, once that has used half of its time, the newest call.
 // In order of arrival, a lasting overload would send every call just before its timeout.
 func (b *backlog) takeCall(queue *[]*call) (next *call) {
+	// A finished call is not sent, so no answer to it would release the next.
+	for last := len(b.unsent) - 1; last >= 0 && b.unsent[last] != (*queue)[0] && b.unsent[last].hasFinished(); last-- {
+		b.unsent[last], b.unsent = nil, b.unsent[:last]
+	}
 	if last := len(b.unsent) - 1; last >= 0 && time.Since((*queue)[0].startTime) > (*queue)[0].timeLimit/2 {
 		next, b.unsent[last], b.unsent = b.unsent[last], nil, b.unsent[:last]
 	} else {

@@ -103,3 +103,20 @@ func TestBacklogFreesCancelledCallsWhileThePartitionRefusesAll(t *testing.T) {
 		require.LessOrEqual(t, connection.CountBackloggedCalls(), 3*maxInFlight)
 	}
 }
+
+func TestCapacityRefusalIsRetriedAfterItsDelay(t *testing.T) {
+	t.Parallel()
+	const retryDelay = 300 * time.Millisecond
+	cluster := servertest.StartCluster(t, 1)
+	arrivals := make(chan time.Time, 2)
+	cluster.Nodes[0].Intercept(func(request *wire.Request, respond func(*wire.Response)) {
+		if arrivals <- time.Now(); len(arrivals) == 1 {
+			respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(retryDelay.Milliseconds())})
+		} else {
+			respond(cluster.Execute(request))
+		}
+	})
+	mustSubmit(t, newClient(t, cluster, client.Config{}), sampleCommand)
+	first := <-arrivals
+	require.GreaterOrEqual(t, (<-arrivals).Sub(first), retryDelay)
+}

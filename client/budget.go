@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,10 +12,34 @@ const (
 	maxRetryBurst = 256
 	// retryRefillInterval earns one retry without any success.
 	retryRefillInterval = 10 * time.Millisecond
+	// A successful retry earns more than one, so that the waiting calls drain at a growing rate. After
+	// an outage they drain within three round trips, and the backlog handles any excess over the capacity.
+	overloadRetriesPerSuccess = 2
+	outageRetriesPerSuccess   = 16
 )
 
-// retryBudget paces, by a partition's successes, its retries after a CodeOverloaded that a lock or a route has caused.
-// With backoff alone they grow with the backlog, until refusing them takes the node's CPU.
+// partitionPacer holds the calls of one partition that may not be sent yet.
+type partitionPacer struct {
+	// overloadBudget follows a CodeOverloaded that a lock or a route has caused, and outageBudget any other
+	// code. They are separate so that a locked entity does not delay the retries after a failover.
+	overloadBudget, outageBudget retryBudget
+	backlog, batchBacklog        backlog
+}
+
+func (p *partitionPacer) getBudget(code Code) *retryBudget {
+	if code == CodeOverloaded {
+		return &p.overloadBudget
+	}
+	return &p.outageBudget
+}
+
+func (p *partitionPacer) recordSuccess(attemptCount int) {
+	p.overloadBudget.recordSuccess(attemptCount, overloadRetriesPerSuccess)
+	p.outageBudget.recordSuccess(attemptCount, outageRetriesPerSuccess)
+}
+
+// retryBudget paces a partition's retries by its successes. With backoff alone
+// they grow with the number of calls, until refusing them takes the node's CPU.
 type retryBudget struct {
 	// spentCount counts the retries that have not been earned back. It is written under mutex.
 	spentCount atomic.Int32
@@ -28,15 +53,19 @@ type retryBudget struct {
 // startRetry begins the next attempt of pending now, or once the budget allows it.
 func (b *retryBudget) startRetry(pending *call) {
 	b.mutex.Lock()
-	b.waiting = append(b.waiting, pending)
+	b.waiting = appendCall(b.waiting, pending)
 	b.mutex.Unlock()
 	b.earnRetries(0)
 }
 
-// recordSuccess earns two retries for a successful one, so that a backlog drains at a growing rate.
-func (b *retryBudget) recordSuccess(attemptCount int) {
-	if b.spentCount.Load() > 0 {
-		b.earnRetries(int32(min(attemptCount, 2)))
+// recordSuccess earns one retry for a first attempt, and retriesPerSuccess for a later one.
+func (b *retryBudget) recordSuccess(attemptCount int, retriesPerSuccess int32) {
+	switch {
+	case b.spentCount.Load() == 0:
+	case attemptCount == 1:
+		b.earnRetries(1)
+	default:
+		b.earnRetries(retriesPerSuccess)
 	}
 }
 
@@ -63,7 +92,7 @@ func (b *retryBudget) earnRetries(count int32) {
 	}
 	b.mutex.Unlock()
 	for _, next := range released {
-		next.startAttempt(nil)
+		next.startAttempt()
 	}
 }
 
@@ -72,6 +101,14 @@ func (b *retryBudget) refillBudget() {
 	b.isRefillScheduled = false
 	b.mutex.Unlock()
 	b.earnRetries(1)
+}
+
+// appendCall bounds queue: at most cap(slots) calls are unfinished, and its reader drops finished ones only at the ends.
+func appendCall(queue []*call, pending *call) []*call {
+	if len(queue) >= 2*cap(pending.client.slots) {
+		queue = slices.DeleteFunc(queue, (*call).hasFinished)
+	}
+	return append(queue, pending)
 }
 
 func (c *call) hasFinished() bool {

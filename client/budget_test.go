@@ -14,10 +14,17 @@ import (
 
 func TestRetriesOfRefusalsAreBoundedAndResume(t *testing.T) {
 	t.Parallel()
+	for _, code := range []wire.Code{wire.Code_CODE_OVERLOADED, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN} {
+		t.Run(code.String(), func(t *testing.T) { testRetryBudget(t, code) })
+	}
+}
+
+func testRetryBudget(t *testing.T, code wire.Code) {
+	t.Parallel()
 	const commandCount = 2000
 	cluster := servertest.StartCluster(t, 1)
 	node, connection := cluster.Nodes[0], newClient(t, cluster, client.Config{})
-	node.Refuse(wire.Code_CODE_OVERLOADED)
+	node.Refuse(code)
 	start := time.Now()
 	var waits []func() (*client.Result, error)
 	for range commandCount {

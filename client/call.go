@@ -32,12 +32,15 @@ type call struct {
 	// timeLimit is the shorter of RequestTimeout and the context's timeout.
 	timeLimit time.Duration
 
-	// These two belong to the owner of the current attempt.
-	target       *node
+	// These three belong to the owner of the current attempt.
+	target *node
+	// avoided is the node that the next attempt should not go to, or nil.
+	avoided      *node
 	attemptStart time.Time
 
 	mutex      sync.Mutex
 	history    attemptHistory
+	renewal    renewal
 	isSent     bool
 	isFinished bool
 	timeout    *time.Timer
@@ -58,13 +61,19 @@ func (c *call) start(ctx context.Context, timeout time.Duration) {
 	}
 	c.startTime, c.timeLimit = time.Now(), timeout
 	if !c.getBacklog().holdNewCall(c) {
-		c.startAttempt(nil)
+		c.startAttempt()
 	}
 }
 
-func (c *call) startAttempt(avoided *node) {
+func (c *call) startAttempt() {
+	if c.renewStaleID() {
+		c.routeAttempt()
+	}
+}
+
+func (c *call) routeAttempt() {
 	c.attemptStart = time.Now()
-	if c.target = c.client.route(c.partition, c.history.attemptCount, avoided); c.target != nil {
+	if c.target = c.client.route(c.partition, c.history.attemptCount, c.avoided); c.target != nil {
 		c.target.enqueue(c)
 		return
 	}
@@ -95,7 +104,10 @@ func (c *call) handleResponse(response *wire.Response) {
 		c.getBacklog().recordAnswer()
 	}
 	if response.Code != wire.Code_CODE_OK {
-		c.failAttempt(&Error{Code: Code(protocol.FormatCode(response.Code)), Message: response.Message, isAtCapacity: response.AtCapacity})
+		c.failAttempt(&Error{
+			Code: Code(protocol.FormatCode(response.Code)), Message: response.Message,
+			isAtCapacity: response.AtCapacity, retryDelay: time.Duration(response.RetryDelayMillis) * time.Millisecond,
+		})
 		return
 	}
 	if c.session != nil {
@@ -108,7 +120,7 @@ func (c *call) handleResponse(response *wire.Response) {
 	c.history.attemptCount++
 	attemptCount, isLast := c.history.attemptCount, c.markFinished()
 	c.mutex.Unlock()
-	c.getBudget().recordSuccess(attemptCount)
+	c.getPacer().recordSuccess(attemptCount)
 	c.observeAttempt(attemptCount, "")
 	if isLast {
 		c.done(newResult(c.client, c.handler, response), nil)
@@ -126,31 +138,25 @@ func (c *call) failAttempt(failure *Error) {
 	shouldRetry := !c.isFinished
 	c.mutex.Unlock()
 	c.observeAttempt(history.attemptCount, failure.Code)
+	c.avoided = nil
+	if failure.Code == CodeUnavailable || failure.Code == CodeOutcomeUnknown {
+		c.avoided = c.target
+	}
 	switch {
 	case isLast:
 		c.done(nil, history.getFinalError(cause))
 	case shouldRetry && failure.isAtCapacity:
-		c.getBacklog().holdRefusedCall(c)
+		c.getBacklog().holdRefusedCall(c, failure.retryDelay)
 	case shouldRetry:
-		time.AfterFunc(getBackoff(history.attemptCount, failure.Code), func() { c.startRetry(failure.Code) })
+		budget := c.getPacer().getBudget(failure.Code)
+		time.AfterFunc(getBackoff(history.attemptCount, failure.Code), func() { budget.startRetry(c) })
 	}
 }
 
-func (c *call) startRetry(previousCode Code) {
-	switch previousCode {
-	case CodeOverloaded:
-		c.getBudget().startRetry(c)
-	case CodeUnavailable, CodeOutcomeUnknown:
-		c.startAttempt(c.target)
-	default:
-		c.startAttempt(nil)
-	}
-}
-
-func (c *call) getBudget() *retryBudget { return &c.client.topology.Load().pacers[c.partition].budget }
+func (c *call) getPacer() *partitionPacer { return &c.client.topology.Load().pacers[c.partition] }
 
 func (c *call) getBacklog() *backlog {
-	pacer := &c.client.topology.Load().pacers[c.partition]
+	pacer := c.getPacer()
 	if c.request.BatchPriority {
 		return &pacer.batchBacklog
 	}
@@ -159,6 +165,11 @@ func (c *call) getBacklog() *backlog {
 
 func (c *call) cancel(cause error) {
 	c.mutex.Lock()
+	if c.renewal.isStoring {
+		c.renewal.deferredCause = cause
+		c.mutex.Unlock()
+		return
+	}
 	history := c.history
 	history.mayHaveExecuted = history.mayHaveExecuted || c.isSent
 	isLast := c.markFinished()

@@ -1,8 +1,8 @@
 // Package client is the Go client of Quorate.
 //
 // A Client keeps one stream to each node that it uses, batches whatever is
-// waiting, sends each request to its partition's leader, and retries under the
-// same command ID. It is safe for concurrent use; share one per process.
+// waiting, sends each request to its partition's leader, and retries it without
+// a second execution. It is safe for concurrent use; share one per process.
 package client
 
 import (

@@ -64,10 +64,14 @@ func (s *serverClock) updateOffset() {
 	s.offset.Store(offsets[len(offsets)/2])
 }
 
-// NewCommandID returns a UUIDv7 with the cluster's time, or with the local
-// time before Connect. Store it before Submit to retry after a crash.
+func (s *serverClock) getTime() time.Time {
+	return time.Unix(0, s.offset.Load()).Add(time.Since(s.start))
+}
+
+// NewCommandID returns a UUIDv7 that is stamped 500 ms ahead of the cluster's time, or of the
+// local time before Connect. Store it before Submit to retry after a crash.
 func (c *Client) NewCommandID() CommandID {
-	unixMillis := (c.clock.offset.Load() + int64(time.Since(c.clock.start))) / int64(time.Millisecond)
+	unixMillis := c.clock.getTime().Add(commandIDLead).UnixMilli()
 	var id CommandID
 	binary.BigEndian.PutUint64(id[:], uint64(unixMillis)<<16)
 	rand.Read(id[6:])

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 )
 
 // Code classifies an Error. The values are those of the HTTP API.
@@ -43,6 +44,8 @@ type Error struct {
 	cause error
 	// isAtCapacity is wire.Response.AtCapacity.
 	isAtCapacity bool
+	// retryDelay is wire.Response.RetryDelayMillis.
+	retryDelay time.Duration
 }
 
 // Error implements error.

@@ -63,7 +63,8 @@ func (t *topology) rerouteUnsentAttempts(notice *wire.LeaderNotice) {
 			continue
 		}
 		for _, pending := range replica.takeUnsentCalls(int(notice.Partition)) {
-			pending.startAttempt(replica)
+			pending.avoided = replica
+			pending.startAttempt()
 		}
 	}
 }

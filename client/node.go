@@ -233,10 +233,17 @@ func (n *node) failAttempts(cause error) {
 	for _, pending := range queued {
 		pending.failAttempt(failure)
 	}
-	unknown := &Error{Code: CodeOutcomeUnknown, Message: failure.Message}
-	for _, pending := range sent {
-		pending.failAttempt(unknown)
+	if !isStreamDrained(cause) {
+		failure = &Error{Code: CodeOutcomeUnknown, Message: failure.Message}
 	}
+	for _, pending := range sent {
+		pending.failAttempt(failure)
+	}
+}
+
+func isStreamDrained(cause error) bool {
+	ending, found := errors.AsType[*connect.Error](cause)
+	return found && connect.IsWireError(ending) && ending.Message() == protocol.StreamDrainedMessage
 }
 
 func (n *node) checkSilence() {

@@ -54,11 +54,14 @@ func TestRetriesKeepTheirID(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
 	scriptCodes(cluster, cluster.Nodes[0], wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_OVERLOADED, wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_OK)
 	attempts := make(chan client.Attempt, 10)
-	result := mustSubmit(t, newClient(t, cluster, client.Config{ObserveAttempt: func(attempt client.Attempt) { attempts <- attempt }}), sampleCommand)
+	connection := newClient(t, cluster, client.Config{ObserveAttempt: func(attempt client.Attempt) { attempts <- attempt }})
+	command := sampleCommand
+	command.ID = connection.NewCommandID()
+	mustSubmit(t, connection, command)
 	for index, code := range []client.Code{client.CodeClockSkew, client.CodeOverloaded, client.CodeOutcomeUnknown, ""} {
 		attempt := <-attempts
 		require.Equal(t, client.Attempt{
-			CommandID: result.Receipt.CommandID, Number: index + 1, Node: cluster.Nodes[0].URL, Partition: 1, Code: code, Latency: attempt.Latency,
+			CommandID: command.ID, Number: index + 1, Node: cluster.Nodes[0].URL, Partition: 1, Code: code, Latency: attempt.Latency,
 		}, attempt)
 	}
 }

@@ -16,7 +16,8 @@ import (
 
 // Command is a request that may change state.
 type Command struct {
-	// ID is stamped from the cluster's clock if it is zero. Retries keep it.
+	// ID is kept by every retry. If it is zero, the client stamps one, and renews it before a
+	// retry for as long as every attempt was definitely refused.
 	ID     CommandID
 	Module string
 	Name   string
@@ -26,7 +27,22 @@ type Command struct {
 	Session *Session
 	// BatchPriority marks work that is refused first under overload.
 	BatchPriority bool
+	// IDStore, if set, states that ID has never been executed, and lets the client renew it as it does its own.
+	IDStore IDStore
 }
+
+// IDStore keeps the ID of one command, so that the command can be retried after a crash.
+type IDStore interface {
+	// ReplaceID stores renewed durably in place of the previous ID. It runs on a goroutine of its own, and
+	// returns before renewed is sent and before the command ends. Its error ends the command.
+	ReplaceID(renewed CommandID) error
+}
+
+// IDStoreFunc adapts a function to IDStore.
+type IDStoreFunc func(renewed CommandID) error
+
+// ReplaceID implements IDStore.
+func (f IDStoreFunc) ReplaceID(renewed CommandID) error { return f(renewed) }
 
 // Consistency selects what a query must see.
 type Consistency int
@@ -48,7 +64,7 @@ type Query struct {
 	Consistency Consistency
 }
 
-// Submit runs command exactly once, retrying under one ID, and returns its
+// Submit runs command exactly once, with retries, and returns its
 // result and receipt. A handler's rejection is a Result. The error is an *Error.
 func (c *Client) Submit(ctx context.Context, command Command) (*Result, error) {
 	return waitForResult(func(done func(*Result, error)) { c.SubmitAsync(ctx, command, done) })
@@ -68,6 +84,11 @@ func (c *Client) Query(ctx context.Context, query Query) (*Result, error) {
 func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Result, error)) {
 	pending := &call{client: c, handler: command.Name, session: command.Session, done: done}
 	pending.history.id = command.ID
+	pending.renewal = renewal{isAllowed: command.ID.IsZero() || command.IDStore != nil, store: command.IDStore}
+	if command.ID.IsZero() && command.IDStore != nil {
+		done(nil, newError(CodeInvalidRequest, "Command.IDStore is set, but Command.ID is zero"))
+		return
+	}
 	if !command.ID.IsZero() && !protocol.IsUUIDv7(pending.history.id[:]) {
 		done(nil, newError(CodeInvalidRequest, "Command.ID is not a UUIDv7"))
 		return

@@ -47,11 +47,6 @@ type topology struct {
 	pacers []partitionPacer
 }
 
-type partitionPacer struct {
-	budget                retryBudget
-	backlog, batchBacklog backlog
-}
-
 // refresh is one reload of the topology, shared by the callers that asked before it began.
 type refresh struct {
 	done    chan struct{}

@@ -28,7 +28,24 @@ each node to the new leader. They now go to the partition's replicas first. The 
 
 ## TypeScript
 
-That client is unchanged. It uses HTTP, where the node holds a request during an election, and a refusal has a `Retry-After` of 1 s.
+That client has no queue for each partition. It uses HTTP, where the node holds a request during an election, and a refusal has a
+`Retry-After` of at least 1 s. It does not know the partitions, so its retries share one budget.
+
+## Calls that waited on an idle cluster
+
+In newest-first order, `takeCall` took the last call of the queue even if that had timed out or been cancelled. Such a call is not sent,
+so no answer released the next, and the queue moved by one probe in 160 ms. It now drops finished calls at both ends.
+
+## A budget for outages
+
+Only `overloaded` had a budget. A node in a minority refuses at once, so 16,384 calls with a backoff of 80 to 160 ms made 211,000
+attempts a second. A longer backoff would add to every failover. One budget for all codes would let a locked entity spend the retries that
+a failover needs, so there are two. With 2 retries for each success, 16,384 calls need 14 round trips after an outage; with 16 they need 4.
+
+## The partition's retry delay
+
+It sets the time of the probe. Pausing the whole queue for it was rejected without a measurement: an answer is newer evidence than the
+estimate, and after a stall the estimate is long just when the partition has recovered.
 
 ## A test that counted the runtime's references
 

@@ -79,8 +79,10 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 			id, _, _ := parseLineWithID(line) // Send reports the error.
 			return id
 		},
-		Send: func(id client.CommandID, line []byte, done func(*client.Result, error)) {
-			c.submitRequest(ctx, clusterClient, client.Command{ID: id, Session: session}, line, done)
+		HasFixedIDs: c.WithIDs,
+		Send: func(command client.Command, line []byte, done func(*client.Result, error)) {
+			command.Session = session
+			c.submitRequest(ctx, clusterClient, command, line, done)
 		},
 	}
 	if c.Results != "-" {

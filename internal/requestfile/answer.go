@@ -39,6 +39,9 @@ func (a Answer) AffectsAllLines() bool {
 	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeForbidden || code == client.CodeSessionLost
 }
 
+// stopsJob reports whether the answer is an error that is not final for its line.
+func (a Answer) stopsJob() bool { return a.AffectsAllLines() || a.getErrorCode().IsRetryable() }
+
 // FormatJSON returns one line of JSON, with its line ending: the document of the HTTP API, or one with "error".
 func (a Answer) FormatJSON() (document []byte, err error) {
 	if a.Err != nil {

@@ -22,6 +22,8 @@ const (
 	// recordBytes is the size of an encoded idRecord and its CRC-32.
 	recordBytes    = 8 + 16 + 16 + 4
 	maxHeaderBytes = 512
+	// unusedFlag is the bit of the encoded line number that holds idRecord.isUnused.
+	unusedFlag = 1 << 63
 )
 
 // idRecord binds a command ID to the number and the content of a line.
@@ -29,6 +31,8 @@ type idRecord struct {
 	lineNumber int
 	lineHash   [16]byte
 	commandID  client.CommandID
+	// isUnused is true if no attempt with commandID has been or will be executed.
+	isUnused bool
 }
 
 func hashLine(text []byte) [16]byte {
@@ -37,13 +41,17 @@ func hashLine(text []byte) [16]byte {
 }
 
 func (r idRecord) appendEncoded(buffer []byte) []byte {
-	start := len(buffer)
-	buffer = append(append(binary.BigEndian.AppendUint64(buffer, uint64(r.lineNumber)), r.lineHash[:]...), r.commandID[:]...)
+	start, number := len(buffer), uint64(r.lineNumber)
+	if r.isUnused {
+		number |= unusedFlag
+	}
+	buffer = append(append(binary.BigEndian.AppendUint64(buffer, number), r.lineHash[:]...), r.commandID[:]...)
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer[start:]))
 }
 
 func decodeRecord(encoded *[recordBytes]byte) (record idRecord, isValid bool) {
-	record = idRecord{int(binary.BigEndian.Uint64(encoded[:])), [16]byte(encoded[8:]), client.CommandID(encoded[24:40])}
+	number := binary.BigEndian.Uint64(encoded[:])
+	record = idRecord{int(number &^ unusedFlag), [16]byte(encoded[8:]), client.CommandID(encoded[24:40]), number&unusedFlag != 0}
 	return record, crc32.ChecksumIEEE(encoded[:40]) == binary.BigEndian.Uint32(encoded[40:])
 }
 
@@ -53,6 +61,7 @@ type idLog struct {
 	file        *os.File
 	headerBytes int64
 	recordCount int
+	replacer    recordReplacer
 }
 
 // openIDLog locks and opens or creates the log of target, which names the cluster and the handler.
@@ -64,6 +73,10 @@ func openIDLog(path, target string) (*idLog, error) {
 	log := &idLog{file: file}
 	if err := log.loadHeader(fmt.Appendf(nil, "%s %s\n", idLogMagic, target)); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
+	log.replacer = recordReplacer{log: file, headerBytes: log.headerBytes, redoPath: path + redoSuffix}
+	if err := log.replacer.repairTornRecords(); err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return log, nil
 }

@@ -9,6 +9,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -32,8 +33,10 @@ type JobOptions struct {
 	Concurrency int
 	// AssignID returns the ID of a line that has none in the log.
 	AssignID func(line []byte) client.CommandID
-	// Send must call done exactly once.
-	Send func(id client.CommandID, line []byte, done func(*client.Result, error))
+	// HasFixedIDs is true if the lines hold their IDs, which are then never renewed.
+	HasFixedIDs bool
+	// Send must call done exactly once. command has only the fields ID and IDStore.
+	Send func(command client.Command, line []byte, done func(*client.Result, error))
 }
 
 // Job submits a file so that no line is executed twice, however often it is killed and run again.
@@ -41,6 +44,7 @@ type JobOptions struct {
 // A line's command ID is durable before the line is sent, and the cluster
 // deduplicates a repeat. The results file is therefore only a cache: it holds
 // the final answers of a prefix of the lines, which a later run need not send.
+// An ID is replaced only while every attempt with it was definitely refused.
 type Job struct {
 	// RequestCount is the number of lines that are not blank.
 	RequestCount int
@@ -52,6 +56,10 @@ type Job struct {
 	log     *idLog
 	// resultsFile is nil without JobOptions.ResultsPath.
 	resultsFile *os.File
+
+	mutex sync.Mutex
+	// unusedRecords are those of the lines that this run has left without an answer and without executing them.
+	unusedRecords []replacement
 }
 
 // OpenJob checks that the input still has the lines to which earlier runs assigned IDs. It sends nothing.
@@ -121,8 +129,9 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 		}
 		return stopErr
 	})
-	// IDs that were never sent are dropped, so that they cannot expire before the next run.
-	err = errors.Join(err, output.Flush(), j.log.truncate(max(storedCount, sentCount)))
+	// IDs that were never executed are marked or dropped, so that they cannot expire before the next run.
+	err = errors.Join(err, output.Flush(), j.log.replacer.replaceRecords(j.unusedRecords...))
+	err = errors.Join(err, j.log.truncate(max(storedCount, sentCount)))
 	if j.resultsFile != nil {
 		err = errors.Join(err, j.resultsFile.Sync())
 	}
@@ -131,17 +140,28 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 
 // sendUntilAdmitted outlasts any overload: work of batch priority is expected to wait for other traffic.
 func (j *Job) sendUntilAdmitted(ctx context.Context, line numberedLine, done func(*client.Result, error)) {
-	j.options.Send(line.commandID, line.text, func(result *client.Result, err error) {
-		if client.GetCode(err) == client.CodeOverloaded && ctx.Err() == nil {
+	command := client.Command{ID: line.record.commandID}
+	if line.isRenewable {
+		command.IDStore = client.IDStoreFunc(func(id client.CommandID) error {
+			line.record.commandID = id
+			return j.log.replacer.replaceRecords(replacement{line.recordIndex, line.record})
+		})
+	}
+	j.options.Send(command, line.text, func(result *client.Result, err error) {
+		code := client.GetCode(err)
+		if code == client.CodeOverloaded && ctx.Err() == nil {
 			time.AfterFunc(overloadDelay, func() { j.sendUntilAdmitted(ctx, line, done) })
 			return
+		}
+		if code != client.CodeOutcomeUnknown && (Answer{Err: err}).stopsJob() {
+			j.markUnused(line)
 		}
 		done(result, err)
 	})
 }
 
 func (j *Job) writeAnswer(output io.Writer, answer Answer) error {
-	if answer.AffectsAllLines() || answer.getErrorCode().IsRetryable() {
+	if answer.stopsJob() {
 		return fmt.Errorf("line %d: %w", answer.LineNumber, answer.Err)
 	}
 	document, err := answer.FormatJSON()
@@ -165,7 +185,7 @@ func (j *Job) readWithStoredIDs() iter.Seq2[numberedLine, error] {
 				if record, err = readRecord(); err == nil && (record.lineNumber != line.number || record.lineHash != hashLine(line.text)) {
 					err = j.newChangeError(min(line.number, record.lineNumber))
 				}
-				line.commandID, line.hasStoredID = record.commandID, true
+				line.record, line.hasStoredID = record, true
 			}
 			if !yield(line, err) || err != nil {
 				return
@@ -187,21 +207,19 @@ func (j *Job) newChangeError(lineNumber int) error {
 func (j *Job) assignIDs(skipCount int, sentCount *int) iter.Seq2[numberedLine, error] {
 	return func(yield func(numberedLine, error) bool) {
 		var block []numberedLine
-		var records []byte
-		blockBytes := 0
+		blockBytes, recordIndex := 0, -1
 		yieldBlock := func() bool {
-			if len(records) > 0 {
-				if err := j.log.appendRecords(records); err != nil {
-					yield(numberedLine{}, err)
-					return false
-				}
+			if err := j.storeBlockIDs(block); err != nil {
+				yield(numberedLine{}, err)
+				return false
 			}
-			for _, line := range block {
+			for index, line := range block {
 				if *sentCount++; !yield(line, nil) {
+					j.markUnused(block[index+1:]...)
 					return false
 				}
 			}
-			block, records, blockBytes = block[:0], records[:0], 0
+			block, blockBytes = block[:0], 0
 			return true
 		}
 		for line, err := range j.readWithStoredIDs() {
@@ -209,18 +227,50 @@ func (j *Job) assignIDs(skipCount int, sentCount *int) iter.Seq2[numberedLine, e
 				yield(line, err)
 				return
 			}
-			if skipCount--; skipCount >= 0 {
+			if recordIndex++; recordIndex < skipCount {
 				continue
 			}
-			if !line.hasStoredID {
-				line.commandID = j.options.AssignID(line.text)
-				records = idRecord{line.number, hashLine(line.text), line.commandID}.appendEncoded(records)
-			}
+			line.recordIndex = recordIndex
 			block, blockBytes = append(block, line), blockBytes+len(line.text)
 			if (len(block) == min(j.options.Concurrency, maxBlockLines) || blockBytes >= MaxLineBytes) && !yieldBlock() {
 				return
 			}
 		}
 		yieldBlock()
+	}
+}
+
+// storeBlockIDs gives a durable ID to each line of block that has none, or an unused one.
+func (j *Job) storeBlockIDs(block []numberedLine) error {
+	var appended []byte
+	var replaced []replacement
+	for index := range block {
+		line := &block[index]
+		if line.hasStoredID && !line.record.isUnused {
+			continue
+		}
+		line.record = idRecord{lineNumber: line.number, lineHash: hashLine(line.text), commandID: j.options.AssignID(line.text)}
+		line.isRenewable = !j.options.HasFixedIDs
+		if line.hasStoredID {
+			replaced = append(replaced, replacement{line.recordIndex, line.record})
+		} else {
+			appended = line.record.appendEncoded(appended)
+		}
+	}
+	if err := j.log.replacer.replaceRecords(replaced...); err != nil || len(appended) == 0 {
+		return err
+	}
+	return j.log.appendRecords(appended)
+}
+
+// markUnused takes lines that this run has not executed and will not send again.
+func (j *Job) markUnused(lines ...numberedLine) {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	for _, line := range lines {
+		if line.isRenewable {
+			line.record.isUnused = true
+			j.unusedRecords = append(j.unusedRecords, replacement{line.recordIndex, line.record})
+		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 )
 
-// fakeCluster records the IDs of each request, and rejects it: a rejection is a result that needs no manifest.
+// fakeCluster records the IDs under which each request may have run, and rejects it: a rejection is a result that needs no manifest.
 type fakeCluster struct {
 	JobOptions
 	mutex     sync.Mutex
@@ -42,15 +42,20 @@ func newFakeCluster(t testing.TB, content string) *fakeCluster {
 	return c
 }
 
-func (c *fakeCluster) sendLine(id client.CommandID, line []byte, done func(*client.Result, error)) {
+func (c *fakeCluster) sendLine(command client.Command, line []byte, done func(*client.Result, error)) {
+	id := command.ID
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.sendCount++
+	err := c.intercept(string(line))
 	if c.ids[string(line)] == nil {
 		c.ids[string(line)] = map[client.CommandID]bool{}
 	}
-	c.ids[string(line)][id] = true
-	if err := c.intercept(string(line)); err != nil {
+	// An ID that was definitely refused may be replaced.
+	if code := client.GetCode(err); code != client.CodeForbidden && code != client.CodeUnavailable {
+		c.ids[string(line)][id] = true
+	}
+	if err != nil {
 		done(nil, err)
 		return
 	}

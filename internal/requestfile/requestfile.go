@@ -33,9 +33,12 @@ type numberedLine struct {
 	text   []byte
 	// err is set if the line is too long.
 	err error
-	// A Job sets these two.
-	commandID   client.CommandID
+	// A Job sets the rest. recordIndex counts the lines before this one that are not blank.
+	recordIndex int
+	record      idRecord
 	hasStoredID bool
+	// isRenewable is true if no earlier run can have executed the line.
+	isRenewable bool
 }
 
 type lineSender func(line numberedLine, done func(*client.Result, error))

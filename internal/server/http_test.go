@@ -152,6 +152,16 @@ func TestBackendCodesBecomeProblems(t *testing.T) {
 	}
 }
 
+func TestRetryAfterIsTheRetryDelayRoundedUp(t *testing.T) {
+	node := servertest.StartCluster(t, 1).Nodes[0]
+	for delayMillis, expected := range map[uint32]string{0: "1", 100: "1", 1000: "1", 1001: "2", 3000: "3"} {
+		node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
+			respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: delayMillis})
+		})
+		require.Equal(t, expected, sendRequest(t, node, submitRoute, schematest.ClaimJSON).header.Get("Retry-After"))
+	}
+}
+
 func TestNodeWithoutCatalogIsUnavailable(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
 	node := cluster.Nodes[0]

@@ -31,6 +31,8 @@ type problem struct {
 	code   wire.Code
 	status int
 	detail string
+	// retryDelayMillis is wire.Response.RetryDelayMillis.
+	retryDelayMillis uint32
 }
 
 func newProblem(code wire.Code, format string, arguments ...any) *problem {
@@ -56,7 +58,7 @@ func getPublicCode(code wire.Code) wire.Code {
 func (p *problem) write(w http.ResponseWriter) {
 	switch p.status {
 	case http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		w.Header().Set("Retry-After", "1")
+		w.Header().Set("Retry-After", strconv.Itoa(max((int(p.retryDelayMillis)+999)/1000, 1)))
 	}
 	code := protocol.FormatCode(p.code)
 	writeJSON(w, p.status, "application/problem+json", struct {

@@ -154,7 +154,9 @@ func (s *Server) execute(ctx context.Context, request *wire.Request, timeout tim
 		case wire.Code_CODE_OUTCOME_UNKNOWN:
 			return nil, newUnknownOutcome(request, response.Message)
 		default:
-			return nil, newProblem(response.Code, "%s", response.Message)
+			failure := newProblem(response.Code, "%s", response.Message)
+			failure.retryDelayMillis = response.RetryDelayMillis
+			return nil, failure
 		}
 	case <-timer.C:
 	case <-ctx.Done():

@@ -1,3 +1,4 @@
+import type { RetryBudget } from "./budget.js";
 import type { HTTPRequest, HTTPResponse } from "./connection.js";
 import { isErrorCode, isRetryableCode, QuorateError, type ErrorCode } from "./errors.js";
 import { isObject, parseJSON } from "./json.js";
@@ -14,9 +15,12 @@ interface Failure {
 
 /** One command or read with its retries. It has at most one attempt at a time. */
 export class Call {
-  /** Set once, before the first attempt of a command. */
+  /** Set before the first attempt of a command. */
   commandId: string | undefined;
+  /** True if no earlier call has sent commandId, so that this one may replace it. */
+  isIdRenewable = false;
   readonly #nodes: NodeSet;
+  readonly #budget: RetryBudget;
   readonly #attemptTimeoutMs: number;
   #failureCount = 0;
   #lastFailure: Failure = { code: "unavailable", detail: "no response" };
@@ -24,7 +28,8 @@ export class Call {
   #cancellation: Error | undefined;
   #interruptWait: ((reason: Error) => void) | undefined;
 
-  constructor(nodes: NodeSet, attemptTimeoutMs: number) {
+  constructor(nodes: NodeSet, budget: RetryBudget, attemptTimeoutMs: number) {
+    this.#budget = budget;
     this.#nodes = nodes;
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
@@ -34,7 +39,7 @@ export class Call {
     this.#interruptWait?.(reason);
   }
 
-  /** Returns a UUIDv7 with the cluster's time. */
+  /** Returns a UUIDv7 from the cluster's clock. */
   async stampCommandId(): Promise<string> {
     while (!this.#nodes.isClockFresh()) {
       const failure = await this.#waitFor(this.#nodes.synchronizeClock());
@@ -44,7 +49,7 @@ export class Call {
     return this.#nodes.clock.stampCommandId();
   }
 
-  /** Sends the same request until a response of status 200 passes decode. */
+  /** Sends request, with commandId if it is set, until a response of status 200 passes decode. */
   async sendUntilAnswered<Value>(request: HTTPRequest, decode: (response: HTTPResponse) => Value): Promise<Value> {
     const attempted = new Set<Node>();
     for (;;) {
@@ -52,6 +57,8 @@ export class Call {
       const node = this.#nodes.selectNode(attempted);
       if (attempted.has(node)) attempted.clear();
       attempted.add(node);
+      this.#renewStaleId();
+      if (this.commandId !== undefined) request.headers["idempotency-key"] = this.commandId;
       const exchange = node.connection.sendRequest(request, this.#attemptTimeoutMs);
       this.#interruptWait = exchange.cancel;
       const outcome = await exchange.outcome;
@@ -61,7 +68,11 @@ export class Call {
         failure = { code: outcome.mayHaveArrived ? "outcome_unknown" : "unavailable", detail: `${node.connection.url}: ${outcome.error.message}` };
       } else {
         try {
-          if (outcome.status === 200) return decode(outcome);
+          if (outcome.status === 200) {
+            const value = decode(outcome);
+            this.#budget.recordSuccess(this.#failureCount > 0);
+            return value;
+          }
           failure = parseProblem(outcome);
         } catch {
           // The parser's message may quote the body. A proxy's status does not show whether the node executed the request.
@@ -76,14 +87,24 @@ export class Call {
     }
   }
 
+  /** A cold start makes every earlier ID too_old, so a command that provably never ran takes a new one. */
+  #renewStaleId(): void {
+    // After clock_skew the leader's clock is behind, and must catch up with one ID.
+    if (!this.isIdRenewable || this.#mayHaveExecuted || this.#lastFailure.code === "clock_skew") return;
+    if (this.#nodes.clock.isCommandIdStale(this.commandId!)) this.commandId = this.#nodes.clock.stampCommandId();
+  }
+
   /** Waits until the next attempt is due, or throws if there is none. */
   async #recordFailure(failure: Failure): Promise<void> {
     this.#lastFailure = failure;
     this.#mayHaveExecuted ||= failure.code === "outcome_unknown";
     if (!isRetryableCode(failure.code) || this.#cancellation) throw this.#createFinalError();
     const backoffMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs) * (0.5 + Math.random() / 2);
+    const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
     let timer: NodeJS.Timeout | undefined;
-    await this.#waitFor(new Promise((resolve) => (timer = setTimeout(resolve, (failure.retryAfterMs ?? 0) + backoffMs)))).finally(() => clearTimeout(timer));
+    await this.#waitFor(new Promise((resolve) => (timer = setTimeout(resolve, delayMs)))).finally(() => clearTimeout(timer));
+    const turn = this.#budget.requestRetry();
+    await this.#waitFor(turn.granted).finally(turn.cancel);
   }
 
   #waitFor<Value>(pending: Promise<Value>): Promise<Value> {

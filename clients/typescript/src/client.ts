@@ -1,3 +1,4 @@
+import { RetryBudget } from "./budget.js";
 import { Call } from "./call.js";
 import { isUUIDv7 } from "./clock.js";
 import { validateLimit, type ClientConfig } from "./config.js";
@@ -27,7 +28,7 @@ interface HandlerOptions extends CallOptions {
 }
 
 export interface CommandOptions extends HandlerOptions {
-  /** A UUIDv7 from `createCommandId` or `QuorateError.commandId`. Default: a new one. */
+  /** A UUIDv7 from `createCommandId` or `QuorateError.commandId`. Every retry keeps it. Default: a new one. */
   id?: string | undefined;
 }
 
@@ -44,6 +45,7 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
   readonly #maxInFlight: number;
+  readonly #budget = new RetryBudget();
   readonly #calls = new Set<Call>();
   #isClosed = false;
 
@@ -57,18 +59,19 @@ export class Client {
     this.#nodes = new NodeSet(config.urls, config.certificateAuthority);
   }
 
-  /** Returns a UUIDv7 with the cluster's time. Store it before `submit` to retry after a crash. */
+  /** Returns a UUIDv7 from the cluster's clock. Store it before `submit` to retry after a crash. */
   createCommandId(options: CallOptions = {}): Promise<string> {
     return this.#runCall(options, (call) => call.stampCommandId());
   }
 
-  /** Runs a command exactly once, retrying under one ID. `request` is an object or JSON text. A handler's rejection is a response. */
+  /** Runs a command exactly once, with retries. `request` is an object or JSON text. A handler's rejection is a response. */
   submit<Result = JSONObject>(module: string, command: string, request: object | string, options: CommandOptions = {}): Promise<CommandResponse<Result>> {
     return this.#runCall(options, async (call) => {
       call.commandId = options.id?.toLowerCase();
       if (call.commandId !== undefined && !isUUIDv7(call.commandId)) throw new QuorateError("invalid_request", "option id is not a UUIDv7");
       const httpRequest = this.#buildRequest(call, `/v1/commands/${formatPath(module, command)}`, request, options);
-      httpRequest.headers["idempotency-key"] = call.commandId ??= await call.stampCommandId();
+      call.isIdRenewable = call.commandId === undefined;
+      call.commandId ??= await call.stampCommandId();
       return call.sendUntilAnswered(httpRequest, (response) => {
         const document = decodeResponse<Result>(response, options.session) as CommandResponse<Result>;
         if (document.receipt.command_id !== call.commandId) throw new TypeError("receipt names another command_id");
@@ -136,7 +139,7 @@ export class Client {
   async #runCall<Value>({ signal, timeoutMs = this.#timeoutMs }: CallOptions, run: (call: Call) => Promise<Value>): Promise<Value> {
     if (this.#isClosed) throw new QuorateError("unavailable", "client is closed");
     if (this.#calls.size >= this.#maxInFlight) throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`);
-    const call = new Call(this.#nodes, this.#attemptTimeoutMs);
+    const call = new Call(this.#nodes, this.#budget, this.#attemptTimeoutMs);
     const timer = setTimeout(() => call.cancel(new Error(`call timed out after ${timeoutMs} ms`)), validateLimit("timeoutMs", timeoutMs));
     const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));
     if (signal?.aborted) abortCall();

@@ -1,6 +1,6 @@
 export { Client } from "./client.js";
 export type { CallOptions, CommandOptions, QueryOptions } from "./client.js";
-export { loadClusterFile } from "./config.js";
+export { loadClusterFile } from "./cluster-file.js";
 export type { ClientConfig } from "./config.js";
 export type { CommandResponse, Outcome, Proof, QueryResponse, Receipt, Rejection } from "./documents.js";
 export { ProofError, QuorateError } from "./errors.js";

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { createServer, type IncomingMessage, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Session, type ClientConfig, type ErrorCode } from "@nivara-health/quorate";
 import { findFreePorts, waitUntil } from "./cluster.js";
 
@@ -43,13 +44,15 @@ async function startNodes(context: TestContext, replies: Reply[], config: Partia
   return { client, attempts };
 }
 
-test("every retry keeps the command's ID", async (context) => {
+test("every retry keeps the caller's ID", async (context) => {
   const replies = [
     refuseWith(425, "clock_skew"), refuseWith(429, "overloaded"), refuseWith(503, "unavailable"), refuseWith(504, "outcome_unknown"), dropConnection, sendReceipt,
   ];
   const { client, attempts } = await startNodes(context, replies);
-  const { receipt } = await client.submit("m", "c", {});
-  assert.deepEqual(attempts.map((attempt) => attempt.id), replies.map(() => receipt.command_id));
+  const id = await client.createCommandId();
+  await sleep(300);
+  await client.submit("m", "c", {}, { id });
+  assert.deepEqual(attempts.map((attempt) => attempt.id), replies.map(() => id));
   assert.equal(new Set(attempts.slice(0, 3).map((attempt) => attempt.nodeIndex)).size, 3);
 });
 
@@ -57,6 +60,35 @@ test("a retry waits for Retry-After", async (context) => {
   const { client, attempts } = await startNodes(context, [refuseWith(429, "overloaded", "1"), sendReceipt]);
   await client.submit("m", "c", {});
   assert.ok(attempts[1]!.timeMs - attempts[0]!.timeMs >= 1000);
+});
+
+test("the client renews its own ID only while every attempt was refused", async (context) => {
+  const unavailable = refuseWith(503, "unavailable", "1");
+  const cases: [Reply[], number][] = [
+    [[unavailable], 2], [[refuseWith(429, "overloaded", "1")], 2], [[refuseWith(425, "clock_skew", "1")], 1],
+    [[refuseWith(504, "outcome_unknown"), unavailable], 1], [[dropConnection, unavailable], 1],
+  ];
+  await Promise.all(cases.map(async ([replies, expectedIdCount]) => {
+    const { client, attempts } = await startNodes(context, [...replies, sendReceipt]);
+    const { receipt } = await client.submit("m", "c", {});
+    assert.equal(new Set(attempts.map((attempt) => attempt.id)).size, expectedIdCount);
+    assert.equal(receipt.command_id, attempts.at(-1)!.id);
+  }));
+});
+
+test("retries are bounded while every node refuses, and then resume", async (context) => {
+  const commandCount = 1000;
+  const replies = [refuseWith(503, "unavailable")];
+  const { client, attempts } = await startNodes(context, replies, { timeoutMs: 300_000 });
+  const startMs = performance.now();
+  const commands = Promise.all(Array.from({ length: commandCount }, () => client.submit("m", "c", {})));
+  await waitUntil("every command was sent", () => attempts.length >= commandCount);
+  await sleep(1000);
+  const retryCount = attempts.length - commandCount;
+  const maxRetryCount = 256 + (performance.now() - startMs) / 9;
+  replies[0] = sendReceipt;
+  await commands;
+  assert.ok(retryCount <= maxRetryCount, `${retryCount} retries, expected at most ${maxRetryCount}`);
 });
 
 test("too_old is final: the client stamps no new ID", async (context) => {

@@ -34,6 +34,10 @@ const (
 	MaxRequestBatchBytes = 2 << 20
 )
 
+// StreamDrainedMessage is the message of the error with which a stopping node ends a stream. It has
+// sent a response to every request that it may have executed, so each unanswered one is refused.
+const StreamDrainedMessage = "node is stopping"
+
 // FormatCode returns the public name of code, such as "too_old".
 func FormatCode(code wire.Code) string {
 	return strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))
