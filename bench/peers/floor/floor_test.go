@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestEachCommandGetsOneReceiptAfterItsWork(t *testing.T) {
+	const work = time.Millisecond
+	shared, listeners := layout{Groups: 8}, make([]net.Listener, maxReplicaCount)
+	for index := range listeners {
+		var err error
+		listeners[index], err = net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		shared.Nodes = append(shared.Nodes, listeners[index].Addr().String())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var nodes errgroup.Group
+	for index, listener := range listeners {
+		command := &nodeCommand{layout: shared, Index: index, DataDir: t.TempDir(), Work: work, Window: 2}
+		nodes.Go(func() error { return command.serve(ctx, listener) })
+	}
+	load := &loadCommand{layout: shared, Rate: 100, Duration: time.Second, ProviderSkew: 0.99, CrossPartition: 0.5}
+	single, cross, err := load.measureLatencies(ctx)
+	cancel()
+	require.NoError(t, nodes.Wait())
+	require.NoError(t, err)
+	for entryCount, latencies := range map[time.Duration][]time.Duration{1: single, 3: cross} {
+		require.NotEmpty(t, latencies)
+		for _, latency := range latencies {
+			require.GreaterOrEqual(t, latency, entryCount*work)
+		}
+	}
+}
