@@ -57,6 +57,8 @@ type testCluster struct {
 	config    *config.Cluster
 	// machines is indexed by node ID.
 	machines []*machine
+	// addedDelay lengthens the transit of each message.
+	addedDelay time.Duration
 	// isDropped, if set, selects messages to lose.
 	isDropped func(to group.NodeID, message network.Message) bool
 	// observeMessage, if set, sees each message that is not lost.
@@ -119,7 +121,7 @@ func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message)
 	if c.observeMessage != nil {
 		c.observeMessage(m.id, to, message)
 	}
-	c.scheduler.Schedule(time.Millisecond, func() {
+	c.scheduler.Schedule(time.Millisecond+c.addedDelay, func() {
 		if destination := c.machines[to]; destination.isConnected || to == m.id {
 			destination.Receive(m.id, message)
 		}
