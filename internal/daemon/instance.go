@@ -121,7 +121,7 @@ func (i *instance) createTransport() *transport.Transport {
 	transportConfig := transport.Config{
 		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
-	transportConfig.OnFault = i.reportFault
+	transportConfig.OnFault, transportConfig.Runtime = i.reportFault, i.runtime
 	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
 	if i.certificates != nil {
 		transportConfig.Certificates = i.certificates

@@ -41,9 +41,12 @@ type Runtime interface {
 	Clock
 	// NewLoop starts a loop; name labels it in profiles and traces.
 	NewLoop(name string) Loop
-	// NewPool returns a constructor of loops, labelled name-suffix, that take turns on
-	// one thread. A task that blocks delays the other loops by a few milliseconds.
-	NewPool(name string) func(suffix string) Loop
+	// NewSharedLoop starts a loop for short tasks. All shared loops take turns on one
+	// thread, and a task that blocks delays the others by a few milliseconds.
+	NewSharedLoop(name string) Loop
+	// RunInline calls post, which must not block. If no thread is running the shared loops, the
+	// caller then runs what was posted to them, instead of waking one. It must hold no lock.
+	RunInline(post func())
 }
 
 // PostEvery runs task on l until l stops. Runs are aligned to multiples of

@@ -91,8 +91,6 @@ type Node struct {
 	exports     *export.Service
 	digestLoop  loop.Loop
 	uploadLimit replica.UploadLimit
-	// newRaftLoop returns the loop of a group, by its name.
-	newRaftLoop func(name string) loop.Loop
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 
@@ -111,7 +109,6 @@ func New(configuration Config) (*Node, error) {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)
 	}
 	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster.Placement.PartitionCount)}
-	n.newRaftLoop = n.config.Runtime.NewPool("raft")
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper()

@@ -254,10 +254,13 @@ func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 	r.postDigests(m, true)
 	r.config.ApplyLoop.Post(func() {
 		r.applier.applyEntries(entries)
-		r.post(func() {
-			r.applied = position
-			r.allowCompaction()
-			r.deliverResponses(node, request.Responses)
+		// The entry that was appended with this commit is executed first.
+		r.config.ApplyLoop.Post(func() {
+			r.postInline(func() {
+				r.applied = position
+				r.allowCompaction()
+				r.deliverResponses(node, request.Responses)
+			})
 		})
 	})
 	for _, entry := range entries {

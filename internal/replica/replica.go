@@ -49,6 +49,8 @@ type Config struct {
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
 	ApplyLoop loop.Loop
+	// RunInline is loop.Runtime.RunInline if RaftLoop is shared, and otherwise may be nil.
+	RunInline func(post func())
 	// SnapshotLoop reads and writes the replica's snapshots, which would delay commits on RaftLoop.
 	SnapshotLoop loop.Loop
 	// DigestLoop hashes states. The replicas of a node share it, so that hashing takes at most one core.
@@ -160,6 +162,9 @@ func New(config Config) *Replica {
 	if config.SnapshotChunkBytes == 0 {
 		config.SnapshotChunkBytes = defaultSnapshotChunkBytes
 	}
+	if config.RunInline == nil {
+		config.RunInline = func(post func()) { post() }
+	}
 	if config.ReadTrustedClock == nil {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
@@ -252,6 +257,11 @@ func (r *Replica) runGuarded(task func()) {
 
 func (r *Replica) post(task func()) {
 	r.config.RaftLoop.Post(func() { r.runGuarded(task) })
+}
+
+// postInline is post from the end of a task of the apply loop, whose thread may then run task itself.
+func (r *Replica) postInline(task func()) {
+	r.config.RunInline(func() { r.post(task) })
 }
 
 func (r *Replica) postAfter(delay time.Duration, task func()) {

@@ -72,7 +72,9 @@ func (r *Replica) executeAppended(m *member) {
 	if m.speculation != nil {
 		firstIndex = max(firstIndex, m.speculation.postedIndex+1)
 	}
-	if firstIndex > lastIndex || lastIndex-r.dispatched.Index > maxUncommittedEntries || m.node == nil || m.leaderID == 0 ||
+	// A follower that trails the commit index is not awaited, and saves the overlay's second copy of each write.
+	isTrailing := firstIndex < m.commitIndex
+	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries || m.node == nil || m.leaderID == 0 ||
 		!m.isCaughtUp || r.dispatched.Term != m.term || r.speculator == nil || !r.speculator.MayExecuteOnAppend() {
 		return
 	}
@@ -94,7 +96,7 @@ func (r *Replica) executeAppended(m *member) {
 	s.postedIndex = postedIndex
 	r.config.ApplyLoop.Post(func() {
 		if digest, isExecuted := r.applier.executeEntries(entries); isExecuted && isFollower && s.storeDigest(postedIndex, digest) {
-			r.post(func() { r.sendLateDigest(m, s) })
+			r.postInline(func() { r.sendLateDigest(m, s) })
 		}
 	})
 }

@@ -80,6 +80,7 @@ func (s *Store) load() error {
 		MinSegmentBytes: s.limits.MinSegmentBytes,
 		MaxSegmentBytes: s.limits.MaxSegmentBytes,
 		OnFault:         s.reportFault,
+		RunInline:       s.options.Runtime.RunInline,
 		OnDigest:        s.options.RestartMarker.RecordLog,
 	}, !isInitialized, s.replayRecords)
 	if err != nil {

@@ -42,13 +42,25 @@ func (o *Overlay) MergeOldestLayer() {
 		o.state.DeleteRange(deleted.start, deleted.end)
 	}
 	for _, classIndex := range layer.usedClasses {
-		for _, address := range layer.classes[classIndex].addresses {
-			row := layer.getRow(address)
-			o.state.writeRow(row.getKey(), layer.getRowValue(row))
+		for addresses := range slices.Chunk(layer.classes[classIndex].addresses, prefetchDistance) {
+			o.mergeRows(layer, addresses)
 		}
 	}
 	layer.reset()
 	spareLayers.Put(layer)
+}
+
+// mergeRows overlaps the cache misses of at most prefetchDistance rows.
+func (o *Overlay) mergeRows(layer *writeBuffer, addresses []arenaAddress) {
+	var hashes [prefetchDistance]uint64
+	for index, address := range addresses {
+		hashes[index] = hashKey(layer.getRow(address).getKey())
+		o.state.prefetchIndexes(hashes[index])
+	}
+	for index, address := range addresses {
+		row := layer.getRow(address)
+		o.state.writeHashedRow(row.getKey(), hashes[index], layer.getRowValue(row))
+	}
 }
 
 // DropLayers discards the writes of every uncommitted entry.

@@ -202,11 +202,15 @@ func (s *State) Set(key, value []byte) { s.writeRow(key, value) }
 func (s *State) Delete(key []byte) { s.writeRow(key, nil) }
 
 func (s *State) writeRow(key, value []byte) {
-	s.isInEntry = true
 	hash := hashKey(key)
+	s.prefetchIndexes(hash)
+	s.writeHashedRow(key, hash, value)
+}
+
+func (s *State) writeHashedRow(key []byte, hash uint64, value []byte) {
+	s.isInEntry = true
 	isAbsent := false
 	if !isLedgerKey(key) {
-		s.prefetchIndexes(hash)
 		s.cache.writeRow(key, hash, value, kv.IsRecordKey(key))
 		if len(value) > 0 {
 			isAbsent = s.filter.addHash(hash)

@@ -72,3 +72,12 @@ func (r *frameReader) readFrame() (network.Message, error) {
 	}
 	return network.Message{Kind: network.Kind(header[1]), Group: group.ID(binary.LittleEndian.Uint16(header[2:])), Payload: payload}, nil
 }
+
+// hasWholeFrame reports whether the next frame can be read without blocking.
+func hasWholeFrame(reader *bufio.Reader) bool {
+	if reader.Buffered() < frameHeaderBytes {
+		return false
+	}
+	header, _ := reader.Peek(frameHeaderBytes) // The bytes are buffered.
+	return uint64(reader.Buffered()-frameHeaderBytes) >= uint64(binary.LittleEndian.Uint32(header[4:]))
+}

@@ -80,7 +80,7 @@ func (t *Transport) beginHandshake(ctx context.Context, peer *peer, lane network
 	if err != nil {
 		return nil, nil, err
 	}
-	connection = t.secureConnection(connection, peer.id)
+	connection = t.secureConnection(newSpillingConnection(connection), peer.id)
 	cancelInterrupt := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })
 	exchange := &handshake{clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text()}
 	err = t.requestUpgrade(connection, peer, exchange)

@@ -29,6 +29,17 @@ type sender struct {
 	lane      network.Lane
 	// wake holds a token after a Send that the goroutine may not have seen.
 	wake chan struct{}
+	// writeInlineTask is bound once, so that Send does not allocate it.
+	writeInlineTask func()
+
+	// writeMutex guards the fields below. The goroutine holds it while it blocks on the socket.
+	writeMutex sync.Mutex
+	// writer and socket are nil without a connection.
+	writer *bufio.Writer
+	socket *spillingConnection
+	batch  []network.Message
+	// idlePingCount counts the pings since the last message.
+	idlePingCount int
 
 	mutex sync.Mutex
 	queue []network.Message
@@ -40,7 +51,9 @@ type sender struct {
 }
 
 func newSender(transport *Transport, peer *peer, lane network.Lane) *sender {
-	return &sender{transport: transport, peer: peer, lane: lane, wake: make(chan struct{}, 1)}
+	s := &sender{transport: transport, peer: peer, lane: lane, wake: make(chan struct{}, 1)}
+	s.writeInlineTask = s.writeInline
+	return s
 }
 
 func (s *sender) enqueue(message network.Message) bool {
@@ -57,13 +70,40 @@ func (s *sender) enqueue(message network.Message) bool {
 		s.queuedBytes += size
 	}
 	s.mutex.Unlock()
-	if wasEmpty {
-		select {
-		case s.wake <- struct{}{}:
-		default:
-		}
+	if wasEmpty && isAccepted && s.lane != network.LaneBulk {
+		s.transport.writeLoop.Post(s.writeInlineTask)
+	} else if wasEmpty {
+		s.wakeGoroutine()
 	}
 	return isAccepted
+}
+
+func (s *sender) wakeGoroutine() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+// writeInline writes a short queue without blocking, and leaves anything else to the goroutine.
+func (s *sender) writeInline() {
+	if !s.writeMutex.TryLock() {
+		s.wakeGoroutine()
+		return
+	}
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	isShort := s.queuedBytes <= bufferBytes
+	s.mutex.Unlock()
+	if s.writer == nil || !isShort || len(s.socket.spilled) > 0 {
+		s.wakeGoroutine()
+		return
+	}
+	s.socket.isNonBlocking = true
+	err := s.writeQueue()
+	if s.socket.isNonBlocking = false; err != nil || len(s.socket.spilled) > 0 {
+		s.wakeGoroutine()
+	}
 }
 
 // resumeAccepting lets messages wait for the next dial, because the peer is known to be up.
@@ -152,26 +192,41 @@ func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
 	}()
 	pingTicker := time.NewTicker(pingInterval)
 	defer pingTicker.Stop()
-	writer := bufio.NewWriterSize(connection, bufferBytes)
-	var batch []network.Message
-	for idlePingCount := 0; ; {
-		if batch = s.swapQueue(batch); len(batch) > 0 {
-			idlePingCount = 0
-		} else if idlePingCount > int(idleTimeout/pingInterval) {
-			return true
-		}
-		if s.writeBatch(writer, batch) != nil {
-			return false
+	s.setConnection(bufio.NewWriterSize(connection, bufferBytes), getSpillingConnection(connection))
+	defer s.setConnection(nil, nil)
+	for isPingDue := false; ; {
+		if isIdle, err := s.writeBlocking(isPingDue); isIdle || err != nil {
+			return isIdle
 		}
 		select {
 		case <-s.wake:
+			isPingDue = false
 		case <-pingTicker.C:
-			idlePingCount++
-			writeFrame(writer, network.Message{Kind: kindPing})
+			isPingDue = true
 		case <-failed:
 			return false
 		}
 	}
+}
+
+func (s *sender) setConnection(writer *bufio.Writer, socket *spillingConnection) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.writer, s.socket, s.idlePingCount = writer, socket, 0
+}
+
+// writeBlocking writes the queue, and reports whether the connection has carried only pings for idleTimeout.
+func (s *sender) writeBlocking(isPingDue bool) (isIdle bool, err error) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if isPingDue {
+		s.idlePingCount++
+		writeFrame(s.writer, network.Message{Kind: kindPing})
+	}
+	if err := errors.Join(s.writeQueue(), s.socket.writeSpilled()); err != nil {
+		return false, err
+	}
+	return s.idlePingCount > int(idleTimeout/pingInterval), nil
 }
 
 // readAcknowledgements closes connection, which interrupts a blocked write, once the peer stops acknowledging.
@@ -186,25 +241,23 @@ func readAcknowledgements(connection net.Conn) (isDuplicate bool) {
 	return false
 }
 
-func (s *sender) swapQueue(spare []network.Message) []network.Message {
+// writeQueue requires writeMutex.
+func (s *sender) writeQueue() error {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	batch := s.queue
-	s.queue = spare[:0]
-	return batch
-}
-
-func (s *sender) writeBatch(writer *bufio.Writer, batch []network.Message) error {
+	s.queue, s.batch = s.batch[:0], batch
+	s.mutex.Unlock()
 	payloadBytes := 0
 	for _, message := range batch {
-		writeFrame(writer, message)
+		writeFrame(s.writer, message)
 		payloadBytes += len(message.Payload)
 	}
-	err := writer.Flush()
+	err := s.writer.Flush()
 	if len(batch) == 0 {
 		return err
 	}
 	clear(batch)
+	s.idlePingCount = 0
 	s.mutex.Lock()
 	s.queuedBytes -= payloadBytes + len(batch)*queueEntryBytes
 	s.mutex.Unlock()

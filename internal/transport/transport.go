@@ -19,6 +19,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 )
 
@@ -51,6 +52,8 @@ type Config struct {
 	Certificates Certificates
 	// Dial opens a connection; nil selects TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Runtime runs the short writes, and what each read has posted, without waking another thread.
+	Runtime loop.Runtime
 	// OnFault, if set, receives ErrDuplicateNode. It must not block.
 	OnFault func(err error)
 	Logger  *slog.Logger
@@ -65,9 +68,11 @@ type Statistics struct {
 
 // Transport implements network.Network, and http.Handler for Path.
 type Transport struct {
-	config    Config
-	peers     atomic.Pointer[map[group.NodeID]*peer]
-	receiver  network.Receiver
+	config   Config
+	peers    atomic.Pointer[map[group.NodeID]*peer]
+	receiver network.Receiver
+	// writeLoop is shared with the Raft loops, so that one write carries the messages of a whole pass over them.
+	writeLoop loop.Loop
 	processID string
 
 	ctx    context.Context
@@ -100,7 +105,7 @@ func New(config Config) *Transport {
 			return (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		}
 	}
-	t := &Transport{config: config, processID: rand.Text()}
+	t := &Transport{config: config, processID: rand.Text(), writeLoop: config.Runtime.NewSharedLoop("write")}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.SetAddresses(config.Addresses)
 	return t
@@ -194,18 +199,35 @@ func (t *Transport) serveConnection(requestContext context.Context, connection n
 	for _, sender := range source.senders {
 		sender.resumeAccepting()
 	}
-	frames := frameReader{reader: bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes)}
-	for {
-		message, err := frames.readFrame()
-		if err != nil {
-			if errors.Is(err, errInvalidFrame) {
-				t.config.Logger.Error("closing a peer connection", "peer", source.id.String(), "error", err)
+	t.receiveFrames(source, exchange.lane, bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes))
+}
+
+// receiveFrames returns when reader fails.
+func (t *Transport) receiveFrames(source *peer, lane network.Lane, reader *bufio.Reader) {
+	frames := frameReader{reader: reader}
+	var message network.Message
+	var err error
+	deliverBuffered := func() {
+		for err == nil {
+			if message.Kind != kindPing {
+				t.receiver.Receive(source.id, message)
 			}
-			return
+			if !hasWholeFrame(reader) {
+				return
+			}
+			message, err = frames.readFrame()
 		}
-		if message.Kind != kindPing {
-			t.receiver.Receive(source.id, message)
+	}
+	for err == nil {
+		// Heartbeats and votes must not wait for a Raft loop that blocks on its disk.
+		if message, err = frames.readFrame(); lane == network.LaneNormal {
+			t.config.Runtime.RunInline(deliverBuffered)
+		} else {
+			deliverBuffered()
 		}
+	}
+	if errors.Is(err, errInvalidFrame) {
+		t.config.Logger.Error("closing a peer connection", "peer", source.id.String(), "error", err)
 	}
 }
 

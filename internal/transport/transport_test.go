@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/network"
 )
 
@@ -53,6 +54,7 @@ func (n *testNode) stop() {
 
 func newConfig(id group.NodeID, peerAddress string) Config {
 	return Config{
+		Runtime:   systemloop.New(),
 		ClusterID: "cluster", NodeID: id, Secret: []byte("secret"),
 		Addresses: map[group.NodeID]string{3 - id: peerAddress}, Logger: slog.New(slog.DiscardHandler),
 	}

@@ -95,10 +95,11 @@ func (p *Process) NewLoop(name string) loop.Loop {
 	return l
 }
 
-// NewPool implements loop.Runtime.
-func (p *Process) NewPool(name string) func(string) loop.Loop {
-	return func(suffix string) loop.Loop { return p.NewLoop(name + "-" + suffix) }
-}
+// NewSharedLoop implements loop.Runtime.
+func (p *Process) NewSharedLoop(name string) loop.Loop { return p.NewLoop(name) }
+
+// RunInline implements loop.Runtime. The posted tasks run later, in the scheduler's order.
+func (p *Process) RunInline(post func()) { post() }
 
 // Kill discards the process's queued and future tasks.
 func (p *Process) Kill() { p.killed = true }

@@ -1,7 +1,8 @@
 package systemloop
 
 // The loops of a pool take turns on one goroutine, because waking a thread on a cold
-// core costs more than a short task. Another goroutine joins while a loop waits too long.
+// core costs more than a short task. For the same reason, a thread that posts to an idle
+// pool can run it. Another goroutine joins while a loop waits too long.
 
 import (
 	"context"
@@ -20,7 +21,7 @@ const (
 	// maxQueueDelay is the wait after which a loop gets another worker. It is checked
 	// whenever a loop becomes ready, and at least every delayCheckInterval.
 	maxQueueDelay      = time.Millisecond
-	delayCheckInterval = 5 * time.Millisecond
+	delayCheckInterval = 20 * time.Millisecond
 )
 
 type pool struct {
@@ -32,10 +33,14 @@ type pool struct {
 	// ready holds the loops that have tasks and no worker, oldest first.
 	ready []*pooledLoop
 	// idleWorkers holds the channel that wakes each one, most recently active last.
-	idleWorkers       []chan struct{}
+	idleWorkers []chan struct{}
+	// activeWorkerCount includes a caller of runInline, which is also in callers.
 	activeWorkerCount int
-	lastWakeTime      time.Duration
-	isTimerArmed      bool
+	callers           sync.WaitGroup
+	// progressTime is when a worker last began a turn or was woken. After that worker has gone idle, it is 0.
+	progressTime time.Duration
+	lastWakeTime time.Duration
+	isTimerArmed bool
 }
 
 func (p *pool) newLoop() loop.Loop {
@@ -54,8 +59,8 @@ func (p *pool) markReady(l *pooledLoop) {
 // wakeWorkerIfDue requires mutex and a ready loop.
 func (p *pool) wakeWorkerIfDue(now time.Duration) {
 	waitingCount := len(p.ready)
-	if p.activeWorkerCount == 0 || now-max(p.ready[0].readyTime, p.lastWakeTime) >= maxQueueDelay {
-		p.lastWakeTime = now
+	if p.activeWorkerCount == 0 || now-p.progressTime >= maxQueueDelay || now-max(p.ready[0].readyTime, p.lastWakeTime) >= maxQueueDelay {
+		p.lastWakeTime, p.progressTime = now, now
 		p.wakeWorker()
 		waitingCount--
 	}
@@ -88,26 +93,60 @@ func (p *pool) wakeWorker() {
 func (p *pool) runWorker() {
 	wake := make(chan struct{}, 2)
 	context.AfterFunc(p.runtime.ctx, func() { wake <- struct{}{} })
-	var batch []func()
 	for ; p.runtime.ctx.Err() == nil; <-wake {
 		p.mutex.Lock()
 		for len(p.ready) > 0 {
-			l := p.ready[0]
-			p.ready = slices.Delete(p.ready, 0, 1)
-			for isTurn := true; isTurn; isTurn = len(l.queue) > 0 && len(p.ready) == 0 {
-				batch, l.queue = l.queue, batch[:0]
-				p.mutex.Unlock()
-				l.runTasks(batch)
-				p.mutex.Lock()
-			}
-			if l.isScheduled = false; len(l.queue) > 0 {
-				p.markReady(l)
-			}
+			p.runTurn()
 		}
-		p.activeWorkerCount--
+		p.activeWorkerCount, p.progressTime = p.activeWorkerCount-1, 0
 		p.idleWorkers = append(p.idleWorkers, wake)
 		p.mutex.Unlock()
 	}
+}
+
+// runTurn runs the queued tasks of the oldest ready loop. It requires mutex, which it releases meanwhile.
+func (p *pool) runTurn() {
+	l := p.ready[0]
+	p.ready, p.progressTime = slices.Delete(p.ready, 0, 1), p.runtime.GetElapsed()
+	l.queue, l.running = l.running[:0], l.queue
+	p.mutex.Unlock()
+	l.runTasks(l.running)
+	p.mutex.Lock()
+	if l.isScheduled = len(l.queue) > 0; l.isScheduled {
+		l.readyTime, p.ready = p.runtime.GetElapsed(), append(p.ready, l)
+	}
+}
+
+// runInline leaves to a worker whatever is still ready after maxQueueDelay, since its caller has other work.
+func (p *pool) runInline(post func()) {
+	p.mutex.Lock()
+	if p.activeWorkerCount > 0 || p.runtime.ctx.Err() != nil {
+		p.mutex.Unlock()
+		post()
+		return
+	}
+	startTime := p.runtime.GetElapsed()
+	p.activeWorkerCount, p.progressTime = 1, startTime
+	p.callers.Add(1)
+	defer p.callers.Done()
+	p.mutex.Unlock()
+	post()
+	p.mutex.Lock()
+	for len(p.ready) > 0 && p.progressTime-startTime < maxQueueDelay {
+		p.runTurn()
+	}
+	if p.activeWorkerCount, p.progressTime = p.activeWorkerCount-1, 0; len(p.ready) > 0 {
+		p.wakeWorkerIfDue(p.runtime.GetElapsed())
+	}
+	p.mutex.Unlock()
+}
+
+// waitForCallers requires that the runtime has been cancelled.
+func (p *pool) waitForCallers() {
+	p.mutex.Lock() // Orders the last addition to callers before the wait.
+	callers := &p.callers
+	p.mutex.Unlock()
+	callers.Wait()
 }
 
 type pooledLoop struct {
@@ -117,7 +156,8 @@ type pooledLoop struct {
 	queueLength atomic.Int64
 	stopped     atomic.Bool
 
-	queue []func()
+	// running is the batch of the current or last turn. Its memory becomes the next queue.
+	queue, running []func()
 	// isScheduled is true while the loop is in pool.ready or has a worker.
 	isScheduled bool
 	readyTime   time.Duration

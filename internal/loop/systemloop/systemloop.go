@@ -16,6 +16,8 @@ type Runtime struct {
 	// wallOffsetNanos is added to the wall clock; fault tests set it.
 	wallOffsetNanos atomic.Int64
 
+	shared *pool
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	// stopMutex orders additions to running before Stop waits for it.
@@ -26,7 +28,9 @@ type Runtime struct {
 // New returns a Runtime without loops.
 func New() *Runtime {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Runtime{start: time.Now(), ctx: ctx, cancel: cancel}
+	r := &Runtime{start: time.Now(), ctx: ctx, cancel: cancel}
+	r.shared = &pool{runtime: r, name: "shared"}
+	return r
 }
 
 // GetUnixNanos implements loop.Clock.
@@ -44,6 +48,7 @@ func (r *Runtime) Stop() {
 	r.cancel()
 	r.stopMutex.Unlock()
 	r.running.Wait()
+	r.shared.waitForCallers()
 }
 
 // startGoroutine does nothing after Stop.
@@ -58,8 +63,8 @@ func (r *Runtime) startGoroutine(run func()) {
 // NewLoop implements loop.Runtime.
 func (r *Runtime) NewLoop(name string) loop.Loop { return (&pool{runtime: r, name: name}).newLoop() }
 
-// NewPool implements loop.Runtime.
-func (r *Runtime) NewPool(name string) func(string) loop.Loop {
-	shared := &pool{runtime: r, name: name}
-	return func(string) loop.Loop { return shared.newLoop() }
-}
+// NewSharedLoop implements loop.Runtime.
+func (r *Runtime) NewSharedLoop(string) loop.Loop { return r.shared.newLoop() }
+
+// RunInline implements loop.Runtime.
+func (r *Runtime) RunInline(post func()) { r.shared.runInline(post) }

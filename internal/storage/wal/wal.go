@@ -33,6 +33,8 @@ type Config struct {
 	WriteLoop, FileLoop loop.Loop
 	// Segments grow from MinSegmentBytes to MaxSegmentBytes.
 	MinSegmentBytes, MaxSegmentBytes int
+	// RunInline, if not nil, is loop.Runtime.RunInline. It surrounds the calls of a frame's onSynced.
+	RunInline func(post func())
 	// OnFault receives each I/O error. After one, nothing more is reported as synced.
 	OnFault func(error)
 	// OnDigest, if not nil, receives the values that GetDigest can have after a crash from then on.
@@ -47,6 +49,12 @@ type pendingFrame struct {
 	// isWriting means that data must no longer change.
 	isWriting bool
 	waiters   []func()
+}
+
+func (f *pendingFrame) notifyWaiters() {
+	for _, waiter := range f.waiters {
+		waiter()
+	}
 }
 
 // Statistics are counted since Open.
@@ -152,8 +160,10 @@ func (w *WAL) writeFrame() {
 func (w *WAL) finishFrame(f *pendingFrame, duration time.Duration) {
 	w.advanceDigest(f)
 	w.synced.Store(f.getEnd())
-	for _, waiter := range f.waiters {
-		waiter()
+	if w.config.RunInline == nil {
+		f.notifyWaiters()
+	} else {
+		w.config.RunInline(f.notifyWaiters)
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
