@@ -34,7 +34,7 @@ type nodeCommand struct {
 	Index   int           `required:"" help:"This node's position in --nodes, from 0."`
 	DataDir string        `required:"" type:"existingdir" help:"Directory of the log."`
 	Work    time.Duration `default:"10us" help:"CPU time of a command on each replica."`
-	Window  int           `default:"2" help:"Entries in flight for each group."`
+	Window  int           `default:"4" help:"Entries in flight for each group."`
 	Slot    time.Duration `default:"0" help:"If it is not 0, all groups propose together, once in each such period."`
 }
 
