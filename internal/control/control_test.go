@@ -254,7 +254,7 @@ func TestRollbackByCodeHashUndoesAnAddedEffectAndRunsOnce(t *testing.T) {
 		return execution.CompressArtifact(&wire.Artifact{Wasm: []byte(wasm), Manifest: wire.Marshal(&wire.Manifest{Module: "counter"})})
 	}
 	first, _ := f.deploy(1, buildWithoutEffect("0")), f.deploy(2, secondVersion)
-	require.Contains(t, f.deploy(3, buildWithoutEffect("3")).Message, "effect payout: is dropped")
+	require.Contains(t, f.deploy(3, buildWithoutEffect("3")).Message, `would orphan the data that earlier versions stored under "effect payout"`)
 	f.startLeader()
 	require.Equal(t, first.CodeHash, f.submitDeployment(4, &wire.DeployRequest{CodeHash: first.CodeHash}).CodeHash)
 	f.requireActive(first.CodeHash)
