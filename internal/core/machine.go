@@ -226,6 +226,10 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) Result {
 		m.applyArchiveMark(mark)
 		return Result{}
 	}
+	if item.GetScrubStep() != nil {
+		m.scrubState(stepScrubbedKeys)
+		return Result{}
+	}
 	if item.GetFullScrubStep() != nil {
 		m.advanceFullScrub()
 		return Result{}

@@ -8,12 +8,16 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
-// One scan of a scrub step ends after this many keys or bytes.
+// One scan of a scrub step ends after this many keys, or after scrubbedBytesPerKey times as many bytes.
 const (
-	maxScrubbedKeys  = 256
-	maxScrubbedBytes = 256 << 10
+	// checkpointScrubbedKeys is for protocol 1, in which each logged checkpoint is a step.
+	checkpointScrubbedKeys = 256
+	// stepScrubbedKeys is for a ScrubStep, which delays the commands behind it.
+	stepScrubbedKeys    = 64
+	scrubbedBytesPerKey = 1 << 10
 )
 
 // scrubBounds divide the keys into ranges that each have a cursor, so that a range
@@ -24,9 +28,16 @@ var scrubBounds = [...][2]byte{
 	{kv.LedgerPrefix + 1, dedupPrefix}, {dedupPrefix, dedupPrefix + 1}, {dedupPrefix + 1, rowPrefix}, {rowPrefix + 1, 0xFF},
 }
 
+// HasScrubSteps reports whether the scrub advances by ScrubStep items, which the leader paces.
+func (m *Machine) HasScrubSteps() bool { return m.metadata.Version >= version.Second }
+
 // scrubState mixes the next rows, and the next keys of one other range, into the
 // output digest. State that differs is thus found before a command depends on it.
-func (m *Machine) scrubState() {
+func (m *Machine) scrubState(maxKeys int) {
+	m.addChecksumsAfter(func() { m.hashNextKeys(maxKeys) })
+}
+
+func (m *Machine) hashNextKeys(maxKeys int) {
 	key, progress := []byte{signedNotePrefix, scrubSuffix}, &corepb.ScrubProgress{}
 	if !m.readRecord(key, progress) {
 		progress.Cursors = make([][]byte, len(scrubBounds))
@@ -38,7 +49,7 @@ func (m *Machine) scrubState() {
 		if len(start) == 0 {
 			start = scrubBounds[index][:1]
 		}
-		progress.Cursors[index] = m.hashRange(digest, start, end, maxScrubbedKeys, maxScrubbedBytes)
+		progress.Cursors[index] = m.hashRange(digest, start, end, maxKeys, maxKeys*scrubbedBytesPerKey)
 	}
 	m.metadata.OutputDigest = digest.Sum64()
 	m.writeRecord(key, progress)

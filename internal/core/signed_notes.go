@@ -1,7 +1,7 @@
 package core
 
 // The leader collects signatures outside the log, and logs the finished notes so
-// that every replica, backup and archive has them. They add no leaf. Each
+// that every replica, backup and archive has them. They add no leaf. In protocol 1, each
 // checkpoint also paces one step of the scrub.
 
 import (
@@ -35,7 +35,9 @@ func (m *Machine) storeSignedNote(signed *corepb.SignedNote) {
 		m.metadata.MembershipCount++
 	} else {
 		m.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
-		m.addChecksumsAfter(m.scrubState)
+		if !m.HasScrubSteps() {
+			m.scrubState(checkpointScrubbedKeys)
+		}
 	}
 }
 

@@ -75,7 +75,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 	return partition.New(partition.Config{
 		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
-		Pacer: &n.pacer, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		Pacer: &n.pacer, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }
@@ -120,6 +120,15 @@ func (n *Node) listHosted(yield func(*hostedGroup) bool) {
 			return
 		}
 	}
+}
+
+func (n *Node) countPartitionReplicas() (replicaCount int) {
+	for hosted := range n.listHosted {
+		if hosted.partition != nil && !hosted.entry.isRetired.Load() {
+			replicaCount++
+		}
+	}
+	return replicaCount
 }
 
 // findHosted returns nil if this node has no replica of the group.

@@ -25,6 +25,8 @@ const (
 	// These bound the calls that are held or forwarded. The partition bounds those that it serves.
 	maxHeldCount = 65536
 	maxHeldBytes = 128 << 20
+	// Above maxUnscannedCount held calls, they are scanned every scanInterval.
+	maxUnscannedCount = 256
 )
 
 var (
@@ -53,7 +55,8 @@ type router struct {
 	// isInMinority is true while the node hears from too few peers to wait for an election.
 	isInMinority atomic.Bool
 
-	calls []*call
+	calls                []*call
+	isRetryScanScheduled bool
 	// attempts holds the forwarded attempts without a result, by tag. Tags begin
 	// at a random value, so that a response to an earlier process matches none.
 	attempts       map[uint64]attempt
@@ -152,10 +155,22 @@ func (r *router) track(c *call) {
 	r.scheduleScan()
 }
 
+// scheduleScan serves the calls that wait for an answer. It falls on a heartbeat, for which the node wakes anyway.
 func (r *router) scheduleScan() {
 	if !r.isScanScheduled.Load() && !r.isScanScheduled.Swap(true) {
-		r.loop.PostAfter(scanInterval, func() {
+		r.loop.PostAfter(gossipInterval-r.loop.GetElapsed()%gossipInterval, func() {
 			r.isScanScheduled.Store(false)
+			r.scan()
+		})
+	}
+}
+
+// scheduleRetryScan serves the calls that wait for their next attempt.
+func (r *router) scheduleRetryScan() {
+	if !r.isRetryScanScheduled {
+		r.isRetryScanScheduled = true
+		r.loop.PostAfter(scanInterval, func() {
+			r.isRetryScanScheduled = false
 			r.scan()
 		})
 	}
@@ -163,7 +178,7 @@ func (r *router) scheduleScan() {
 
 // notifyLeaderChange is safe for concurrent use. It retries held calls without waiting for the next scan.
 func (r *router) notifyLeaderChange() {
-	if r.heldCount.Load() > 0 {
+	if r.heldCount.Load() > 0 || r.isScanScheduled.Load() {
 		r.loop.Post(r.scan)
 	}
 }
@@ -218,6 +233,10 @@ func (r *router) advance(c *call, now time.Duration) {
 	case isNewLeader || now >= c.resendTime:
 		requestResentStep.Record()
 		r.beginAttempt(c, leader, now)
+	}
+	// Forwarded calls count as held until a scan has seen them finished.
+	if !c.isFinished.Load() && (!c.isLastAttemptOutstanding || r.heldCount.Load() > maxUnscannedCount) {
+		r.scheduleRetryScan()
 	}
 }
 

@@ -26,6 +26,9 @@ func (p *Partition) ReceiveDigests(term uint64, digests []group.FollowerDigest) 
 	for _, digest := range digests {
 		p.tracker.RecordAcknowledgement(digest)
 	}
+	if len(p.tracker.ListSuspects()) > 0 {
+		p.busyTick.armAtMultiple(busyTickInterval)
+	}
 	p.compareDigests()
 	p.armBusyTick()
 }
@@ -85,7 +88,7 @@ func (p *Partition) compareDigests() {
 		return
 	}
 	if index := p.tracker.GetDisputedIndex(); index != 0 {
-		p.armBusyTick()
+		p.busyTick.armAtMultiple(busyTickInterval)
 		if nodes := p.tracker.FindOutvotingMajority(); nodes != nil {
 			p.HandleDivergence(index, nodes)
 		}

@@ -44,7 +44,7 @@ func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
 		p.verifier, err = p.newVerifier(), p.machine.Err()
 	}
 	p.lastEntryTime = p.loop.GetElapsed()
-	p.armBusyTick()
+	p.busyTick.armAtMultiple(busyTickInterval)
 	return p.dropMachineOnError(err)
 }
 
@@ -144,7 +144,9 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.leader.notifyExecuted()
 	}
 	p.updateArchive()
-	if p.leader != nil || !p.IsReady() {
+	if !p.IsReady() {
+		p.busyTick.armAtMultiple(busyTickInterval)
+	} else if p.leader != nil {
 		p.armBusyTick()
 	}
 	return digest, nil

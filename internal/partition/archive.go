@@ -136,7 +136,7 @@ func (l *leader) finishArchiveWrite(err error) {
 		l.config.Logger.Info("writing to the archive again", "partition", l.config.ID)
 	}
 	stepArchiveSegment.Record()
-	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ArchiveMark{ArchiveMark: a.segment.Mark}})
+	l.addDeferrableItem(&corepb.Item{Operation: &corepb.Item_ArchiveMark{ArchiveMark: a.segment.Mark}})
 	a.segment, a.markedIndex = nil, a.segment.Mark.LastIndex
 }
 

@@ -28,10 +28,8 @@ type leader struct {
 	// internalItems finish work that has been admitted, so they precede new
 	// requests and are never refused. Their senders' windows bound them.
 	internalItems []*corepb.Item
-	// deferredCount of the internal items wait for an entry that something else causes, until the next tick.
-	deferredCount int
-	// lastRequestTime is the monotonic time of this term's last proposal with a request.
-	lastRequestTime time.Duration
+	deferral      itemDeferral
+	pacing        backgroundPacing
 	// lastStampTime is the monotonic time of this term's last proposal.
 	lastStampTime time.Duration
 	// lastStampUnixNanos is the wall-clock time of the last proposal that emptied the queues.
@@ -65,7 +63,7 @@ func newLeader(p *Partition) *leader {
 		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick,
 	})
-	l.collector = l.newCollector()
+	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
 	l.copyOutputs(initial, l.channels.ListPeers(), true)
@@ -108,10 +106,12 @@ func (l *leader) notifyExecuted() {
 // runTick reports whether there is work for another tick.
 func (l *leader) runTick() bool {
 	l.refuseQueuedIfUnavailable()
-	l.deferredCount = 0
+	if l.deferral.expireItems(l.loop.GetElapsed()); l.deferral.itemCount > 0 {
+		l.armBusyTick()
+	}
 	l.triggerPropose()
 	isSigning := l.collector.Tick()
-	return l.channels.Tick() || isSigning || len(l.internalItems) > 0
+	return l.channels.Tick() || isSigning || len(l.internalItems) > l.deferral.itemCount
 }
 
 func (l *leader) addInternalItem(item *corepb.Item) {
@@ -120,12 +120,9 @@ func (l *leader) addInternalItem(item *corepb.Item) {
 	l.armBusyTick()
 }
 
-// addDeferrableItem adds an item that no client waits for. While requests arrive, it joins their next
-// entry: between machines, the packets of an entry of its own cost more than applying it.
+// addDeferrableItem adds an item that no client waits for. While requests arrive, it joins their next entry.
 func (l *leader) addDeferrableItem(item *corepb.Item) {
-	if l.loop.GetElapsed()-l.lastRequestTime < busyTickInterval && l.deferredCount < flow.MaxEntryItems {
-		l.deferredCount++
-	}
+	l.deferral.deferItems(1, l.loop.GetElapsed())
 	l.addInternalItem(item)
 }
 
@@ -135,7 +132,7 @@ func (l *leader) proposeEntries() {
 		l.refuseQueuedIfUnavailable()
 		// Batch requests never open the wider window, in which they would delay the others.
 		normalCount, queuedCount := l.flow.CountQueued()
-		hasItems := len(l.internalItems) > l.deferredCount || queuedCount > 0
+		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		if hasItems && !l.status.HandingOver && (!flow.HasWindow(len(l.proposals), len(l.internalItems)+normalCount) || l.waitForSlot()) {
 			return
 		}
@@ -172,7 +169,7 @@ func (l *leader) proposeEntry() bool {
 		entry.Items = append(entry.Items, item)
 		byteCount += item.SizeVT()
 	}
-	l.internalItems, l.deferredCount = slices.Delete(l.internalItems, 0, len(entry.Items)), 0
+	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
 
 	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
 	l.reads = nil
@@ -181,13 +178,14 @@ func (l *leader) proposeEntry() bool {
 		if !isFound {
 			break
 		}
-		r.inLog, l.lastRequestTime = true, now
+		r.inLog = true
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
 		byteCount += r.byteCount
 	}
 	if _, queuedCount := l.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
 		l.lastStampUnixNanos = unixNanos
 	}
+	l.deferral.recordEntry(len(proposed.requests) > 0, now)
 	proposed.data = wire.Marshal(entry)
 	l.proposals = append(l.proposals, proposed)
 	l.config.Replica.Propose(l.term, proposed.data)
@@ -212,18 +210,32 @@ func makeItem(message *wire.Request) *corepb.Item {
 	return item
 }
 
-// proposeHousekeeping deletes acknowledged messages, and lets an idle partition delete expired dedup records.
+// proposeHousekeeping deletes acknowledged messages, scrubs, and lets an idle partition delete expired dedup records.
 func (l *leader) proposeHousekeeping() {
 	if l.status.HandingOver || l.machine.IsHalted() {
 		return
 	}
+	itemCount := len(l.internalItems)
 	l.channels.ProposeAcknowledgements()
+	if l.isScrubStepDue() {
+		l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScrubStep{ScrubStep: &corepb.ScrubStep{}}})
+	}
+	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
 	l.proposeDueSends()
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
 	isCollectionDue := l.machine.HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
 	if len(l.proposals) == 0 && (isCollectionDue || l.machine.IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
+}
+
+func (l *leader) isScrubStepDue() bool {
+	replicaCount := 1
+	if l.config.CountReplicas != nil {
+		replicaCount = l.config.CountReplicas()
+	}
+	return l.machine.HasScrubSteps() && l.getUnavailableReason() == "" &&
+		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
 }
 
 func (p *Partition) generateSeed() (seed [32]byte) {

@@ -29,14 +29,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const (
-	// busyTickInterval is the period of timeouts, resends and digest polls while any is due.
-	busyTickInterval = 20 * time.Millisecond
-	// idleTickInterval is the period of the same work otherwise.
-	idleTickInterval = 500 * time.Millisecond
-	// maxQueuedPeerBytes bounds the peer messages that wait for the apply loop.
-	maxQueuedPeerBytes = 2 * network.MaxPayloadBytes
-)
+// maxQueuedPeerBytes bounds the peer messages that wait for the apply loop.
+const maxQueuedPeerBytes = 2 * network.MaxPayloadBytes
 
 // Config holds the dependencies of a Partition.
 type Config struct {
@@ -59,6 +53,8 @@ type Config struct {
 	NewExecutor        func(loop.Loop, executor.Outbox) *executor.Executor
 	// Pacer is shared by the partitions of a node. If it is nil, the Partition has its own.
 	Pacer *flow.Pacer
+	// CountReplicas counts the replicas on this node, which share its scrub budget. It may be nil.
+	CountReplicas func() int
 	// ProcessorCount is the number of CPUs that the node may use for handlers.
 	ProcessorCount int
 	// Workers, if set, replaces the goroutines that execute handlers in parallel.
@@ -121,7 +117,7 @@ type Partition struct {
 	router   channel.Router
 
 	archiveReadCount int
-	busyTickArmed    bool
+	busyTick         tickTimer
 }
 
 // New returns a Partition that serves once its replica has restored it.
@@ -134,9 +130,8 @@ func New(configuration Config) *Partition {
 		GetStatus: func() *group.Status { return &p.status }, Send: p.sendPeerMessage,
 	}
 	p.workers = parallelWorkers{pacer: configuration.Pacer, processorCount: configuration.ProcessorCount}
-	// The partitions of a node take turns, so that their periodic work does not add up to a pause.
-	offset := idleTickInterval * time.Duration(configuration.ID) / time.Duration(configuration.Cluster.Placement.PartitionCount)
-	loop.PostEvery(p.loop, idleTickInterval, func() { p.loop.PostAfter(offset, p.runIdleTick) })
+	p.busyTick = tickTimer{loop: p.loop, task: p.runBusyTick}
+	p.startIdleTicks()
 	return p
 }
 
@@ -170,7 +165,7 @@ func (p *Partition) UpdateStatus(status group.Status) {
 	if p.leader == nil && len(p.outputs.unconfirmed) > 0 {
 		p.pollDigests(status.Voters)
 	}
-	p.armBusyTick()
+	p.busyTick.armAtMultiple(busyTickInterval)
 }
 
 func (p *Partition) stopLeading() {
@@ -222,45 +217,6 @@ func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, messa
 // sendReplicaMessage sends to another replica of this partition, on the lane of Raft's heartbeats.
 func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
 	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
-}
-
-func (p *Partition) armBusyTick() {
-	if !p.busyTickArmed {
-		p.busyTickArmed = true
-		p.loop.PostAfter(busyTickInterval-p.loop.GetElapsed()%busyTickInterval, p.runBusyTick)
-	}
-}
-
-func (p *Partition) runBusyTick() {
-	p.busyTickArmed = false
-	p.expireRequests()
-	if p.machine == nil {
-		return
-	}
-	p.updateReadiness()
-	p.wakeLockWaiters()
-	p.wakeSessionWaiters()
-	leaderIsBusy := p.leader != nil && p.leader.runTick()
-	awaitsAgreement := p.tickAgreement()
-	if !p.checkMachine() {
-		return
-	}
-	if leaderIsBusy || awaitsAgreement || len(p.unanswered) > 0 || p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted() {
-		p.armBusyTick()
-	}
-}
-
-func (p *Partition) runIdleTick() {
-	if p.machine == nil {
-		return
-	}
-	p.pollDigests(p.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
-	if l := p.leader; l != nil {
-		l.selectAllFollowers()
-		l.proposeHousekeeping()
-		l.advanceSigning()
-	}
-	p.updateArchive()
 }
 
 func (p *Partition) updateReadiness() {

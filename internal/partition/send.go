@@ -20,7 +20,7 @@ func (l *leader) proposeDueSends() {
 	if remaining := time.Duration(dueUnixNanos - unixNanos); remaining <= 0 {
 		l.proposeEntry()
 	} else if remaining <= idleTickInterval {
-		l.armBusyTick()
+		l.busyTick.armAtMultiple(busyTickInterval)
 	}
 }
 

@@ -22,10 +22,13 @@ func (p *Partition) newVerifier() *checkpoint.Verifier {
 
 func (l *leader) newCollector() *checkpoint.Collector {
 	return checkpoint.NewCollector(l.verifier, checkpoint.CollectorConfig{
-		Loop: l.loop, ResendInterval: busyTickInterval, Propose: l.addInternalItem, OnCheckpoint: l.serveWaitingProofs,
+		Loop: l.loop, ResendInterval: busyTickInterval, OnCheckpoint: l.serveWaitingProofs,
+		Propose: l.addInternalItem, ProposeDeferred: l.addDeferrableItem,
 		IsRequested: func() bool { return len(l.proofWaiters) > 0 },
 		OnRound: func() {
-			l.armBusyTick()
+			if l.armBusyTick(); len(l.proofWaiters) > 0 {
+				l.busyTick.armAtMultiple(busyTickInterval)
+			}
 			l.config.Replica.AnnounceCommit() // A follower signs only what it knows to be committed.
 		},
 		// That membership may not have committed, but the change of voters follows it in the log.

@@ -21,6 +21,8 @@ const (
 	maxAppendDelay    = 25 * time.Millisecond
 	maxDelayedBytes   = 32 << 10
 	maxDelayedEntries = maxInflightAppends / 4
+	// Fewer than minTimedEntries entries, if they are committed, wait for the next tick instead.
+	minTimedEntries = 4
 )
 
 var stepDelayAppend = probe.NewStep("replica.delay_append")
@@ -45,7 +47,7 @@ func (r *Replica) SelectFollowers(term uint64, nodes []group.NodeID) {
 	})
 }
 
-// queueAppend takes a MsgApp, which sendDueAppends or the delay timer sends.
+// queueAppend takes a MsgApp, which sendDueAppends, the delay timer or the next tick sends.
 func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message) {
 	end := appendEnd{message.GetTo(), message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
 	switch {
@@ -82,9 +84,21 @@ func (r *Replica) sendDueAppends(m *member) {
 		case pending == nil:
 		case l.handover != nil || isSelected && !m.isDeferrableNotice(pending):
 			r.sendPendingAppend(m, &peer.appends)
-		case !l.isAppendTimerArmed:
+		case !l.isAppendTimerArmed && len(pending.Entries) > 0:
 			r.armAppendTimer(m, l)
 		}
+	}
+}
+
+// tickAppends precedes a heartbeat, which announces the commit of the entries that p is known to hold.
+func (r *Replica) tickAppends(m *member, p *peer) {
+	switch q := &p.appends; {
+	case q.pending == nil:
+		q.last = appendEnd{} // The next empty append repairs a loss.
+	case len(q.pending.Entries) == 0 && getMatchIndex(m.node, q.last.to) >= q.last.lastIndex:
+		q.pending = nil
+	default:
+		r.sendPendingAppend(m, q)
 	}
 }
 
@@ -105,13 +119,16 @@ func (r *Replica) AnnounceCommit() {
 	})
 }
 
+// armAppendTimer is aligned, like the tick, so that a node's groups share a write to each peer and a sync there.
 func (r *Replica) armAppendTimer(m *member, l *leadership) {
 	stepDelayAppend.Record()
 	l.isAppendTimerArmed = true
-	r.postAfter(maxAppendDelay, func() {
+	r.postAfter(maxAppendDelay-r.config.RaftLoop.GetElapsed()%maxAppendDelay, func() {
 		if l.isAppendTimerArmed = false; m.leadership == l {
 			for _, peer := range l.peers {
-				r.sendPendingAppend(m, &peer.appends)
+				if q := &peer.appends; len(q.pending.GetEntries()) >= minTimedEntries || q.last.lastIndex > m.commitIndex {
+					r.sendPendingAppend(m, q)
+				}
 			}
 		}
 	})

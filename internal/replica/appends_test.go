@@ -56,3 +56,15 @@ func TestEntryCommitsWithoutTheSelectedFollowers(t *testing.T) {
 	c.proposeAndRead()
 	require.Less(t, c.GetElapsed()-startTime, 2*maxAppendDelay)
 }
+
+func TestSingleEntryWaitsForTheTickOfUnselectedFollowers(t *testing.T) {
+	c, appendCounts := startIdleCluster(t)
+	leader := c.machines[0]
+	leader.replica.SelectFollowers(leader.getStatus().Term, []group.NodeID{2, 3})
+	c.proposeAndRead()
+	c.RunFor(2 * maxAppendDelay)
+	require.Equal(t, map[group.NodeID]int{2: 2, 3: 2}, appendCounts)
+	c.RunFor(tickPeriod)
+	require.Equal(t, map[group.NodeID]int{2: 2, 3: 2, 4: 1, 5: 1}, appendCounts)
+	require.Equal(t, leader.application.applied, c.machines[4].application.applied)
+}

@@ -126,9 +126,7 @@ func (r *Replica) tickLeader(m *member) {
 	var buffer [8]group.NodeID
 	currentNodes := append(buffer[:0], r.config.NodeID)
 	for _, peer := range l.peers {
-		if peer.appends.pending == nil {
-			peer.appends.last = appendEnd{} // The next empty append repairs a loss.
-		}
+		r.tickAppends(m, peer)
 		peer.silentTicks++
 		peer.laggingTicks++
 		peer.readyTicks++

@@ -255,6 +255,7 @@ type Item struct {
 	//	*Item_SignedNote
 	//	*Item_ArchiveMark
 	//	*Item_FullScrubStep
+	//	*Item_ScrubStep
 	Operation     isItem_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -405,6 +406,15 @@ func (x *Item) GetFullScrubStep() *FullScrubStep {
 	return nil
 }
 
+func (x *Item) GetScrubStep() *ScrubStep {
+	if x != nil {
+		if x, ok := x.Operation.(*Item_ScrubStep); ok {
+			return x.ScrubStep
+		}
+	}
+	return nil
+}
+
 type isItem_Operation interface {
 	isItem_Operation()
 }
@@ -458,6 +468,11 @@ type Item_FullScrubStep struct {
 	FullScrubStep *FullScrubStep `protobuf:"bytes,41,opt,name=full_scrub_step,json=fullScrubStep,proto3,oneof"`
 }
 
+type Item_ScrubStep struct {
+	// From protocol 2.
+	ScrubStep *ScrubStep `protobuf:"bytes,42,opt,name=scrub_step,json=scrubStep,proto3,oneof"`
+}
+
 func (*Item_Command) isItem_Operation() {}
 
 func (*Item_Query) isItem_Operation() {}
@@ -481,6 +496,8 @@ func (*Item_SignedNote) isItem_Operation() {}
 func (*Item_ArchiveMark) isItem_Operation() {}
 
 func (*Item_FullScrubStep) isItem_Operation() {}
+
+func (*Item_ScrubStep) isItem_Operation() {}
 
 // ArchiveMark states that the archive durably has the entries in (after_index, last_index] and their leaves.
 type ArchiveMark struct {
@@ -1943,6 +1960,43 @@ func (x *ScrubProgress) GetCursors() [][]byte {
 	return nil
 }
 
+// ScrubStep hashes the next keys of ScrubProgress into the output digest.
+type ScrubStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScrubStep) Reset() {
+	*x = ScrubStep{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScrubStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScrubStep) ProtoMessage() {}
+
+func (x *ScrubStep) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
+func (*ScrubStep) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+}
+
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
 type FullScrubStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1952,7 +2006,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2018,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2031,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -1993,7 +2047,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2059,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2072,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -2059,7 +2113,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2125,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2138,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -2150,7 +2204,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2216,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2229,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2218,7 +2272,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2284,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2297,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2280,7 +2334,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2346,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2359,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2375,7 +2429,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2441,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2454,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2443,7 +2497,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2509,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2522,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -2565,7 +2619,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2631,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2644,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -2612,7 +2666,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2678,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2691,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -2673,7 +2727,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2739,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2752,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -2734,7 +2788,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\x92\x06\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xcf\x06\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -2748,7 +2802,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\vsigned_note\x18\x0f \x01(\v2\x1b.quorate.core.v1.SignedNoteH\x00R\n" +
 	"signedNote\x12A\n" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
-	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStepB\v\n" +
+	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStep\x12;\n" +
+	"\n" +
+	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStepB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -2882,7 +2938,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rScrubProgress\x12\x1d\n" +
 	"\n" +
 	"step_count\x18\x01 \x01(\x04R\tstepCount\x12\x18\n" +
-	"\acursors\x18\x02 \x03(\fR\acursors\"\x0f\n" +
+	"\acursors\x18\x02 \x03(\fR\acursors\"\v\n" +
+	"\tScrubStep\"\x0f\n" +
 	"\rFullScrubStep\"c\n" +
 	"\tFullScrub\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -2976,7 +3033,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
 	(Hop)(0),                     // 1: quorate.core.v1.Hop
@@ -2998,87 +3055,89 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*RunDebt)(nil),              // 17: quorate.core.v1.RunDebt
 	(*DedupCollection)(nil),      // 18: quorate.core.v1.DedupCollection
 	(*ScrubProgress)(nil),        // 19: quorate.core.v1.ScrubProgress
-	(*FullScrubStep)(nil),        // 20: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 21: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 22: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 23: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 24: quorate.core.v1.Hold
-	(*Channel)(nil),              // 25: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 26: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 27: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 28: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 29: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 30: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 31: quorate.v1.Command
-	(*wire.Query)(nil),           // 32: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 33: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 34: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 35: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 36: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 37: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 38: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 39: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 40: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 41: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 42: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 43: quorate.v1.Receipt
+	(*ScrubStep)(nil),            // 20: quorate.core.v1.ScrubStep
+	(*FullScrubStep)(nil),        // 21: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 22: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 23: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 24: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 25: quorate.core.v1.Hold
+	(*Channel)(nil),              // 26: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 27: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 28: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 29: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 30: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 31: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 32: quorate.v1.Command
+	(*wire.Query)(nil),           // 33: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 34: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 35: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 36: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 37: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 38: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 39: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 40: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 41: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 42: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 43: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 44: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	31, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	32, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	32, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	33, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	8,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	33, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	34, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	35, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	36, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	34, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	35, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	36, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	37, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	37, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	38, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	5,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	4,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	20, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	7,  // 13: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 14: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	11, // 15: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	15, // 16: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	10, // 17: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	31, // 18: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	38, // 19: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	10, // 20: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	11, // 21: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	31, // 22: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	13, // 23: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	13, // 24: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	12, // 25: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	10, // 26: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 27: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 28: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	13, // 29: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	39, // 30: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	14, // 31: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	40, // 32: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	12, // 33: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	10, // 34: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	41, // 35: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	42, // 36: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	17, // 37: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	18, // 38: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	43, // 39: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	39, // 40: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	11, // 41: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	7,  // 42: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 43: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 44: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 45: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 46: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	30, // 47: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	28, // 48: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	29, // 49: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	21, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	20, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	7,  // 14: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 15: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	11, // 16: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	15, // 17: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	10, // 18: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	32, // 19: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	39, // 20: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	10, // 21: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	11, // 22: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	32, // 23: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	13, // 24: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	13, // 25: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	12, // 26: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	10, // 27: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 28: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	0,  // 29: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	13, // 30: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	40, // 31: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	14, // 32: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	41, // 33: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	12, // 34: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	10, // 35: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	42, // 36: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	43, // 37: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	17, // 38: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	18, // 39: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	44, // 40: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	40, // 41: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	11, // 42: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	7,  // 43: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 44: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	7,  // 45: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 46: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	1,  // 47: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	31, // 48: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	29, // 49: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	30, // 50: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -3099,6 +3158,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*Item_SignedNote)(nil),
 		(*Item_ArchiveMark)(nil),
 		(*Item_FullScrubStep)(nil),
+		(*Item_ScrubStep)(nil),
 	}
 	file_internal_core_corepb_core_proto_msgTypes[7].OneofWrappers = []any{
 		(*ChannelMessage_Prepare)(nil),
@@ -3111,7 +3171,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

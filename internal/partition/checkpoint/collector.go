@@ -15,6 +15,8 @@ import (
 const (
 	// minCheckpointInterval bounds the share of the apply loop that proof requests can spend on signatures.
 	minCheckpointInterval = 4 * time.Millisecond
+	// logInterval separates the logged checkpoints of a growing tree. The next Advance follows it at 2 s.
+	logInterval = 1750 * time.Millisecond
 	// checkpointTimeout ends a round whose signers have left, or have archived its leaves.
 	checkpointTimeout = time.Second
 )
@@ -37,8 +39,8 @@ type CollectorConfig struct {
 	Loop loop.Loop
 	// ResendInterval is the period of Tick.
 	ResendInterval time.Duration
-	// Propose queues item for the log.
-	Propose func(item *corepb.Item)
+	// Propose queues item for the log. With ProposeDeferred, it may wait for other items.
+	Propose, ProposeDeferred func(item *corepb.Item)
 	// OnRound precedes the requests of each round, which needs calls of Tick.
 	OnRound func()
 	// IsRequested reports whether a proof waits for a checkpoint.
@@ -65,6 +67,9 @@ type Collector struct {
 	isTimerArmed       bool
 	// isLogDue is true if the next checkpoint is to be logged.
 	isLogDue bool
+	// advancedSize is treeSize at the last Advance. nextLogTime is when a growing tree is logged again.
+	advancedSize uint64
+	nextLogTime  time.Duration
 	// loggedSize and loggedMembership are what this leader has found in the log or proposed last.
 	loggedSize       uint64
 	loggedMembership string
@@ -146,11 +151,19 @@ func (c *Collector) Tick() (isBusy bool) {
 }
 
 // Advance runs periodically. It signs the released tree, and logs that checkpoint if mayLog is set.
+// While the tree keeps growing, it does so once in logInterval.
 func (c *Collector) Advance(mayLog bool) {
 	c.certifyVoters()
 	c.nextVoters = nil
 	if c.checkpointRound != nil && c.config.Loop.GetElapsed()-c.checkpointRound.beginTime > checkpointTimeout {
 		c.checkpointRound = nil
+	}
+	isGrowing := c.treeSize > c.advancedSize
+	c.advancedSize = c.treeSize
+	// In protocol 1, the logged checkpoints also pace the scrub.
+	if isGrowing && c.config.Loop.GetElapsed() < c.nextLogTime && c.verifier.machine.HasScrubSteps() {
+		c.SignIfRequested()
+		return
 	}
 	c.isLogDue = c.treeSize > c.loggedSize && mayLog
 	if c.verifier.checkpoint.TreeSize >= c.treeSize {
@@ -183,12 +196,14 @@ func (c *Collector) signCheckpoint() {
 func (c *Collector) logCheckpointIfDue() {
 	if checkpoint := c.verifier.checkpoint; c.isLogDue {
 		c.isLogDue, c.loggedSize = false, checkpoint.TreeSize
-		c.logNote(&corepb.SignedNote{Note: checkpoint.Note, MembershipHash: checkpoint.membership.hash[:]})
+		c.nextLogTime = c.config.Loop.GetElapsed() + logInterval
+		signed := &corepb.SignedNote{Note: checkpoint.Note, MembershipHash: checkpoint.membership.hash[:]}
+		c.config.ProposeDeferred(makeNoteItem(signed))
 	}
 }
 
-func (c *Collector) logNote(signed *corepb.SignedNote) {
-	c.config.Propose(&corepb.Item{Operation: &corepb.Item_SignedNote{SignedNote: signed}})
+func makeNoteItem(signed *corepb.SignedNote) *corepb.Item {
+	return &corepb.Item{Operation: &corepb.Item_SignedNote{SignedNote: signed}}
 }
 
 // SignIfRequested begins a round as soon as minCheckpointInterval permits it.
@@ -235,7 +250,7 @@ func (c *Collector) certifyVoters() {
 	if text := membership.Format(); text != c.loggedMembership && (c.membershipRound == nil || c.membershipRound.text != text) {
 		c.beginRound(&c.membershipRound, text, parent, func(signedNote string) {
 			c.loggedMembership = text
-			c.logNote(&corepb.SignedNote{Note: signedNote, IsMembership: true})
+			c.config.Propose(makeNoteItem(&corepb.SignedNote{Note: signedNote, IsMembership: true}))
 		})
 	}
 }
