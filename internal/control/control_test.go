@@ -250,8 +250,9 @@ func TestStagesAgainOnPartitionThatLostTheVersion(t *testing.T) {
 
 func TestRollbackByCodeHashUndoesAnAddedEffectAndRunsOnce(t *testing.T) {
 	f := newFixture(t)
-	buildWithoutEffect := func(wasm string) []byte {
-		return execution.CompressArtifact(&wire.Artifact{Wasm: []byte(wasm), Manifest: wire.Marshal(&wire.Manifest{Module: "counter"})})
+	buildWithoutEffect := func(wasm string, droppedNames ...string) []byte {
+		manifest := &wire.Manifest{Module: "counter", Dropped: droppedNames}
+		return execution.CompressArtifact(&wire.Artifact{Wasm: []byte(wasm), Manifest: wire.Marshal(manifest)})
 	}
 	first, _ := f.deploy(1, buildWithoutEffect("0")), f.deploy(2, secondVersion)
 	require.Contains(t, f.deploy(3, buildWithoutEffect("3")).Message, `would orphan the data that earlier versions stored under "effect payout"`)
@@ -259,7 +260,7 @@ func TestRollbackByCodeHashUndoesAnAddedEffectAndRunsOnce(t *testing.T) {
 	require.Equal(t, first.CodeHash, f.submitDeployment(4, &wire.DeployRequest{CodeHash: first.CodeHash}).CodeHash)
 	f.requireActive(first.CodeHash)
 
-	third := f.deploy(5, buildWithoutEffect("3"))
+	third := f.deploy(5, buildWithoutEffect("3", "effect payout", "entity account"))
 	require.Equal(t, first.CodeHash, f.submitDeployment(4, &wire.DeployRequest{CodeHash: first.CodeHash}).CodeHash)
 	require.Equal(t, wire.Code_CODE_ID_CONFLICT, f.submitDeployment(4, &wire.DeployRequest{CodeHash: third.CodeHash}).Code)
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, f.submitDeployment(6, &wire.DeployRequest{CodeHash: make([]byte, 32)}).Code)
