@@ -4,7 +4,7 @@
 
 The concurrency limit (journal/overload.md) steered by the mean latency to a first result. Between machines most of that latency is
 network and disk, which fewer requests do not shorten, so on five machines at 50 to 65% CPU it refused 56,000 requests, and the clients'
-backoff made that a p99 of seconds. With the queue's shedding it had 16 constants, and rules that compensated for each other.
+backoff made that a p99 of seconds. With the queue's shedding it had 14 constants, and rules that compensated for each other.
 
 ## Design
 

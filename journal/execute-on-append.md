@@ -37,5 +37,5 @@ other change: p50 fell from 24.4 to 17.5 ms, and p99 of all commands from 85 to 
 
 - One round would halve the tail, as it does for the bare pipeline. With the machines' tunnels the nodes were 70 to 80% busy, and a
   round took 6 to 11 ms at p50 where the idle round trip is 3 ms. The tail was by then the wait for a processor.
-- Features that were written at the same time would fit by themselves. Three new answers read the machine directly, and a payment
+- Features that were written at the same time would fit by themselves. Two new answers read the machine directly, and a payment
   hold would have been lifted by an uncommitted entry. Each had to be moved behind the release.
