@@ -2,6 +2,7 @@ package core
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -18,9 +19,9 @@ var (
 	stepDuplicateResult = probe.NewStep("core.discard_duplicate_effect_result")
 )
 
-func (m *Machine) applyEffectResult(result *wire.EffectResult) {
-	intent := m.readIntent(makeIntentKey(pendingPrefix, result.Gateway, result.Sequence), result.Key)
-	if intent == nil {
+// applyEffectResult takes the intent that is pending under the sequence of result, or nil.
+func (m *Machine) applyEffectResult(result *wire.EffectResult, intent *wire.Intent) {
+	if intent == nil || intent.Key != result.Key {
 		if m.Err() == nil {
 			stepDuplicateResult.Record()
 		}
@@ -44,27 +45,41 @@ func (m *Machine) recordEffectOutcome(intent *wire.Intent, outcome wire.EffectOu
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 		m.insertIntent(intent)
-		m.commitOutcome(m.describeEffectResult(intent))
+		m.commitOutcome(new(callbackRun).describeResult(m, intent))
 		return
 	}
 	m.runCallback(intent)
 }
 
-// describeEffectResult returns the leaf of a result without a callback run.
-func (m *Machine) describeEffectResult(intent *wire.Intent) *leafInput {
-	id := audit.MakeEffectResultID(intent)
+// callbackRun is the memory for one result's leaf and callback. Nothing in it may be kept beyond that.
+type callbackRun struct {
+	id       [commandIDBytes]byte
+	leaf     leafInput
+	call     call
+	command  wire.Command
+	declared [1]schema.Access
+	request  []byte
+}
+
+// callbackRuns is shared by all Machines, as planners is.
+var callbackRuns = sync.Pool{New: func() any { return &callbackRun{} }}
+
+// describeResult returns the leaf of a result without a callback run.
+func (r *callbackRun) describeResult(m *Machine, intent *wire.Intent) *leafInput {
+	r.id = audit.MakeEffectResultID(intent)
 	digester := m.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
 	if len(intent.ResponseBody) > 0 {
 		digester = digester.AddBytes(intent.ResponseBody)
 	}
-	return &leafInput{
+	r.leaf = leafInput{
 		kind:        audit.KindEffectResult,
-		commandID:   id[:],
+		commandID:   r.id[:],
 		codeHash:    intent.CodeHash,
 		requestHash: digester.Sum(),
 		seed:        m.deriveSeed(),
 		unixNanos:   m.metadata.LogUnixNanos,
 	}
+	return &r.leaf
 }
 
 // runCallback gives the outcome of a removed intent to the active version of
@@ -73,8 +88,9 @@ func (m *Machine) runCallback(intent *wire.Intent) { m.tryCallback(intent, nil) 
 
 // tryCallback is runCallback after the failed tries that failure, which may be nil, describes.
 func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
-	leaf := m.describeEffectResult(intent)
-	callback := m.resolveCallback(intent)
+	run, _ := callbackRuns.Get().(*callbackRun)
+	defer callbackRuns.Put(run)
+	leaf, callback := run.describeResult(m, intent), run.resolveCallback(m, intent)
 	switch {
 	case callback == nil:
 	case m.IsLocked(intent.Entity):
@@ -85,7 +101,7 @@ func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 	case m.deferThrottledCallback(intent, callback, failure):
 	default:
 		stepRunCallback.Record()
-		callback.command.Id, leaf.codeHash = leaf.commandID, callback.version.codeHash[:]
+		leaf.codeHash = callback.version.codeHash[:]
 		leaf.outcome = m.execute(callback, nil, leaf.unixNanos, leaf.seed)
 		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
 			intent.State, intent.CallbackError = wire.IntentState_INTENT_STATE_CALLBACK_FAILED, leaf.outcome.Rejection.GetCode()
@@ -97,23 +113,23 @@ func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 }
 
 // resolveCallback returns nil if the effect has no callback.
-func (m *Machine) resolveCallback(intent *wire.Intent) *call {
-	emitter := m.getVersion(intent.CodeHash)
-	if emitter == nil {
+func (r *callbackRun) resolveCallback(m *Machine, intent *wire.Intent) *call {
+	version := m.getVersion(intent.CodeHash)
+	if version == nil {
 		return nil
 	}
 	// The emitting version serves where the active one lacks the effect: after a
 	// rollback, or on a partition that a deployment has not reached yet.
-	version := m.getActiveVersion(emitter.Manifest.Module)
-	if version == nil || version.GetEffect(intent.Effect).GetCallback() == "" {
-		version = emitter
+	if active := m.getActiveVersion(version.Manifest.Module); active != nil && active != version &&
+		active.GetEffect(intent.Effect).GetCallback() != "" {
+		version = active
 	}
 	handler := version.GetHandler(version.GetEffect(intent.Effect).GetCallback())
 	if handler == nil {
 		return nil
 	}
 	_, entityID := placement.ParseEntity(intent.Entity)
-	request := &wire.CallbackRequest{
+	request := wire.CallbackRequest{
 		Payload:  intent.Payload,
 		Key:      intent.Key,
 		Applied:  intent.Outcome == wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
@@ -121,8 +137,13 @@ func (m *Machine) resolveCallback(intent *wire.Intent) *call {
 		EntityId: entityID,
 		Body:     intent.ResponseBody,
 	}
-	command := &wire.Command{Payload: wire.Marshal(request), Home: intent.Entity}
-	return &call{command: command, version: version, handler: handler, declared: []schema.Access{{Entity: intent.Entity}}, isAllLocal: true}
+	size := request.SizeVT()
+	r.request = slices.Grow(resetBuffer(r.request), size)[:size]
+	_, _ = request.MarshalToSizedBufferVT(r.request) // It has no nested message, so it cannot fail.
+	r.command = wire.Command{Id: r.id[:], Payload: r.request, Home: intent.Entity}
+	r.declared[0] = schema.Access{Entity: intent.Entity}
+	r.call = call{command: &r.command, version: version, handler: handler, declared: r.declared[:], isAllLocal: true}
+	return &r.call
 }
 
 func makeCallbackPrefix(entity string) []byte {

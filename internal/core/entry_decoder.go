@@ -7,10 +7,11 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// The tags of Entry.items and Item.command.
+// The tags of Entry.items, Item.command and Item.effect_result.
 const (
 	itemTag    = 6<<3 | byte(protowire.BytesType)
 	commandTag = 1<<3 | byte(protowire.BytesType)
+	resultTag  = 4<<3 | byte(protowire.BytesType)
 )
 
 // entryDecoder decodes as Entry.UnmarshalVTUnsafe does, but reuses the memory of items and commands.
@@ -20,9 +21,11 @@ type entryDecoder struct {
 }
 
 type itemSlot struct {
-	item      corepb.Item
-	operation corepb.Item_Command
-	command   wire.Command
+	item            corepb.Item
+	operation       corepb.Item_Command
+	command         wire.Command
+	resultOperation corepb.Item_EffectResult
+	result          wire.EffectResult
 }
 
 // decodeEntry invalidates the previous entry, its items and their commands.
@@ -53,6 +56,8 @@ func (d *entryDecoder) decodeItem(encoded []byte) error {
 	*slot = itemSlot{}
 	if len(encoded) > 0 && encoded[0] == commandTag {
 		slot.item.Operation, slot.operation.Command = &slot.operation, &slot.command
+	} else if len(encoded) > 0 && encoded[0] == resultTag {
+		slot.item.Operation, slot.resultOperation.EffectResult = &slot.resultOperation, &slot.result
 	}
 	d.entry.Items = append(d.entry.Items, &slot.item)
 	return slot.item.UnmarshalVTUnsafe(encoded)

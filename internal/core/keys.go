@@ -82,8 +82,7 @@ func makeSequenceKey(prefix byte, partition group.ID, sequence uint64) []byte {
 }
 
 func makeIntentKey(prefix byte, gateway string, sequence uint64) []byte {
-	key := append(append(make([]byte, 0, 10+len(gateway)), prefix), gateway...)
-	return binary.BigEndian.AppendUint64(append(key, 0), sequence)
+	return appendIntentKey(make([]byte, 0, 10+len(gateway)), prefix, gateway, sequence)
 }
 
 type decodable interface {

@@ -214,14 +214,18 @@ func (m *Machine) applyItems(data []byte) {
 			}
 			planned, remaining = &remaining[0], remaining[1:]
 		}
+		var intent *wire.Intent
+		if item.GetEffectResult() != nil {
+			intent = p.results.takeIntent(m, entry.Items[index:])
+		}
 		m.entry.seedNumber = getFirstSeedNumber(index)
-		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item, planned))
+		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item, planned, intent))
 	}
 	m.deliverDueSends()
 }
 
-// applyItem requires planned if item is a command.
-func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) Result {
+// applyItem requires planned if item is a command, and intent if it is an effect result.
+func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *wire.Intent) Result {
 	if mark := item.GetArchiveMark(); mark != nil {
 		m.applyArchiveMark(mark)
 		return Result{}
@@ -246,7 +250,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand) Result {
 	case *corepb.Item_ChannelBatch:
 		m.applyChannelBatch(operation.ChannelBatch)
 	case *corepb.Item_EffectResult:
-		m.applyEffectResult(operation.EffectResult)
+		m.applyEffectResult(operation.EffectResult, intent)
 	case *corepb.Item_Reservation:
 		outbox := m.changeOutbox(operation.Reservation.Gateway)
 		outbox.ReservedSequence = max(outbox.ReservedSequence, operation.Reservation.Sequence)

@@ -226,7 +226,7 @@ func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 		m.applyEffectResult(&wire.EffectResult{
 			Gateway: g.gateway, Sequence: held.Sequence, Key: held.Key,
 			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
-		})
+		}, m.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key))
 	}
 	return Result{}
 }

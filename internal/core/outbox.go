@@ -1,6 +1,7 @@
 package core
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,11 +63,17 @@ func (m *Machine) addIntent(intent *wire.Intent, codeHash []byte, leafIndex uint
 	m.insertIntent(intent)
 }
 
-func getIntentKey(intent *wire.Intent) []byte {
+func appendIntentKey(buffer []byte, prefix byte, gateway string, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(append(append(buffer, prefix), gateway...), 0), sequence)
+}
+
+func getIntentKey(intent *wire.Intent) []byte { return appendKeyOfIntent(nil, intent) }
+
+func appendKeyOfIntent(buffer []byte, intent *wire.Intent) []byte {
 	if intent.State == wire.IntentState_INTENT_STATE_PENDING {
-		return makeIntentKey(pendingPrefix, intent.Gateway, intent.Sequence)
+		return appendIntentKey(buffer, pendingPrefix, intent.Gateway, intent.Sequence)
 	}
-	return makeIntentKey(parkedPrefix, intent.Gateway, intent.Sequence)
+	return appendIntentKey(buffer, parkedPrefix, intent.Gateway, intent.Sequence)
 }
 
 // getStateCount returns the counter of intent's gateway and state.
@@ -85,12 +92,14 @@ func (m *Machine) getStateCount(intent *wire.Intent) *uint64 {
 }
 
 func (m *Machine) insertIntent(intent *wire.Intent) {
-	m.writeRecord(getIntentKey(intent), intent)
+	m.keyBuffer = appendKeyOfIntent(m.keyBuffer[:0], intent)
+	m.writeRecord(m.keyBuffer, intent)
 	*m.getStateCount(intent)++
 }
 
 func (m *Machine) removeIntent(intent *wire.Intent) {
-	m.store.Delete(getIntentKey(intent))
+	m.keyBuffer = appendKeyOfIntent(m.keyBuffer[:0], intent)
+	m.store.Delete(m.keyBuffer)
 	*m.getStateCount(intent)--
 }
 
@@ -132,9 +141,10 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 		m.store.Scan(start, kv.GetPrefixEnd(start[:len(start)-8]), visitRecord)
 		return
 	}
+	key := makeIntentKey(prefix, gateway, 0)
 	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
-		key := makeIntentKey(prefix, gateway, sequence)
-		if value := m.store.Get(key); value != nil && !visitRecord(key, value) {
+		key = appendIntentKey(key[:0], prefix, gateway, sequence)
+		if intent := (&wire.Intent{}); m.readAliasedRecord(key, intent) && (m.Err() != nil || !visit(intent)) {
 			return
 		}
 	}

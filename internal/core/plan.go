@@ -20,6 +20,7 @@ type planner struct {
 	entryDecoder
 	resolver schema.Resolver
 	commands []plannedCommand
+	results  resultBatch
 	// keys are slices of keyBuffer.
 	keys      [][]byte
 	keyBuffer []byte

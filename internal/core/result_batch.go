@@ -1,0 +1,86 @@
+package core
+
+// The executor proposes its results in batches: runs of items with one gateway and ascending sequences.
+// Their intents and entities are read together, so that the cache misses overlap. Each result still has its
+// own callback run and leaf, so the outputs never depend on the batching (journal/payout-results.md).
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// resultBatch is reused memory. Its intents alias stored values.
+type resultBatch struct {
+	// intents has an element for each result, which is empty if it has no intent. Those
+	// from nextIndex on are yet to be applied.
+	intents   []*wire.Intent
+	nextIndex int
+	// keys are slices of keyBuffer.
+	keys      [][]byte
+	keyBuffer []byte
+}
+
+func (b *resultBatch) resetKeys() { b.keys, b.keyBuffer = b.keys[:0], b.keyBuffer[:0] }
+
+// addKey takes keyBuffer with one more key.
+func (b *resultBatch) addKey(extended []byte) {
+	b.keys, b.keyBuffer = append(b.keys, extended[len(b.keyBuffer):]), extended
+}
+
+// takeIntent returns the intent that was pending under the sequence of items[0], an effect result, when its batch
+// began, or nil. It is still pending, since a result removes only its own. Call it for each such item.
+func (b *resultBatch) takeIntent(m *Machine, items []*corepb.Item) *wire.Intent {
+	if b.nextIndex == len(b.intents) {
+		b.readIntents(m, items)
+		b.prefetchRecords(m)
+	}
+	b.nextIndex++
+	if intent := b.intents[b.nextIndex-1]; intent.Sequence != 0 {
+		return intent
+	}
+	return nil
+}
+
+func (b *resultBatch) readIntents(m *Machine, items []*corepb.Item) {
+	b.resetKeys()
+	var previous *wire.EffectResult
+	for _, item := range items {
+		result := item.GetEffectResult()
+		if result == nil || previous != nil && (result.Gateway != previous.Gateway || result.Sequence <= previous.Sequence) {
+			break
+		}
+		b.addKey(appendIntentKey(b.keyBuffer, pendingPrefix, result.Gateway, result.Sequence))
+		previous = result
+	}
+	m.store.PrefetchKeys(b.keys)
+	b.intents, b.nextIndex = b.intents[:0], 0
+	for _, key := range b.keys {
+		intent := extendList(&b.intents)
+		*intent = wire.Intent{}
+		m.readAliasedRecord(key, intent)
+	}
+}
+
+// prefetchRecords prefetches the single-row tables of the intents' entities, which most callbacks read.
+func (b *resultBatch) prefetchRecords(m *Machine) {
+	b.resetKeys()
+	for _, intent := range b.intents {
+		emitter := m.getVersion(intent.CodeHash)
+		if emitter == nil {
+			continue
+		}
+		entityType, _ := placement.ParseEntity(intent.Entity)
+		for _, declared := range emitter.Manifest.EntityTypes {
+			if declared.Name != entityType {
+				continue
+			}
+			for _, table := range declared.Tables {
+				if table.Kind == wire.TableKind_TABLE_KIND_RECORD {
+					b.addKey(appendRowKey(b.keyBuffer, intent.Entity, table.Name, ""))
+				}
+			}
+		}
+	}
+	m.store.PrefetchKeys(b.keys)
+}
