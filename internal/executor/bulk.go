@@ -122,7 +122,7 @@ func (s *bulkSender) flushCall(call *bulkCall) {
 		return
 	}
 	timeout := now.getTimeUntil(call.deadline)
-	if timeout <= 0 || now.isStallSince(call.openTime) || !s.config.IsClockTrusted() {
+	if timeout <= 0 || now.getGapSince(call.openTime) > stallThreshold || !s.config.IsClockTrusted() {
 		// What permitted the sends may no longer hold, so their executors decide again.
 		for index := range call.sends {
 			call.sends[index].finishCall(&verdict{isCancelled: true})

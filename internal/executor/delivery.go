@@ -78,8 +78,7 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
 	call.Timeout = w.getSendTimeout(d, state.ReconcileSinceUnixNanos)
 	switch {
-	case !e.dispatcher.config.IsClockTrusted():
-		// Checked after the reading, so that no step of the clock comes between the two.
+	case !e.isClockTrusted():
 		w.limiter.releasePermit(&callReport{})
 		w.due = append(w.due, d)
 		return
@@ -143,13 +142,13 @@ func (w *window) cancelCall(d *delivery, reason string) {
 	w.requestReview(d, reason)
 }
 
-func (w *window) handleVerdict(d *delivery, result verdict) {
+func (w *window) handleVerdict(d *delivery, result *verdict) {
 	if result.failure != "" {
 		w.lastError = CallError{UnixNanos: w.executor.now.unixNanos, Text: result.failure}
 	}
 	switch {
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
-		w.resolveDelivery(d, &result)
+		w.resolveDelivery(d, result)
 	case result.isCancelled:
 		w.due = append(w.due, d)
 	case result.isAbsent && d.isForeign:
@@ -158,7 +157,7 @@ func (w *window) handleVerdict(d *delivery, result verdict) {
 		d.isAuthorized = true
 		w.authorized = append(w.authorized, d)
 	default:
-		w.retryDelivery(d, &result)
+		w.retryDelivery(d, result)
 	}
 }
 

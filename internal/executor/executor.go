@@ -1,11 +1,11 @@
 package executor
 
 import (
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/loop"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
@@ -17,9 +17,8 @@ const (
 	// stallRecoveryPeriod is how long after a stall every send needs a look-up. A
 	// deposed leader learns of its successor, or loses its quorum, within it.
 	stallRecoveryPeriod = 3 * time.Second
-	// Results are proposed after resultDelay, or once there are maxResultBatch.
-	resultDelay    = 5 * time.Millisecond
-	maxResultBatch = 256
+	// clockTrustPeriod is how far, on either clock, a reading may lie from one that was found trusted.
+	clockTrustPeriod = time.Millisecond
 )
 
 // Executor delivers the intents of one partition during one term of leadership.
@@ -35,17 +34,20 @@ type Executor struct {
 	// orderedWindows holds the non-nil values of windows.
 	orderedWindows []*window
 
-	results        []*wire.EffectResult
-	flushScheduled bool
+	queue resultQueue
+	// isFlushScheduled is true while runFlush is due within resultInterval.
+	isFlushScheduled atomic.Bool
 
 	// now is read at the start of each run and before each call.
 	now instant
 	// stallTime is the elapsed time at which the latest stall ended.
 	stallTime time.Duration
 
-	mutex sync.Mutex
-	// completions are the replies that the loop has yet to handle; mutex guards it.
-	completions []completion
+	// trustedTime is the latest reading after which the clock was found trusted.
+	trustedTime instant
+
+	completions      completionQueue
+	spareCompletions []completion
 }
 
 // instant is a reading of both clocks. The wall clock may step, and the
@@ -64,14 +66,9 @@ func (i instant) getTimeUntil(deadline instant) time.Duration {
 	return min(time.Duration(deadline.unixNanos-i.unixNanos), deadline.elapsed-i.elapsed)
 }
 
-func (i instant) isStallSince(previous instant) bool {
-	return max(i.elapsed-previous.elapsed, time.Duration(i.unixNanos-previous.unixNanos).Abs()) > stallThreshold
-}
-
-type completion struct {
-	window   *window
-	delivery *delivery
-	verdict  verdict
+// getGapSince returns the longer of the two clocks' distances from previous.
+func (i instant) getGapSince(previous instant) time.Duration {
+	return max(i.elapsed-previous.elapsed, time.Duration(i.unixNanos-previous.unixNanos).Abs())
 }
 
 // NewExecutor starts delivering the intents of outbox. Call it on applyLoop,
@@ -96,7 +93,14 @@ func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
 }
 
 // Notify reports that the outbox or the confirmed tree size may have changed.
-func (e *Executor) Notify() { e.scheduleRun() }
+func (e *Executor) Notify() {
+	// New intents of a gateway with bulk calls would wait anyway, so they are loaded together, by the flush at the latest.
+	isUrgent := func(w *window) bool { return w.limiter.bulkSender == nil || len(w.unsent) > 0 }
+	if !e.isFlushScheduled.Load() || e.loop.GetElapsed()-e.now.elapsed >= bulkInterval ||
+		slices.ContainsFunc(e.orderedWindows, isUrgent) {
+		e.scheduleRun()
+	}
+}
 
 // Stop ends delivery. Calls in flight finish, and their replies are discarded.
 func (e *Executor) Stop() {
@@ -134,13 +138,12 @@ func (e *Executor) runWindows() {
 		return
 	}
 	e.readClocks()
-	e.mutex.Lock()
-	completions := e.completions
-	e.completions = nil
-	e.mutex.Unlock()
-	for _, completed := range completions {
-		completed.window.handleVerdict(completed.delivery, completed.verdict)
+	completions := e.completions.takeCompletions(e.spareCompletions)
+	for index := range completions {
+		completed := &completions[index]
+		completed.window.handleVerdict(completed.delivery, &completed.verdict)
 	}
+	e.spareCompletions = slices.Delete(completions, 0, len(completions))
 	for _, state := range e.outbox.ListOutboxes() {
 		if w := e.getWindow(state.Gateway); w != nil {
 			w.startCalls(state)
@@ -151,39 +154,21 @@ func (e *Executor) runWindows() {
 func (e *Executor) readClocks() {
 	previous := e.now
 	e.now = instant{e.loop.GetUnixNanos(), e.loop.GetElapsed()}
-	if e.now.isStallSince(previous) {
+	if e.now.getGapSince(previous) > stallThreshold {
 		stepStallDetected.Record()
 		e.stallTime = e.now.elapsed
 	}
 }
 
-// postCompletion is safe for concurrent use.
-func (e *Executor) postCompletion(completed completion) {
-	e.mutex.Lock()
-	e.completions = append(e.completions, completed)
-	isFirst := len(e.completions) == 1
-	e.mutex.Unlock()
-	if isFirst {
-		e.loop.Post(e.runWindows)
+// isClockTrusted reports whether e.now may be used. It asks after the reading, so
+// that no step of the clock comes between the two. Asking takes system calls.
+func (e *Executor) isClockTrusted() bool {
+	if e.now.getGapSince(e.trustedTime) < clockTrustPeriod {
+		return true
 	}
-}
-
-func (e *Executor) addResult(result *wire.EffectResult) {
-	e.results = append(e.results, result)
-	if len(e.results) >= maxResultBatch {
-		e.flushResults()
-	} else if !e.flushScheduled {
-		e.flushScheduled = true
-		e.loop.PostAfter(resultDelay, func() {
-			e.flushScheduled = false
-			e.flushResults()
-		})
+	isTrusted := e.dispatcher.config.IsClockTrusted()
+	if isTrusted {
+		e.trustedTime = e.now
 	}
-}
-
-func (e *Executor) flushResults() {
-	if results := e.results; len(results) > 0 && !e.stopped {
-		e.results = nil
-		e.outbox.ProposeResults(results)
-	}
+	return isTrusted
 }

@@ -194,6 +194,7 @@ type testPartition struct {
 	outcomes         []wire.EffectOutcome
 	reservedSequence uint64
 	reservationCount int
+	resultBatchCount int
 	// unconfirmedCount of the newest intents lack a majority's root.
 	unconfirmedCount  uint64
 	malformedSequence uint64
@@ -303,6 +304,7 @@ func (l *testLeader) EncodePayload(intent *wire.Intent) ([]byte, error) {
 
 func (l *testLeader) ProposeResults(results []*wire.EffectResult) {
 	l.proposeChange(func(p *testPartition) {
+		p.resultBatchCount++
 		for _, result := range results {
 			if p.outcomes[result.Sequence-1] == pending && result.Key == p.getKey(result.Sequence) {
 				p.outcomes[result.Sequence-1] = result.Outcome

@@ -88,7 +88,7 @@ func (w *window) getSendLimit(state *wire.OutboxState) uint64 {
 func (w *window) startCalls(state *wire.OutboxState) {
 	e := w.executor
 	isScopeRecorded := w.scopes.recordScope(e.outbox, state, e.dispatcher.config.Client.GetScope(w.limiter.gateway))
-	if !isScopeRecorded || state.Paused || state.PendingCount == 0 || !e.dispatcher.config.IsClockTrusted() {
+	if !isScopeRecorded || state.Paused || state.PendingCount == 0 || !e.isClockTrusted() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
 		}

@@ -55,7 +55,14 @@ func (l *leader) ProposeScopeChange(change *wire.ScopeChange) {
 	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_ScopeChange{ScopeChange: change}})
 }
 
-// ProposeReservation implements executor.Outbox.
+// ProposeReservation implements executor.Outbox. One that reaches beyond the
+// newest intent drains no backlog, so it waits for the entry of a request.
 func (l *leader) ProposeReservation(gateway string, sequence uint64) {
-	l.addInternalItem(&corepb.Item{Operation: &corepb.Item_Reservation{Reservation: &corepb.Reservation{Gateway: gateway, Sequence: sequence}}})
+	reservation := &corepb.Reservation{Gateway: gateway, Sequence: sequence}
+	item := &corepb.Item{Operation: &corepb.Item_Reservation{Reservation: reservation}}
+	if sequence > l.findOutbox(gateway).GetLastSequence() {
+		l.addDeferrableItem(item)
+	} else {
+		l.addInternalItem(item)
+	}
 }
