@@ -126,7 +126,7 @@ func (m *Machine) BuildEarlierBatch(
 		byteCount += len(message)
 	}
 	if len(batch.Messages) > 0 {
-		batch.Positions = summary.GetPositions().Encode()
+		batch.Positions = summary.EncodePositions()
 	}
 	return batch
 }
@@ -219,17 +219,14 @@ func (m *Machine) applyMessage(encoded []byte) {
 
 // HasPositionBefore reports whether this partition's session tokens name an epoch of peer before epoch.
 func (m *Machine) HasPositionBefore(peer group.ID, epoch uint64) bool {
-	positions := m.positions.GetPositions(peer)
-	return len(positions) > 0 && positions[0].Epoch < epoch
+	return m.positions.HasEpochBefore(peer, epoch)
 }
 
 // mergePositions makes every later session token of this partition cover the sender's half of its transactions.
 func (m *Machine) mergePositions(encoded []byte) {
-	positions, err := session.Decode(encoded)
+	hasPositions, err := m.positions.MergeToken(encoded)
 	if err != nil {
 		m.recordFault(fmt.Errorf("entry %d: %w", m.appliedIndex, err))
 	}
-	if len(positions) > 0 {
-		m.positions, m.entry.positionsChanged = m.positions.MergeNewest(positions), true
-	}
+	m.entry.positionsChanged = m.entry.positionsChanged || hasPositions
 }

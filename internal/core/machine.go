@@ -79,7 +79,7 @@ type Machine struct {
 	// epochs is the lineage, oldest first.
 	epochs []*corepb.Epoch
 	// positions holds the newest known position of other partitions.
-	positions session.Vector
+	positions session.NewestPositions
 	tree      *audit.Tree
 	modules   moduleTable
 	holds     holdTable
@@ -137,7 +137,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
 	var positionsErr, treeErr error
-	m.positions, positionsErr = session.Decode(m.store.Get([]byte{positionsKey}))
+	_, positionsErr = m.positions.MergeToken(m.store.Get([]byte{positionsKey}))
 	m.tree, treeErr = audit.OpenTree(config.Store, m.metadata.TreeSize)
 	m.epochs = readAll[corepb.Epoch](m, epochPrefix)
 	m.outboxes = readAll[wire.OutboxState](m, outboxPrefix)
@@ -283,7 +283,7 @@ func (m *Machine) finishEntry() {
 		}
 	}
 	if m.entry.positionsChanged {
-		m.store.Set([]byte{positionsKey}, m.positions.Encode())
+		m.store.Set([]byte{positionsKey}, m.positions.GetToken())
 	}
 	m.entry.applied.OutboxesChanged = m.entry.outboxesChanged
 	m.entry.outboxesChanged, m.entry.positionsChanged = false, false

@@ -19,7 +19,8 @@ type Summary struct {
 	// HaltReason is empty unless the partition has halted.
 	HaltReason string
 
-	peerPositions    session.Vector
+	// peerPositions is a session token.
+	peerPositions    []byte
 	allChannelsAgree bool
 }
 
@@ -28,13 +29,19 @@ func (m *Machine) Summarize() Summary {
 	return Summary{
 		Position:     session.Position{Partition: m.config.Partition, Epoch: m.GetEpoch(), Index: m.appliedIndex},
 		OutputDigest: m.metadata.OutputDigest, TreeSize: m.tree.GetSize(), AuditRoot: m.tree.GetRoot(), HaltReason: m.GetHaltReason(),
-		peerPositions: m.positions, allChannelsAgree: !m.IsHalted() && !m.comparison.hasUncomparedPeer,
+		peerPositions: m.positions.GetToken(), allChannelsAgree: !m.IsHalted() && !m.comparison.hasUncomparedPeer,
 	}
 }
 
-// GetPositions returns the partition's position, and every position of another that it has seen.
+// EncodePositions returns a token with the partition's position, and every position of another that it has seen.
+func (s Summary) EncodePositions() []byte {
+	return session.AddNewestPosition(s.peerPositions, s.Position)
+}
+
+// GetPositions is EncodePositions, decoded.
 func (s Summary) GetPositions() session.Vector {
-	return s.peerPositions.MergeNewest(session.Vector{s.Position})
+	positions, _ := session.Decode(s.EncodePositions()) // Encode has written the token.
+	return positions
 }
 
 // ChannelSummary describes one channel after one entry.

@@ -190,7 +190,7 @@ func (p *Partition) makeSessionToken(r *request, summary *core.Summary) []byte {
 		return r.session.Merge(summary.GetPositions()).Encode()
 	}
 	if p.sessionToken == nil || p.tokenPosition != summary.Position {
-		p.sessionToken, p.tokenPosition = summary.GetPositions().Encode(), summary.Position
+		p.sessionToken, p.tokenPosition = summary.EncodePositions(), summary.Position
 	}
 	return p.sessionToken
 }

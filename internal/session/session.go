@@ -2,6 +2,7 @@
 package session
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -34,30 +35,30 @@ type Position struct {
 type Vector []Position
 
 func compareEpochs(a, b Position) int {
-	return cmp.Or(cmp.Compare(a.Partition, b.Partition), cmp.Compare(a.Epoch, b.Epoch))
+	if a.Partition != b.Partition {
+		return int(a.Partition) - int(b.Partition)
+	}
+	return cmp.Compare(a.Epoch, b.Epoch)
 }
 
 // Merge returns the greatest position of each partition and epoch in v and other.
-func (v Vector) Merge(other Vector) Vector { return merge(v, other, maxEpochsPerPartition) }
+func (v Vector) Merge(other Vector) Vector { return mergeInto(nil, v, other, maxEpochsPerPartition) }
 
-// MergeNewest is Merge, keeping only the newest epoch of each partition.
-func (v Vector) MergeNewest(other Vector) Vector { return merge(v, other, 1) }
-
-func merge(a, b Vector, epochLimit int) Vector {
-	merged := make(Vector, 0, max(len(a), len(b))+1)
+// mergeInto overwrites buffer. It keeps the newest epochLimit epochs of each partition.
+func mergeInto(buffer, a, b Vector, epochLimit int) Vector {
+	merged := slices.Grow(buffer[:0], max(len(a), len(b))+1)
 	for len(a) > 0 || len(b) > 0 {
 		var next Position
-		if len(b) == 0 || len(a) > 0 && compareEpochs(a[0], b[0]) <= 0 {
+		switch {
+		case len(a) > 0 && len(b) > 0 && a[0].Partition == b[0].Partition && a[0].Epoch == b[0].Epoch:
+			next = Position{a[0].Partition, a[0].Epoch, max(a[0].Index, b[0].Index)}
+			a, b = a[1:], b[1:]
+		case len(b) == 0 || len(a) > 0 && compareEpochs(a[0], b[0]) < 0:
 			next, a = a[0], a[1:]
-		} else {
+		default:
 			next, b = b[0], b[1:]
 		}
-		count := len(merged)
-		if count > 0 && compareEpochs(merged[count-1], next) == 0 {
-			merged[count-1].Index = max(merged[count-1].Index, next.Index)
-			continue
-		}
-		if oldest := count - epochLimit; oldest >= 0 && merged[oldest].Partition == next.Partition {
+		if oldest := len(merged) - epochLimit; oldest >= 0 && merged[oldest].Partition == next.Partition {
 			merged = slices.Delete(merged, oldest, oldest+1)
 		}
 		merged = append(merged, next)
@@ -78,7 +79,8 @@ func (v Vector) GetPositions(partition group.ID) Vector {
 // Encode returns the token: a version byte, then for each position the
 // differences of partition and epoch from the previous one, and the index.
 func (v Vector) Encode() []byte {
-	token := append(make([]byte, 0, 16+6*len(v)), formatVersion)
+	var buffer [2 << 10]byte
+	token := append(buffer[:0], formatVersion)
 	var previous Position
 	for _, position := range v {
 		token = binary.AppendUvarint(token, uint64(position.Partition-previous.Partition))
@@ -86,15 +88,18 @@ func (v Vector) Encode() []byte {
 		token = binary.AppendUvarint(token, position.Index)
 		previous = position
 	}
-	return token
+	return bytes.Clone(token)
 }
 
 var errMalformed = errors.New("session token is malformed")
 
 // Decode reverses Encode. An empty token is the empty vector.
-func Decode(token []byte) (Vector, error) {
+func Decode(token []byte) (Vector, error) { return decodeInto(nil, token) }
+
+// decodeInto overwrites buffer.
+func decodeInto(buffer Vector, token []byte) (Vector, error) {
 	if len(token) == 0 {
-		return nil, nil
+		return buffer[:0], nil
 	}
 	if len(token) > MaxTokenBytes {
 		return nil, fmt.Errorf("session token has %d bytes, limit is %d", len(token), MaxTokenBytes)
@@ -102,7 +107,7 @@ func Decode(token []byte) (Vector, error) {
 	if token[0] != formatVersion {
 		return nil, fmt.Errorf("session token has version %d, expected %d", token[0], formatVersion)
 	}
-	vector := make(Vector, 0, len(token)/4)
+	vector := slices.Grow(buffer[:0], len(token)/4)
 	var previous Position
 	for rest := token[1:]; len(rest) > 0; {
 		var fields [3]uint64

@@ -27,7 +27,33 @@ func TestMergeKeepsThePositionOfAnEarlierEpoch(t *testing.T) {
 	require.Equal(t, merged, b.Merge(a))
 	require.Equal(t, merged[1:3], merged.GetPositions(1))
 	require.Empty(t, merged.GetPositions(3))
-	require.Equal(t, b, a.MergeNewest(b))
+}
+
+func TestNewestPositionsKeepOneEpochAndLeaveEarlierTokensUnchanged(t *testing.T) {
+	a := makeVector([3]uint64{1, 10, 100}, [3]uint64{2, 10, 5}, [3]uint64{3, 10, 9})
+	b := makeVector([3]uint64{0, 10, 1}, [3]uint64{1, 11, 90}, [3]uint64{2, 10, 7}, [3]uint64{3, 9, 50})
+	var newest session.NewestPositions
+	mergeToken := func(token []byte) bool {
+		hasPositions, err := newest.MergeToken(token)
+		require.NoError(t, err)
+		return hasPositions
+	}
+	require.False(t, mergeToken(nil))
+	require.True(t, mergeToken(a.Encode()))
+	first := newest.GetToken()
+	require.True(t, newest.HasEpochBefore(1, 11))
+
+	require.True(t, mergeToken(b.Encode()))
+	_, err := newest.MergeToken([]byte{1, 5, 2, 5, 0})
+	require.Error(t, err)
+	expected := makeVector([3]uint64{0, 10, 1}, [3]uint64{1, 11, 90}, [3]uint64{2, 10, 7}, [3]uint64{3, 10, 9})
+	require.Equal(t, expected.Encode(), newest.GetToken())
+	require.Equal(t, a.Encode(), first)
+	require.False(t, newest.HasEpochBefore(1, 11))
+	require.False(t, newest.HasEpochBefore(4, 11))
+
+	expected[2] = session.Position{Partition: 2, Epoch: 12, Index: 1}
+	require.Equal(t, expected.Encode(), session.AddNewestPosition(newest.GetToken(), expected[2]))
 }
 
 func TestMergeBoundsTheEpochsOfOnePartition(t *testing.T) {
