@@ -72,12 +72,12 @@ func (m *Machine) advanceCursor(cursor *corepb.ChannelCursor, message []byte) *c
 func (m *Machine) sendMessage(peer group.ID, message *corepb.ChannelMessage) {
 	channel, encoded := m.changeChannel(peer), wire.Marshal(message)
 	channel.Sent = m.advanceCursor(channel.Sent, encoded)
-	m.writeRecord(makeSequenceKey(messagePrefix, peer, channel.Sent.Sequence), &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
+	m.writeRecord(m.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
 }
 
 func (m *Machine) readMessage(peer group.ID, sequence uint64) *corepb.StoredMessage {
 	stored := &corepb.StoredMessage{}
-	value := m.store.Get(makeSequenceKey(messagePrefix, peer, sequence))
+	value := m.store.Get(m.buildSequenceKey(messagePrefix, peer, sequence))
 	if value == nil || stored.UnmarshalVTUnsafe(value) != nil {
 		m.recordFault(fmt.Errorf("message %d to partition %d is missing or malformed", sequence, peer))
 	}
@@ -195,7 +195,7 @@ func (m *Machine) applyChannelBatch(batch *corepb.ChannelBatch) {
 
 func (m *Machine) deleteAcknowledgedMessages(channel *corepb.Channel, peerReceived *corepb.ChannelCursor) {
 	for sequence := channel.Acknowledged.GetSequence(); sequence < peerReceived.GetSequence(); sequence++ {
-		m.store.Delete(makeSequenceKey(messagePrefix, group.ID(channel.Peer), sequence+1))
+		m.store.Delete(m.buildSequenceKey(messagePrefix, group.ID(channel.Peer), sequence+1))
 	}
 	if peerReceived.GetSequence() > channel.Acknowledged.GetSequence() {
 		channel.Acknowledged = peerReceived.CloneVT()

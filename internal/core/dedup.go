@@ -28,14 +28,27 @@ var (
 
 // requestIdentity is what dedup knows of a request.
 type requestIdentity struct {
-	id []byte
-	// dedupKey is the store key of the request's record.
-	dedupKey    string
+	id          []byte
+	dedupKey    dedupKey
 	requestHash audit.Hash
 }
 
-func makeDedupKey(id []byte, home string) string {
-	return string(rune(dedupPrefix)) + string(id) + home
+// dedupKey names a request's record.
+type dedupKey struct {
+	id   [commandIDBytes]byte
+	home string
+}
+
+// makeDedupKey accepts an id of any length, but only the key of a valid one may be looked up.
+func makeDedupKey(id []byte, home string) dedupKey {
+	key := dedupKey{home: home}
+	copy(key.id[:], id)
+	return key
+}
+
+// appendTo appends the store key.
+func (k *dedupKey) appendTo(buffer []byte) []byte {
+	return append(append(append(buffer, dedupPrefix), k.id[:]...), k.home...)
 }
 
 func (m *Machine) identifyCommand(command *wire.Command) requestIdentity {
@@ -102,17 +115,17 @@ func refuseBeforeFence() Result {
 	return refuse(wire.Code_CODE_TOO_OLD, "command ID is older than the last cold start of a partition that it needs")
 }
 
-func (m *Machine) readDedupRecord(dedupKey string) *corepb.DedupRecord {
-	if record := m.entry.recordsByKey[dedupKey]; record != nil {
+func (m *Machine) readDedupRecord(key dedupKey) *corepb.DedupRecord {
+	if record := m.recordsByKey[key]; record != nil {
 		return record
 	}
-	m.keyBuffer = append(m.keyBuffer[:0], dedupKey...)
-	value := m.store.Get(m.keyBuffer)
+	storeKey := m.buildDedupKey(key)
+	value := m.store.Get(storeKey)
 	if value == nil {
 		return nil
 	}
 	record := &corepb.DedupRecord{}
-	m.decodeRecord(m.keyBuffer, value, record)
+	m.decodeRecord(storeKey, value, record)
 	return record
 }
 
@@ -130,7 +143,7 @@ func (m *Machine) addDedupRecord(identity requestIdentity) *newRecord {
 	record := recordPool.Get().(*newRecord)
 	*record = newRecord{identity: identity}
 	record.RequestHash = record.identity.requestHash[:]
-	m.entry.recordsByKey[identity.dedupKey] = &record.DedupRecord
+	m.recordsByKey[identity.dedupKey] = &record.DedupRecord
 	m.entry.records = append(m.entry.records, record)
 	return record
 }
@@ -145,15 +158,14 @@ func (m *Machine) ReleaseRecords() {
 
 // storeDedupRecords completes the entry's receipts with its root, and stores them.
 func (m *Machine) storeDedupRecords() {
-	clear(m.entry.recordsByKey)
+	clear(m.recordsByKey)
 	for _, record := range m.entry.records {
 		if record.Receipt != nil {
 			record.Receipt.TreeSize, record.Receipt.AuditRoot = m.tree.GetSize(), m.tree.GetRoot()
 		}
-		m.keyBuffer = append(m.keyBuffer[:0], record.identity.dedupKey...)
 		// A record below the floor would never be read or collected.
-		if !isStampedBefore(m.keyBuffer[1:], m.metadata.FloorUnixNanos) {
-			m.writeRecord(m.keyBuffer, &record.DedupRecord)
+		if key := &record.identity.dedupKey; !isStampedBefore(key.id[:], m.metadata.FloorUnixNanos) {
+			m.writeRecord(m.buildDedupKey(*key), &record.DedupRecord)
 			m.metadata.DedupRecordCount++
 		}
 	}

@@ -45,7 +45,7 @@ type holdTable struct {
 	byAttempt      map[attemptID]*hold
 	lockedEntities map[string]struct{}
 	// The remaining fields cover the attempts whose home is this partition.
-	byDedupKey map[string]*hold
+	byDedupKey map[dedupKey]*hold
 	// byRoute lists attempts in the order of their numbers.
 	byRoute   map[string][]*hold
 	homeCount int
@@ -63,7 +63,7 @@ func (m *Machine) loadHolds() {
 	m.holds = holdTable{
 		byAttempt:      map[attemptID]*hold{},
 		lockedEntities: map[string]struct{}{},
-		byDedupKey:     map[string]*hold{},
+		byDedupKey:     map[dedupKey]*hold{},
 		byRoute:        map[string][]*hold{},
 	}
 	for _, stored := range readAll[corepb.Hold](m, holdPrefix) {
@@ -83,7 +83,7 @@ func (m *Machine) IsLocked(entity string) bool {
 
 func (m *Machine) addHold(added *hold) {
 	id := getAttemptID(added.Attempt)
-	m.writeRecord(makeSequenceKey(holdPrefix, id.home, id.number), added.Hold)
+	m.writeRecord(m.buildSequenceKey(holdPrefix, id.home, id.number), added.Hold)
 	m.indexHold(added)
 }
 
@@ -106,7 +106,7 @@ func (m *Machine) indexHold(added *hold) {
 
 func (m *Machine) removeHold(removed *hold) {
 	table, id := &m.holds, getAttemptID(removed.Attempt)
-	m.store.Delete(makeSequenceKey(holdPrefix, id.home, id.number))
+	m.store.Delete(m.buildSequenceKey(holdPrefix, id.home, id.number))
 	delete(table.byAttempt, id)
 	for _, entity := range removed.LockedEntities {
 		delete(table.lockedEntities, entity)
@@ -120,7 +120,9 @@ func (m *Machine) removeHold(removed *hold) {
 		delete(table.byRoute, route)
 	}
 	table.homeCount--
-	delete(table.byDedupKey, removed.identity.dedupKey)
+	if len(removed.Attempt.Command.Id) > 0 {
+		delete(table.byDedupKey, removed.identity.dedupKey)
+	}
 }
 
 // admitAttempt returns a refusal if route may not take another attempt now.

@@ -71,14 +71,27 @@ func makeArtifactKey(codeHash []byte) []byte {
 	return append([]byte{kv.LedgerPrefix, ledgerArtifactPrefix}, codeHash...)
 }
 
-func makeChannelKey(peer group.ID) []byte {
-	return binary.BigEndian.AppendUint16([]byte{channelPrefix}, uint16(peer))
+// buildKey returns a key that is valid until the next use of keyBuffer, as do the other methods that build one.
+func (s *scratch) buildKey(prefix byte, suffix string) []byte {
+	s.keyBuffer = append(append(s.keyBuffer[:0], prefix), suffix...)
+	return s.keyBuffer
 }
 
-// makeSequenceKey returns the key of a channel message or of a hold.
-func makeSequenceKey(prefix byte, partition group.ID, sequence uint64) []byte {
-	key := binary.BigEndian.AppendUint16(append(make([]byte, 0, 11), prefix), uint16(partition))
-	return binary.BigEndian.AppendUint64(key, sequence)
+func (s *scratch) buildChannelKey(peer group.ID) []byte {
+	s.keyBuffer = binary.BigEndian.AppendUint16(s.buildKey(channelPrefix, ""), uint16(peer))
+	return s.keyBuffer
+}
+
+// buildSequenceKey returns the key of a channel message or of a hold.
+func (s *scratch) buildSequenceKey(prefix byte, partition group.ID, sequence uint64) []byte {
+	key := binary.BigEndian.AppendUint16(s.buildKey(prefix, ""), uint16(partition))
+	s.keyBuffer = binary.BigEndian.AppendUint64(key, sequence)
+	return s.keyBuffer
+}
+
+func (s *scratch) buildDedupKey(key dedupKey) []byte {
+	s.keyBuffer = key.appendTo(s.keyBuffer[:0])
+	return s.keyBuffer
 }
 
 func makeIntentKey(prefix byte, gateway string, sequence uint64) []byte {

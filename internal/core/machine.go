@@ -91,12 +91,11 @@ type Machine struct {
 	outboxes []*wire.OutboxState
 
 	// fault is the first fault of the host; the Machine is then unusable.
-	fault                  error
-	entry                  entryState
-	workspace              workspace
-	digester               audit.Digester
-	keyBuffer, valueBuffer []byte
-	speculator             speculator
+	fault error
+	entry entryState
+	// scratch is borrowed during Apply.
+	*scratch
+	speculator speculator
 	// lastProgram is the program of lastVersion.
 	lastVersion *moduleVersion
 	lastProgram execution.Program
@@ -114,7 +113,6 @@ type entryState struct {
 	seedNumber uint64
 	// records await the entry's root before they are stored.
 	records          []*newRecord
-	recordsByKey     map[string]*corepb.DedupRecord
 	outboxesChanged  bool
 	positionsChanged bool
 	sendBudget       sendBudget
@@ -128,7 +126,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 		appliedIndex: appliedIndex,
 		metadata:     &corepb.Metadata{Archive: &wire.ArchiveState{}},
 		channels:     map[group.ID]*corepb.Channel{},
-		entry:        entryState{recordsByKey: map[string]*corepb.DedupRecord{}},
+		scratch:      &scratch{},
 	}
 	m.store = &m.checksums
 	m.readRecord([]byte{metadataKey}, m.metadata)
@@ -172,22 +170,23 @@ func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 	clear(applied.Results)
 	clear(applied.Completions)
 	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], false}
-	switch {
-	case entry.Epoch != nil:
-		m.recordParentTree()
-		m.beginEpoch(entry.Epoch)
-	case len(entry.Data) > 0:
-		m.applyItems(entry.Data)
-	default:
+	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, m.Err()
 	}
+	ownScratch := m.borrowScratch()
+	if entry.Epoch != nil {
+		m.recordParentTree()
+		m.beginEpoch(entry.Epoch)
+	} else {
+		m.applyItems(entry.Data)
+	}
 	m.finishEntry()
+	m.returnScratch(ownScratch)
 	return applied, m.Err()
 }
 
 func (m *Machine) applyItems(data []byte) {
-	p := planners.Get().(*planner)
-	defer planners.Put(p)
+	p := &m.planner
 	entry, err := p.decodeEntry(data)
 	if err != nil {
 		m.recordFault(fmt.Errorf("decode entry %d: %w", m.appliedIndex, err))
@@ -275,22 +274,22 @@ func (m *Machine) finishEntry() {
 	m.commitLeaves()
 	m.storeDedupRecords()
 	for _, peer := range m.entry.applied.ChangedChannels {
-		m.writeRecord(makeChannelKey(peer), m.channels[peer])
+		m.writeRecord(m.buildChannelKey(peer), m.channels[peer])
 	}
 	if m.entry.outboxesChanged {
 		for _, outbox := range m.outboxes {
-			m.writeRecord(append([]byte{outboxPrefix}, outbox.Gateway...), outbox)
+			m.writeRecord(m.buildKey(outboxPrefix, outbox.Gateway), outbox)
 		}
 	}
 	if m.entry.positionsChanged {
-		m.store.Set([]byte{positionsKey}, m.positions.GetToken())
+		m.store.Set(m.buildKey(positionsKey, ""), m.positions.GetToken())
 	}
 	m.entry.applied.OutboxesChanged = m.entry.outboxesChanged
 	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
 	m.digestCorruptReads()
 	m.advanceOutputDigest()
 	m.metadata.TreeSize = m.tree.GetSize()
-	m.writeRecord([]byte{metadataKey}, m.metadata)
+	m.writeRecord(m.buildKey(metadataKey, ""), m.metadata)
 }
 
 // GetTree returns the audit tree, for reading.

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"sync"
-
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/schema"
 )
@@ -26,9 +24,6 @@ type planner struct {
 	keyBuffer []byte
 }
 
-// planners is shared by all Machines, since a processor's last planner is likely to be in its cache.
-var planners = sync.Pool{New: func() any { return &planner{} }}
-
 // planCommands prepares the consecutive commands at the start of items, between which no module version changes.
 func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedCommand {
 	p.resolver.Reset()
@@ -51,7 +46,7 @@ func (m *Machine) prefetchRows(p *planner) {
 	addKey := func(extended []byte) { p.keys, p.keyBuffer = append(p.keys, extended[len(p.keyBuffer):]), extended }
 	for index := range p.commands {
 		planned := &p.commands[index]
-		addKey(append(p.keyBuffer, planned.identity.dedupKey...))
+		addKey(planned.identity.dedupKey.appendTo(p.keyBuffer))
 		for _, access := range planned.call.declared {
 			for _, row := range access.Rows {
 				addKey(appendRowKey(p.keyBuffer, access.Entity, row.Table, row.Key))

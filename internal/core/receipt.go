@@ -8,14 +8,14 @@ func (m *Machine) FindReceipt(id []byte, home string) Result {
 	if len(id) != commandIDBytes {
 		return refuse(wire.Code_CODE_INVALID_REQUEST, "command ID has %d bytes, expected %d", len(id), commandIDBytes)
 	}
-	dedupKey := makeDedupKey(id, home)
-	if pending := m.holds.byDedupKey[dedupKey]; pending != nil {
+	key := makeDedupKey(id, home)
+	if pending := m.holds.byDedupKey[key]; pending != nil {
 		return Result{PendingAttempt: pending.Attempt.Number}
 	}
 	if isStampedBefore(id, m.metadata.FloorUnixNanos) {
 		return refuse(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention")
 	}
-	record := m.readDedupRecord(dedupKey)
+	record := m.readDedupRecord(key)
 	switch {
 	case record.GetReceipt() != nil:
 		return Result{Record: record}

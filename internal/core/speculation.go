@@ -113,7 +113,7 @@ func (m *Machine) prepareShadows(workerCount int) {
 	s := &m.speculator
 	for len(s.shadows) < workerCount {
 		overlay := &overlayStore{Store: m.store, mutex: &s.storeMutex, written: map[string][]byte{}}
-		s.shadows = append(s.shadows, &Machine{config: m.config, store: overlay})
+		s.shadows = append(s.shadows, &Machine{config: m.config, store: overlay, scratch: &scratch{}})
 	}
 	for _, shadow := range s.shadows[:workerCount] {
 		shadow.holds, shadow.modules, shadow.metadata = m.holds, m.modules, m.metadata

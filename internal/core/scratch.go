@@ -1,0 +1,36 @@
+package core
+
+import (
+	"sync"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+)
+
+// scratch is working memory. Nothing in it is state, and nothing that points into it may outlive one call of a Machine.
+type scratch struct {
+	workspace              workspace
+	planner                planner
+	digester               audit.Digester
+	keyBuffer, valueBuffer []byte
+	// recordsByKey holds the dedup records of the current entry.
+	recordsByKey map[dedupKey]*corepb.DedupRecord
+}
+
+// scratchPool serves the entries of all Machines. A processor's last scratch
+// is likely to be in its cache, whereas that of one partition among many is not.
+var scratchPool = sync.Pool{New: func() any { return &scratch{recordsByKey: map[dedupKey]*corepb.DedupRecord{}} }}
+
+// borrowScratch replaces the Machine's own scratch until returnScratch, which takes the result.
+func (m *Machine) borrowScratch() (own *scratch) {
+	own, m.scratch = m.scratch, scratchPool.Get().(*scratch)
+	return own
+}
+
+// returnScratch is not deferred: after a panic, the scratch may hold a part of an entry.
+func (m *Machine) returnScratch(own *scratch) {
+	// The results of a run must not reach another partition, whose replicas would each see different ones.
+	m.workspace.reset(nil, &call{}, nil)
+	scratchPool.Put(m.scratch)
+	m.scratch = own
+}
