@@ -65,12 +65,19 @@ func (m *Machine) GetHaltReason() string {
 
 // advanceCursor returns the cursor that follows cursor and message. Cursors are never modified.
 func (m *Machine) advanceCursor(cursor *corepb.ChannelCursor, message []byte) *corepb.ChannelCursor {
+	next := &struct {
+		corepb.ChannelCursor
+		hash [channelHashBytes]byte
+	}{}
 	hash := m.digester.AddBytes(cursor.GetHash()).AddBytes(message).Sum()
-	return &corepb.ChannelCursor{Sequence: cursor.GetSequence() + 1, Hash: hash[:channelHashBytes]}
+	copy(next.hash[:], hash[:])
+	next.Sequence, next.Hash = cursor.GetSequence()+1, next.hash[:]
+	return &next.ChannelCursor
 }
 
 func (m *Machine) sendMessage(peer group.ID, message *corepb.ChannelMessage) {
-	channel, encoded := m.changeChannel(peer), wire.Marshal(message)
+	m.messageBuffer = wire.MarshalInto(resetBuffer(m.messageBuffer), message)
+	channel, encoded := m.changeChannel(peer), m.messageBuffer
 	channel.Sent = m.advanceCursor(channel.Sent, encoded)
 	m.writeRecord(m.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
 }
@@ -89,6 +96,9 @@ func (m *Machine) readSentCursor(peer group.ID, sequence uint64) *corepb.Channel
 	channel := m.channels[peer]
 	if sequence == channel.GetAcknowledged().GetSequence() {
 		return channel.GetAcknowledged()
+	}
+	if sequence == channel.GetSent().GetSequence() {
+		return channel.Sent
 	}
 	return &corepb.ChannelCursor{Sequence: sequence, Hash: m.readMessage(peer, sequence).Hash}
 }

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"bytes"
+	"unsafe"
+
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
@@ -31,8 +34,8 @@ func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLE
 // getLastEntity returns the entity on whose partition the handler runs.
 func (c *call) getLastEntity() string { return c.declared[len(c.declared)-1].Entity }
 
-// resolveCall validates command against version. If it fails, the Result is the refusal.
-func resolveCall(resolver *schema.Resolver, command *wire.Command, version *moduleVersion) (call, Result) {
+// findHandler returns a call without its declared entities. If it fails, the Result is the refusal.
+func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
 	if version == nil {
 		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "module is not deployed")
 	}
@@ -44,14 +47,24 @@ func resolveCall(resolver *schema.Resolver, command *wire.Command, version *modu
 	if handler == nil || handler.Kind != expectedKind {
 		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "the active version of module %s has no such %s", version.Manifest.Module, kindName)
 	}
-	declared, err := resolver.Resolve(handler, command.Payload)
+	return call{command: command, version: version, handler: handler}, Result{}
+}
+
+// resolveCall validates command against version. If it fails, the Result is the refusal.
+func resolveCall(resolver *schema.Resolver, command *wire.Command, version *moduleVersion) (call, Result) {
+	resolved, refusal := findHandler(command, version)
+	if refusal.Code != wire.Code_CODE_OK {
+		return call{}, refusal
+	}
+	declared, err := resolver.Resolve(resolved.handler, command.Payload)
 	if err != nil {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if declared[0].Entity != command.Home {
 		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
 	}
-	return call{command: command, version: version, handler: handler, declared: declared}, Result{}
+	resolved.declared = declared
+	return resolved, Result{}
 }
 
 // resolveActiveCall is resolveCall on the home partition, with the active version.
@@ -74,6 +87,12 @@ func (m *Machine) resolveActiveCall(resolver *schema.Resolver, command *wire.Com
 
 func (m *Machine) getPartition(entity string) group.ID {
 	return m.config.Placement.GetPartition(entity)
+}
+
+// getRowPartition is getPartition of the entity in a row's key.
+func (m *Machine) getRowPartition(key []byte) group.ID {
+	// GetPartition does not keep its argument.
+	return m.getPartition(unsafe.String(&key[1], bytes.IndexByte(key, 0)-1))
 }
 
 func (m *Machine) isLocal(entity string) bool { return m.getPartition(entity) == m.config.Partition }

@@ -23,10 +23,12 @@ type moduleTable struct {
 	active map[string]*wire.ActivateModule
 	// versions caches the manifests in the store.
 	versions map[execution.CodeHash]*moduleVersion
+	// lastActive is nil, or an active version. It spares most lookups both maps, which are cold in a small entry.
+	lastActive *moduleVersion
 }
 
 func (m *Machine) loadModules() {
-	m.modules = moduleTable{map[string]*wire.ActivateModule{}, map[execution.CodeHash]*moduleVersion{}}
+	m.modules = moduleTable{active: map[string]*wire.ActivateModule{}, versions: map[execution.CodeHash]*moduleVersion{}}
 	for _, active := range readAll[wire.ActivateModule](m, activePrefix) {
 		version := m.getVersion(active.CodeHash)
 		if version == nil {
@@ -41,6 +43,9 @@ func (m *Machine) loadModules() {
 func (m *Machine) getVersion(codeHash []byte) *moduleVersion {
 	if len(codeHash) != len(execution.CodeHash{}) {
 		return nil
+	}
+	if version := m.modules.lastActive; version != nil && version.codeHash == execution.CodeHash(codeHash) {
+		return version
 	}
 	if version := m.modules.versions[execution.CodeHash(codeHash)]; version != nil {
 		return version
@@ -61,7 +66,10 @@ func (m *Machine) getVersion(codeHash []byte) *moduleVersion {
 
 // getActiveVersion returns nil if module is not deployed.
 func (m *Machine) getActiveVersion(module string) *moduleVersion {
-	return m.getVersion(m.modules.active[module].GetCodeHash())
+	if last := m.modules.lastActive; last == nil || last.Manifest.Module != module {
+		m.modules.lastActive = m.getVersion(m.modules.active[module].GetCodeHash())
+	}
+	return m.modules.lastActive
 }
 
 func (m *Machine) readArtifact(version *moduleVersion) (*wire.Artifact, error) {
@@ -105,7 +113,7 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 		cmp.Or(cmp.Compare(activation.ControlEpoch, current.ControlEpoch), cmp.Compare(activation.ControlIndex, current.ControlIndex)) <= 0 {
 		return Result{}
 	}
-	m.modules.active[module] = activation.CloneVT()
+	m.modules.active[module], m.modules.lastActive = activation.CloneVT(), nil
 	m.writeRecord(append([]byte{activePrefix}, module...), activation)
 	expediteRetries(m.metadata, module)
 	m.appendLeaf(&leafInput{

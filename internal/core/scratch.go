@@ -9,10 +9,12 @@ import (
 
 // scratch is working memory. Nothing in it is state, and nothing that points into it may outlive one call of a Machine.
 type scratch struct {
-	workspace              workspace
-	planner                planner
-	digester               audit.Digester
-	keyBuffer, valueBuffer []byte
+	workspace                             workspace
+	planner                               planner
+	digester                              audit.Digester
+	localReads                            localReads
+	share                                 corepb.Outcome
+	keyBuffer, valueBuffer, messageBuffer []byte
 	// recordsByKey holds the dedup records of the current entry.
 	recordsByKey map[dedupKey]*corepb.DedupRecord
 }
@@ -31,6 +33,7 @@ func (m *Machine) borrowScratch() (own *scratch) {
 func (m *Machine) returnScratch(own *scratch) {
 	// The results of a run must not reach another partition, whose replicas would each see different ones.
 	m.workspace.reset(nil, &call{}, nil)
+	m.planner.resolver.Reset()
 	scratchPool.Put(m.scratch)
 	m.scratch = own
 }

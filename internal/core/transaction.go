@@ -24,10 +24,6 @@ import (
 const (
 	// maxRestartCount suffices for every read and lock that a handler may discover.
 	maxRestartCount = maxUndeclaredReadCount + maxEntityCount + schema.MaxEntityDeclarations*schema.MaxRowDeclarations
-	// Declared rows are hints, which a handler may never read. Once an attempt has
-	// maxHintBytes of rows, those above maxSmallRowBytes are left to discovery.
-	maxHintBytes     = 1 << 20
-	maxSmallRowBytes = 2 << 10
 	// maxAttemptBytes bounds an attempt with its rows. Only rows that grow
 	// between restarts can reach it, and the next try then starts afresh.
 	maxAttemptBytes = 4 * maxReadBytes
@@ -41,21 +37,6 @@ var (
 	stepAbortAttempt   = probe.NewStep("core.abort_attempt")
 	stepApplyOutcome   = probe.NewStep("core.apply_outcome")
 )
-
-// listDeclaredReads returns the declared reads, with at least one for each entity.
-func listDeclaredReads(c *call) []*corepb.Read {
-	var reads []*corepb.Read
-	for _, access := range c.declared {
-		if len(access.Rows) == 0 {
-			reads = append(reads, &corepb.Read{Key: makeLockKey(access.Entity)})
-		}
-		for _, row := range access.Rows {
-			key := make([]byte, 0, 3+len(access.Entity)+len(row.Table)+len(row.Key))
-			reads = append(reads, &corepb.Read{Key: appendRowKey(key, access.Entity, row.Table, row.Key)})
-		}
-	}
-	return reads
-}
 
 // planRoute returns the home, the other partitions in order of their first use, and the decider.
 func (m *Machine) planRoute(c *call, discovered []*corepb.Read) []uint32 {
@@ -114,6 +95,7 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.config.Partition))
 	}
 	if attempt.SizeVT() > maxAttemptBytes {
+		attempt.Fetched = nil
 		return false, ""
 	}
 	m.sendMessage(group.ID(attempt.Route[routeIndex+1]), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}})
@@ -122,39 +104,12 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 	return true, ""
 }
 
-// fetchLocalRows adds this partition's reads to attempt. It returns their
-// entities, or else the first of them that is locked.
-func (m *Machine) fetchLocalRows(attempt *corepb.Attempt, c *call) (entities []string, lockedEntity string) {
-	byteCount := 0
-	for _, read := range attempt.Fetched {
-		byteCount += read.SizeVT()
-	}
-	hints := listDeclaredReads(c)
-	for index, read := range append(hints, attempt.Discovered...) {
-		entity := getRowEntity(read.Key)
-		if !m.isLocal(entity) {
-			continue
-		}
-		if m.IsLocked(entity) {
-			return nil, entity
-		}
-		if !slices.Contains(entities, entity) {
-			entities = append(entities, entity)
-		}
-		fetched := &corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit, Rows: m.performRead(read)}
-		if size := fetched.SizeVT(); index >= len(hints) || size <= maxSmallRowBytes || byteCount < maxHintBytes {
-			attempt.Fetched, byteCount = append(attempt.Fetched, fetched), byteCount+size
-		}
-	}
-	return entities, ""
-}
-
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
 func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.config.Partition))
 	identity := m.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	resolved, refusal := resolveCall(&schema.Resolver{}, attempt.Command, m.getVersion(attempt.CodeHash))
+	resolved, refusal := resolveCall(&m.planner.resolver, attempt.Command, m.getVersion(attempt.CodeHash))
 	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	switch {
 	case len(attempt.Command.Id) > 0 && m.isBeforeFence(attempt.Command.Id):
@@ -213,13 +168,16 @@ func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdent
 }
 
 // selectShare returns outcome with only the changes on partition, and without the result.
+// The next call overwrites it.
 func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *corepb.Outcome {
-	share := &corepb.Outcome{
+	share := &m.share
+	*share = corepb.Outcome{
+		Writes: share.Writes[:0], Intents: share.Intents[:0],
 		Status: outcome.Status, UnixNanos: outcome.UnixNanos,
 		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
 	for _, write := range outcome.Writes {
-		if m.getPartition(getRowEntity(write.Key)) == partition {
+		if m.getRowPartition(write.Key) == partition {
 			share.Writes = append(share.Writes, write)
 		}
 	}
@@ -285,12 +243,16 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 // finishAttempt runs on the home. It answers the command, or restarts it with one more read.
 func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	attempt := held.Attempt
-	resolved, refusal := resolveCall(&schema.Resolver{}, attempt.Command, m.getVersion(attempt.CodeHash))
+	resolved, refusal := findHandler(attempt.Command, m.getVersion(attempt.CodeHash))
+	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount
+	if needsRestart {
+		resolved, refusal = resolveCall(&m.planner.resolver, attempt.Command, resolved.version)
+	}
 	if refusal.Code != wire.Code_CODE_OK {
 		m.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal
 	}
-	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount {
+	if needsRestart {
 		if resolved.isQuery() || !m.isBeforeFence(attempt.Command.Id) {
 			stepRestartAttempt.Record()
 			resolved.send = attempt.Send

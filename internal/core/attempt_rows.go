@@ -1,0 +1,82 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+)
+
+// Declared rows are hints, which a handler may never read. Once an attempt has
+// maxHintBytes of rows, those above maxSmallRowBytes are left to discovery.
+const (
+	maxHintBytes     = 1 << 20
+	maxSmallRowBytes = 2 << 10
+)
+
+// localReads are the reads of one attempt on one partition. The next attempt reuses their memory.
+type localReads struct {
+	// reads are the declared ones, hintCount in number, and then the discovered ones.
+	reads     []*corepb.Read
+	hintCount int
+	keys      []byte
+	// entities are those of reads, in order of their first use. A hold may keep the slice.
+	entities []string
+}
+
+func (l *localReads) addEntity(entity string) {
+	if !slices.Contains(l.entities, entity) {
+		l.entities = append(l.entities, entity)
+	}
+}
+
+func (l *localReads) addHint(entity, table, key string) {
+	start := len(l.keys)
+	l.keys = appendRowKey(l.keys, entity, table, key)
+	*extendList(&l.reads) = corepb.Read{Key: l.keys[start:]}
+	l.hintCount++
+}
+
+// listLocalReads returns at least one read, still without rows, for each entity of attempt on this partition.
+func (m *Machine) listLocalReads(attempt *corepb.Attempt, c *call) *localReads {
+	local := &m.localReads
+	*local = localReads{reads: local.reads[:0], keys: resetBuffer(local.keys)}
+	for _, access := range c.declared {
+		if !m.isLocal(access.Entity) {
+			continue
+		}
+		if local.addEntity(access.Entity); len(access.Rows) == 0 {
+			local.addHint(access.Entity, effectKeyTable, "") // The key of makeLockKey.
+		}
+		for _, row := range access.Rows {
+			local.addHint(access.Entity, row.Table, row.Key)
+		}
+	}
+	for _, read := range attempt.Discovered {
+		if entity := getRowEntity(read.Key); m.isLocal(entity) {
+			local.addEntity(entity)
+			*extendList(&local.reads) = corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit}
+		}
+	}
+	return local
+}
+
+// fetchLocalRows adds this partition's reads to attempt, which must drop them before the next
+// call. It returns their entities, or else the first of them that is locked.
+func (m *Machine) fetchLocalRows(attempt *corepb.Attempt, c *call) (entities []string, lockedEntity string) {
+	local := m.listLocalReads(attempt, c)
+	if index := slices.IndexFunc(local.entities, m.IsLocked); index >= 0 {
+		return nil, local.entities[index]
+	}
+	byteCount := 0
+	for _, read := range attempt.Fetched {
+		byteCount += read.SizeVT()
+	}
+	attempt.Fetched = slices.Grow(attempt.Fetched, len(local.reads))
+	for index, read := range local.reads {
+		read.Rows = m.performRead(read)
+		if size := read.SizeVT(); index >= local.hintCount || size <= maxSmallRowBytes || byteCount < maxHintBytes {
+			attempt.Fetched, byteCount = append(attempt.Fetched, read), byteCount+size
+		}
+	}
+	return local.entities, ""
+}
