@@ -18,7 +18,8 @@ func TestCommandIDFromBeforeARestartOfDevIsAccepted(t *testing.T) {
 		cluster.stopWithSignal(signal)
 		waitUntil(t, func() error { return checkNoProcessUses(cluster.directory) })
 		cluster = startDevCluster(t, cluster.directory)
-		response := cluster.postCommand(t, "submit_claim", formatClaim(claimID, "r00/M1", "r01/P1", 20_000), "Idempotency-Key", id)
+		claim := formatClaim(claimID, "r00/M1", "r01/P1", 20_000)
+		response := cluster.postCommand(t, "submit_claim", claim, "Idempotency-Key", id)
 		require.NotEmpty(t, response.requireResult(t, `{}`).Receipt)
 	}
 	cluster.waitForLedger(t, "r01/P1", `{"claim_count": 2}`)

@@ -37,7 +37,8 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
 	t.Cleanup(cancel)
 	go func() {
-		c.loadErr <- c.run.SendClosedLoop(ctx, 64, func(int) bool { return !c.isFinished.Load() }, func(completion workload.Completion) {
+		shouldContinue := func(int) bool { return !c.isFinished.Load() }
+		c.loadErr <- c.run.SendClosedLoop(ctx, 64, shouldContinue, func(completion workload.Completion) {
 			if completion.Err == nil {
 				c.answerCount.Add(1)
 			} else if client.GetCode(completion.Err) == client.CodeTooOld {
@@ -88,7 +89,7 @@ func (c *loadedCluster) verifyWorkload() {
 	require.NoError(c.t, errors.Join(<-c.loadErr, c.run.ResendCommands(c.t.Context())))
 	report, err := c.run.Verify(c.t.Context(), workload.VerifyOptions{CallLogPath: c.GetClusterFile().Gateway.CallLog})
 	require.NoError(c.t, err)
-	require.Zero(c.t, report.ExpiredRetryCount+report.RanWithoutReceiptCount, "a committed command did not return its receipt")
+	require.Zero(c.t, report.ExpiredRetryCount+report.RanWithoutReceiptCount, "committed commands without a receipt")
 	require.Zero(c.t, c.tooOldCount.Load(), "commands that ended too_old")
 }
 
@@ -140,7 +141,8 @@ func TestRestartsWithinOneBootKeepTheVotes(t *testing.T) {
 	restartProcesses((*localcluster.Process).Kill, third)
 	require.NoError(t, errors.Join(localcluster.StartNodes(down...), c.WaitUntilServing(t.Context())))
 
-	for _, replaceData := range []func() error{func() error { return third.RollBackData(copyDirectory) }, third.WipeData} {
+	rollBackData := func() error { return third.RollBackData(copyDirectory) }
+	for _, replaceData := range []func() error{rollBackData, third.WipeData} {
 		third.Process.Kill()
 		require.NoError(t, errors.Join(replaceData(), third.Start()))
 		c.waitForStep(third, "replica.rejoin", groupCount)

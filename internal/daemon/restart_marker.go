@@ -7,7 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/restartmarker/markerfile"
 )
 
-// GetRestartMarkerPath returns the file in which node keeps its restart marker, given this process's user and environment.
+// GetRestartMarkerPath returns the file of node's restart marker, given this process's user and environment.
 func GetRestartMarkerPath(node *config.Node) string {
 	return markerfile.GetPath(markerfile.GetDirectory(), node.Cluster.ID, node.ID)
 }
@@ -20,7 +20,7 @@ func (i *instance) openRestartMarker() (closeMarker func()) {
 		file, err = markerfile.Open(GetRestartMarkerPath(i.config), bootID, i.config.Cluster.Placement.PartitionCount)
 	}
 	if err != nil {
-		i.logger.Warn("running without a restart marker; after a restart, the replicas vote only once they have rejoined", "error", err)
+		i.logger.Warn("running without a restart marker; the replicas will rejoin after a restart", "error", err)
 		return func() {}
 	}
 	i.restartMarker = file.Marker

@@ -19,7 +19,7 @@ const recordRefreshTicks = 10
 type restartRecorder struct {
 	// stored is the content of the marker, or nil.
 	stored *replicapb.RestartRecord
-	// configurationIndexes are the two greatest indexes of configuration entries that the member has appended, in descending order.
+	// configurationIndexes are the two greatest indexes of appended configuration entries, in descending order.
 	configurationIndexes [2]uint64
 }
 
@@ -78,7 +78,8 @@ func (r *Replica) updateRestartRecord(m *member, isRefreshDue bool) {
 	}
 	w.stored = &replicapb.RestartRecord{
 		RaftId: r.raftID, Epoch: m.epoch, Term: m.term, Vote: m.vote, AdmissionIndex: m.admissionIndex,
-		Configuration: m.configuration, PendingConfigurationIndex: pendingIndex, UnixNanos: r.config.RaftLoop.GetUnixNanos(),
+		Configuration: m.configuration, PendingConfigurationIndex: pendingIndex,
+		UnixNanos: r.config.RaftLoop.GetUnixNanos(),
 	}
 	r.config.Log.StoreRestartRecord(encodeMessage(w.stored))
 }

@@ -30,7 +30,8 @@ func (r *Replica) beginResumption() {
 	isUsable := r.config.MayResume && record.UnmarshalVT(r.config.Log.LoadRestartRecord()) == nil &&
 		record.Configuration != nil && r.dispatched.Index > 0 && !r.metadata.DiscardPending
 	// A state that has passed the pending entry is ahead of the recorded configuration.
-	if pendingIndex := record.PendingConfigurationIndex; isUsable && (pendingIndex == 0 || pendingIndex > r.dispatched.Index) {
+	pendingIndex := record.PendingConfigurationIndex
+	if isUsable && (pendingIndex == 0 || pendingIndex > r.dispatched.Index) {
 		r.resumable = record
 		return
 	}
@@ -75,9 +76,10 @@ func (r *Replica) finishResumption(trustedUnixNanos int64) {
 	stepResume.Record()
 	r.logger.Debug("resuming", "epoch", record.Epoch, "term", record.Term)
 	m := &member{
-		epoch: record.Epoch, term: record.Term, vote: record.Vote, admissionIndex: record.AdmissionIndex, isPrefixVerified: true,
-		recorder: restartRecorder{stored: record, configurationIndexes: [2]uint64{record.PendingConfigurationIndex}},
-		catchUp:  &catchUp{nonce: binary.LittleEndian.AppendUint64([]byte("restart:"), r.poll.nonce)},
+		epoch: record.Epoch, term: record.Term, vote: record.Vote, admissionIndex: record.AdmissionIndex,
+		isPrefixVerified: true,
+		recorder:         restartRecorder{stored: record, configurationIndexes: [2]uint64{record.PendingConfigurationIndex}},
+		catchUp:          &catchUp{nonce: binary.LittleEndian.AppendUint64([]byte("restart:"), r.poll.nonce)},
 	}
 	m.setConfiguration(record.Configuration)
 	r.phase, r.member, r.raftID, r.resumable, r.isNew, r.leaderlessTicks = PhaseMember, m, record.RaftId, nil, false, 0

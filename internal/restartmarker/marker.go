@@ -82,7 +82,8 @@ func (m *Marker) RecordLog(syncedDigest, nextDigest uint64) {
 func (m *Marker) VerifyLog(digest uint64) (isMismatch bool) {
 	m.useRegion(func(region []byte) {
 		record := getCell(region, logCell).loadRecord()
-		if len(record) != 16 || binary.LittleEndian.Uint64(record) != digest && binary.LittleEndian.Uint64(record[8:]) != digest {
+		if len(record) != 16 ||
+			binary.LittleEndian.Uint64(record) != digest && binary.LittleEndian.Uint64(record[8:]) != digest {
 			isMismatch = record != nil
 			clear(region[controlCell*cellBytes:])
 		}
@@ -163,7 +164,8 @@ func (c cell) storeRecord(record []byte) {
 func decodeSlot(slot []byte) []byte {
 	length := int(binary.LittleEndian.Uint16(slot[4:]))
 	end := slotHeaderBytes + length
-	if length == 0 || length > MaxRecordBytes || binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[4:end], castagnoli) {
+	if length == 0 || length > MaxRecordBytes ||
+		binary.LittleEndian.Uint32(slot) != crc32.Checksum(slot[4:end], castagnoli) {
 		return nil
 	}
 	return slot[slotHeaderBytes:end]

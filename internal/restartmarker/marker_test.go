@@ -12,7 +12,7 @@ import (
 
 const owner = "boot node"
 
-// createRegion returns a marker's memory with records for partition 1 and the control group, and the log digests 7 and 8.
+// createRegion returns a marker with records for partition 1 and the control group, and log digests 7 and 8.
 func createRegion() []byte {
 	region := make([]byte, GetSize(2))
 	m := Open(region, owner)

@@ -60,7 +60,8 @@ func (s *simulation) killVoterWhileTwoLag(m *machine) bool {
 	return true
 }
 
-// restartBareMajority restarts some or all of a bare majority while the rest is down, and requires service in the same epochs.
+// restartBareMajority restarts some or all of a bare majority while the rest is down.
+// It requires service in the same epochs.
 func (s *simulation) restartBareMajority(m *machine) bool {
 	if !s.waitForFullReplication() {
 		return false

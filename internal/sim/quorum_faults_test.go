@@ -21,7 +21,7 @@ func runFaultAlone(t *testing.T, name string, minCount uint64) {
 	faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.name != name })
 	var count uint64
 	for seed := uint64(0); count < minCount && !t.Failed(); seed += seedCountStep {
-		require.Less(t, seed, uint64(maxSeedCount), "fault %s was injected %d times, expected %d", name, count, minCount)
+		require.Less(t, seed, uint64(maxSeedCount), "%d injections of %s, expected %d", count, name, minCount)
 		count += RunSeeds(t.Context(), module, seed, seedCountStep, runtime.GOMAXPROCS(0), func(result Result) {
 			assert.NoError(t, result.Err, "seed %d with only fault %s", result.Seed, name)
 		})[faultCounterPrefix+name]

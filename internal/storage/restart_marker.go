@@ -8,7 +8,7 @@ var stepRejectRestartMarker = probe.NewStep("storage.reject_restart_marker")
 func (s *Store) verifyRestartMarker() {
 	if s.options.RestartMarker.VerifyLog(s.wal.GetDigest()) {
 		stepRejectRestartMarker.Record()
-		s.options.Logger.Warn("the data is not what the previous process left; the replicas vote once they have caught up")
+		s.options.Logger.Warn("the data is not what the previous process left; the replicas will rejoin")
 	}
 }
 

@@ -22,7 +22,8 @@ import (
 
 const (
 	fileSuffix = ".marker"
-	// An open file's modification time is renewed every touchInterval. Open deletes the files that are older than maxFileAge.
+	// An open file's modification time is renewed every touchInterval.
+	// Open deletes the files that are older than maxFileAge.
 	touchInterval = 30 * time.Second
 	maxFileAge    = 10 * time.Minute
 )

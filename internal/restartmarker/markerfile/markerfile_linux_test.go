@@ -71,7 +71,8 @@ func TestSecondProcessOfOneNodeInvalidatesTheMarker(t *testing.T) {
 func TestOpenDeletesOnlyOldMarkers(t *testing.T) {
 	path := createPath(t)
 	directory, oldTime := filepath.Dir(path), time.Now().Add(-2*maxFileAge)
-	oldMarker, recentMarker, otherFile := GetPath(directory, "deleted", 1), GetPath(directory, "cluster", 2), filepath.Join(directory, "other")
+	oldMarker, recentMarker := GetPath(directory, "deleted", 1), GetPath(directory, "cluster", 2)
+	otherFile := filepath.Join(directory, "other")
 	for _, name := range []string{oldMarker, recentMarker, otherFile} {
 		require.NoError(t, os.WriteFile(name, nil, 0o600))
 		if name != recentMarker {
