@@ -224,6 +224,7 @@ func unpackFormatFixture(t *testing.T, path string) (f fixtureCluster, receipts 
 		}
 		content, err := io.ReadAll(reader)
 		require.NoError(t, errors.Join(err, os.WriteFile(f.getPath(header.Name), content, 0o600)))
+		require.NoError(t, os.Chtimes(f.getPath(header.Name), header.ModTime, header.ModTime))
 	}
 	content, err := os.ReadFile(f.getPath("receipts.json"))
 	require.NoError(t, errors.Join(err, json.Unmarshal(content, &receipts)))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/modulebuild"
@@ -60,11 +61,14 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		fields["listen_address"], fields["dial_addresses"], fields["cache_directory"] = address, dialAddresses, cacheDirectory
 		fields["wall_offset_file"], fields["use_huge_pages"] = "offset", false
 		gateway := fields["cluster"].(map[string]any)["gateways"].([]any)[0].(map[string]any)
-		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
-		if binaryPath == executable { // The stub has another URL, and the same keys.
-			gateway["key_scope"] = "stub"
-			require.NoError(f, os.WriteFile(path+".unchanged-scope", nil, 0o600))
+		if binaryPath == executable {
+			// The node's first start on the unedited config, whose ports may be in use, would record this.
+			node, err := config.LoadNode(path)
+			require.NoError(f, err)
+			require.NoError(f, daemon.RecordFirstScopes(path, node, false))
+			gateway["scope_urls"] = []any{gateway["url"], gateway["lookup_url"], ""} // The stub moves with its keys.
 		}
+		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
 		require.NoError(f, config.WriteJSONFile(path, fields))
 		processes = append(processes, f.startBinary(binaryPath, "node", "--config", path))
 	}

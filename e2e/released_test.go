@@ -50,10 +50,6 @@ func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
 	installBinary(t, released, installedPath)
 	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)))
 
-	for _, node := range cluster.Nodes {
-		require.NoError(t, os.WriteFile(filepath.Join(directory, node.ID+".json.unchanged-scope"), nil, 0o600))
-	}
-
 	run := setUpWorkload(t, connection, workloadSize{providerCount: 100, memberCount: 1000, readShare: 0.1})
 	var isFinished atomic.Bool
 	var completionCount, failureCount atomic.Int64

@@ -37,11 +37,16 @@ It is therefore refused if the outbox records another scope, and the operator su
 | Option | Verdict |
 |---|---|
 | Assume that it did not | Pays twice when an upgrade moves a password from the URL to a new token file |
-| Compare the config file's modification time | Says nothing of other nodes |
 | Look up a payout that the predecessor settled, as proof of an equal scope | Not built: it needs each intent's terms, and has no payout to use after an outage or a full restart |
-| **Review, unless the operator states that nothing changed** | An upgrade without the statement costs reviews, but no money |
+| Review, unless the operator creates a marker file (`55feb66`) | An upgrade by the released docs moved payouts to review. It was also unsafe: a leader of the first release repeats, in its own scope, what an upgraded node sent in another. |
+| Compare the config's times with the last start, and review if it changed | Says nothing of other nodes, and has the same fault |
+| **The same comparison, and no call in any other scope until `finalize-upgrade`** | Every send of protocol 1 then has one scope, so local evidence is enough. An edited config delays payouts, even if the edit was harmless. |
 
-The statement was first a config field. `10794c2` refuses unknown fields, so a rollback would have stopped the node. It is now a file.
+The last start is the time of Pebble's `OPTIONS` file. The token file is also written by each change of a token, and a
+restart by `exec` keeps the process's start time. The first start of this build replaces `OPTIONS`, so it first saves its verdict.
+The comparison uses the inode's change time, which shows an older file that was renamed into place. A copy resets
+that, so there it uses the modification time. It assumes that the first release's nodes had equal gateways, as that release itself did,
+and cannot see a change that the first release has already started with.
 
 Review had only two exits, applied and declined, and neither pays a payout that the bank never got. `resend` is the third.
 

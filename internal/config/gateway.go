@@ -46,11 +46,9 @@ type Gateway struct {
 	KeyScope string `json:"key_scope,omitempty"`
 	// ScopeURLs, if set, replace URL, LookupURL and BulkURL in the key scope. A restore that moves the stub sets them.
 	ScopeURLs [3]string `json:"scope_urls,omitzero"`
-	// AssumeUnchangedScope states that sends under protocol 1, which recorded no scope, had the present one. It
-	// keeps an upgrade from moving the intents in flight to review. It is off by default, because a wrong
-	// statement pays twice. Set it for an upgrade that changes no URL or credential (journal/key-scope.md).
-	// A file beside the config sets it, because the first release refuses a config with an unknown field.
-	AssumeUnchangedScope bool `json:"-"`
+	// FirstProtocolScope is the only key scope in which the cluster sends under protocol 1, or wire.ScopeUnused
+	// if it is unknown. The node sets it at its start, whatever the config says, and a backup carries it.
+	FirstProtocolScope uint64 `json:"first_protocol_scope,omitempty"`
 }
 
 // GatewayOutcome says how a JSON answer states the outcome. Each zero field has a default.

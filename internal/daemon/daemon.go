@@ -83,6 +83,9 @@ func Run(ctx context.Context, options Options) error {
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
+			err = loadFirstScopes(options.ConfigPath, nodeConfig)
+		}
+		if err == nil {
 			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}).run(ctx)
 		}
 		if isDiskFull(err) {

@@ -100,7 +100,7 @@ func (i *instance) run(ctx context.Context) (err error) {
 	i.transport = i.createTransport()
 	i.gatewayClient = httpgateway.New()
 	defer func() { err = i.closeComponents(err) }()
-	if err := i.openGateways(); err != nil {
+	if err := i.gatewayClient.AddGateways(i.config.Cluster.Gateways, i.logger); err != nil {
 		return err
 	}
 

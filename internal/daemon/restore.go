@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -139,6 +140,11 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 	if err != nil {
 		return nil, err
 	}
+	// The first release refuses a config with this field.
+	options.Cluster.Gateways = slices.Clone(options.Cluster.Gateways)
+	for index := range options.Cluster.Gateways {
+		options.Cluster.Gateways[index].FirstProtocolScope = 0
+	}
 	created, err := CreateCluster(options.Cluster)
 	if err != nil {
 		return nil, err
@@ -147,7 +153,7 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 	tasks.SetLimit(maxInstallConcurrency)
 	for _, node := range created.Nodes {
 		tasks.Go(func() error {
-			if err := installNode(ctx, node.ConfigPath, cut); err != nil {
+			if err := installNode(ctx, node.ConfigPath, cut, options.Cluster.Original.Gateways); err != nil {
 				return fmt.Errorf("write the data directory of %s: %w", node.ID, err)
 			}
 			return nil
@@ -157,9 +163,12 @@ func installCluster(ctx context.Context, options RestoreOptions, cut *backup.Cut
 }
 
 // installNode writes the identity last. Without it, a node sets the data aside.
-func installNode(ctx context.Context, configPath string, cut *backup.Cut) error {
+func installNode(ctx context.Context, configPath string, cut *backup.Cut, originalGateways []config.Gateway) error {
 	node, err := config.LoadNode(configPath)
 	if err != nil {
+		return err
+	}
+	if _, err := writeFirstScopes(configPath, node, originalGateways); err != nil {
 		return err
 	}
 	err = useOfflineStore(node.DataDirectory, func(store *storage.Store) error {

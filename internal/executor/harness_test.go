@@ -52,6 +52,7 @@ func newTestCluster(t testing.TB, seed uint64, nodeCount int, configure func(*co
 	gateway := config.Gateway{
 		Name: gatewayName, URL: "payouts", LookupURL: "payouts", KeyRetention: config.Duration(24 * time.Hour),
 		RequestTimeout: config.Duration(5 * time.Second), RequestsPerSecond: 1000, MaxConcurrency: 500,
+		FirstProtocolScope: simgateway.DefaultScope,
 	}
 	if configure != nil {
 		configure(&gateway)

@@ -15,6 +15,9 @@ type CallError struct {
 // GetLastError returns the newest failed call of this executor to gateway, or the zero value.
 func (e *Executor) GetLastError(gateway string) CallError {
 	if w := e.windows[gateway]; w != nil {
+		if w.scopes.isWaitingForUpgrade(e.outbox) {
+			return CallError{UnixNanos: e.loop.GetUnixNanos(), Text: firstScopeError}
+		}
 		return w.lastError
 	}
 	return CallError{}

@@ -4,13 +4,20 @@ package executor
 // earlier send, a repeat pays again, and a look-up that finds nothing proves nothing. So a leader sends
 // only in the scope that its log records, and a change of that record names the intents that may have been
 // sent before it. Such a foreign intent is never sent: a look-up finds it, or it needs review.
+//
+// Protocol 1 records no scope, and a leader of the first release repeats any intent in its own. So under
+// protocol 1 there is no call outside config.Gateway.FirstProtocolScope, and all of its sends had that scope.
 
 import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
+const (
+	foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
+	firstScopeError    = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
+		"this node's config may have another URL or credential than before the upgrade"
+)
 
 // scopeTracker knows in which scope each intent of an outbox may have been sent.
 type scopeTracker struct {
@@ -40,7 +47,7 @@ func (t *scopeTracker) inheritIntents(state *wire.OutboxState, reservedSequence 
 		t.sentSequence = t.inheritedSequence
 	}
 	t.foreignSequence = t.sentSequence
-	if state.KeyScope == t.initial || state.KeyScope == wire.ScopeUnrecorded && t.gateway.AssumeUnchangedScope {
+	if state.KeyScope == t.initial || state.KeyScope == wire.ScopeUnrecorded && t.gateway.FirstProtocolScope == t.initial {
 		t.foreignSequence = state.ForeignSequence
 	}
 	t.inheritedForeignSequence = t.foreignSequence
@@ -59,6 +66,9 @@ func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope
 	if scope != t.current {
 		t.current, t.foreignSequence = scope, t.sentSequence
 	}
+	if t.isWaitingForUpgrade(outbox) {
+		return false
+	}
 	if t.proposed == state.KeyScope {
 		t.proposed = 0
 	}
@@ -70,6 +80,10 @@ func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope
 		})
 	}
 	return t.proposed == 0
+}
+
+func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {
+	return t.current != t.gateway.FirstProtocolScope && !outbox.HasKeyScopes()
 }
 
 func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sentSequence, sequence) }

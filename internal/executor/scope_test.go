@@ -50,6 +50,8 @@ func TestIntentSentUnderAnotherCredentialNeedsReview(t *testing.T) {
 		"still under protocol 1": func(c *testCluster, p *testPartition) {
 			p.state.KeyScope, p.isProtocolOne, c.nodes[1].credentialIndex = wire.ScopeUnrecorded, true, 1
 			replaceLeader(p, c.nodes[1])
+			c.RunFor(time.Minute)
+			p.isProtocolOne = false
 		},
 	} {
 		for variant, configure := range lookupVariants {
@@ -109,9 +111,9 @@ func TestIntentThatCannotHaveBeenAppliedIsSentUnderTheNewCredential(t *testing.T
 	}
 }
 
-func TestOperatorMayStateThatProtocolOneUsedThePresentScope(t *testing.T) {
+func TestIntentsOfProtocolOneAreSentInItsScope(t *testing.T) {
 	for _, isProtocolOne := range []bool{true, false} {
-		c, p := newLedPartition(t, func(gateway *config.Gateway) { gateway.AssumeUnchangedScope = true })
+		c, p := newLedPartition(t, nil)
 		loseReplies(c, p, 3)
 		p.state.KeyScope, p.isProtocolOne = wire.ScopeUnrecorded, isProtocolOne
 		p.deposeLeader().stopExecutor()
@@ -120,6 +122,19 @@ func TestOperatorMayStateThatProtocolOneUsedThePresentScope(t *testing.T) {
 		c.drainAndVerify(time.Minute)
 		require.Equal(t, 6, p.countOutcomes(applied))
 	}
+}
+
+// A successor of the first release would repeat any such send in its own scope.
+func TestProtocolOneSendsNothingOutsideItsScope(t *testing.T) {
+	c, p := newLedPartition(t, nil)
+	p.state.KeyScope, p.isProtocolOne, c.nodes[1].credentialIndex = wire.ScopeUnrecorded, true, 1
+	replaceLeader(p, c.nodes[1])
+	p.addIntents(3)
+	c.RunFor(time.Minute)
+	require.Zero(t, c.callCount)
+	p.isProtocolOne = false
+	c.drainAndVerify(time.Minute)
+	require.Equal(t, 3, p.countOutcomes(applied))
 }
 
 func TestReconciliationUnderAnotherCredentialPaysNothing(t *testing.T) {

@@ -181,6 +181,11 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 	if err := checkConflict("gateway-name", c.options.Gateway.Name, gateway.Name); err != nil {
 		return err
 	}
+	// The stub has one set of keys, so its own URL is evidence even in a copy of the directory.
+	isStub := gateway.URL == c.GetGatewayURL()+gatewaystub.PayoutsPath
+	if err := daemon.RecordFirstScopes(configPath, nodeConfig, isStub); err != nil {
+		return err
+	}
 	updated := mergeGateway(c.options.Gateway, *gateway)
 	replaceAfter := cmp.Or(config.Duration(c.options.ReplaceAfter), nodeConfig.Cluster.ReplaceAfter)
 	if updated == *gateway && replaceAfter == nodeConfig.Cluster.ReplaceAfter {

@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/group"
 )
 
 // Restoration makes a restored cluster one that Start can resume.
@@ -60,12 +59,6 @@ func (r *Restoration) ConfigureCluster(options *daemon.ClusterOptions) (err erro
 func (r *Restoration) WriteFiles(directory, token string) error {
 	if err := os.Symlink(r.GatewayDirectory, filepath.Join(directory, gatewayDirectoryName)); err != nil {
 		return err
-	}
-	// A backup of protocol version 1 records no key scope, but the stub has only one.
-	for id := range group.NodeID(r.NodeCount) {
-		if err := os.WriteFile(daemon.GetConfigPath(directory, id+1)+daemon.UnchangedScopeSuffix, nil, 0o600); err != nil {
-			return err
-		}
 	}
 	return config.WriteJSONFile(filepath.Join(directory, stateFileName), savedState{FormatVersion: stateFormatVersion, Token: token, BasePort: r.BasePort})
 }

@@ -119,7 +119,7 @@ func newTestClusterAtVersion(t *testing.T, seed uint64, partitionCount, nodeCoun
 		DedupRetention: config.Duration(time.Minute),
 		Gateways: []config.Gateway{{
 			Name: coretest.Gateway, KeyRetention: config.Duration(time.Hour), RequestTimeout: config.Duration(time.Second),
-			RequestsPerSecond: 1000, MaxConcurrency: 64,
+			RequestsPerSecond: 1000, MaxConcurrency: 64, FirstProtocolScope: simgateway.DefaultScope,
 		}},
 	}
 	var voters []group.NodeID

@@ -84,6 +84,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 		KeyRetention: config.Duration(gatewayKeyRetention), RequestTimeout: config.Duration(time.Second),
 		RequestsPerSecond: 1000, MaxConcurrency: 200,
 		ListURL: drawElement(s, "simulated", ""), BulkURL: drawElement(s, "simulated", ""),
+		FirstProtocolScope: simgateway.DefaultScope,
 	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
 	s.cluster = &config.Cluster{

@@ -150,6 +150,12 @@ func (f *credentialFiles) buildTLSConfig() (*tls.Config, error) {
 	return tlsConfig, nil
 }
 
+// ComputeFirstScope returns the scope that gateway had in the first release, which knew only URL and LookupURL.
+func ComputeFirstScope(gateway *config.Gateway) (uint64, error) {
+	first := &config.Gateway{Name: gateway.Name, URL: gateway.URL, LookupURL: gateway.LookupURL}
+	return computeScope(first, "", &tls.Config{})
+}
+
 // computeScope returns a fingerprint of all by which a gateway can tell callers apart. Its top bit is set.
 func computeScope(gateway *config.Gateway, headers string, tlsConfig *tls.Config) (uint64, error) {
 	urls := cmp.Or(gateway.ScopeURLs, [3]string{gateway.URL, gateway.LookupURL, gateway.BulkURL})
