@@ -117,7 +117,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if p.machine == nil {
 		return 0, errStopped
 	}
-	wasHalted, startTime := p.machine.IsHalted(), p.loop.GetElapsed()
+	startTime := p.loop.GetElapsed()
 	applied, err := p.machine.Apply(entry)
 	if err != nil {
 		return 0, p.dropMachineOnError(err)
@@ -131,9 +131,6 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	if entry.Epoch != nil || p.machine.IsHalted() {
 		p.ready.Store(false)
 	}
-	if p.machine.IsHalted() && !wasHalted {
-		p.config.Logger.Error("partition halted", "partition", p.config.ID, "reason", p.machine.GetHaltReason())
-	}
 	if p.leader != nil && (entry.Term > p.leader.term || entry.Epoch != nil) {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
 	}
@@ -141,7 +138,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
 	if p.leader != nil {
-		p.leader.notifyExecuted()
+		p.leader.notifyExecuted(entry)
 	}
 	p.updateArchive()
 	if !p.IsReady() {

@@ -13,5 +13,9 @@ func (p *Partition) getUnreadableReason() string {
 		return fmt.Sprintf("the partition has had a cold start and waits for %d partitions, including %v, to confirm that no transaction was lost",
 			len(peers), peers[:min(len(peers), maxListedPeers)])
 	}
-	return p.machine.GetHaltReason()
+	// A deposed leader takes its successor's messages for a mismatch, in an entry that never commits.
+	if p.machine.IsHalted() && p.outputs.committed.HaltReason == "" {
+		return "the replica waits for the commit of an entry"
+	}
+	return p.outputs.committed.HaltReason
 }

@@ -44,8 +44,9 @@ func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActiv
 func (p *Partition) serveEffectTrace(r *request, operation *wire.TraceEffectsRequest) {
 	p.runWhenCurrent(r, func() {
 		tree := p.machine.GetTree()
-		if operation.LeafIndex >= tree.GetSize() {
-			p.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but partition %d has %d leaves", operation.LeafIndex, p.config.ID, tree.GetSize())
+		if leafCount := p.outputs.committed.TreeSize; operation.LeafIndex >= leafCount {
+			p.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but partition %d has %d leaves",
+				operation.LeafIndex, p.config.ID, leafCount)
 			return
 		}
 		trace := &wire.EffectTrace{Intents: p.machine.ListLeafIntents(operation.LeafIndex), TreeSize: tree.GetSize()}

@@ -48,6 +48,7 @@ type leader struct {
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
 	released         core.Summary
 	releasedOutboxes []*wire.OutboxState
+	barrier          readBarrier
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
 	reads                  []heldAnswer
 	nextLostEpochCheckTime time.Duration
@@ -84,6 +85,9 @@ func (l *leader) stop() {
 	l.collector.Stop()
 	l.stopExecutor()
 	l.redirectQueued()
+	for _, read := range l.barrier.reads {
+		l.redirect(read.request)
+	}
 	l.redirectReads(l.reads)
 	l.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
 	l.serveWaitingProofs()
@@ -96,9 +100,14 @@ func (l *leader) stopExecutor() {
 	}
 }
 
-func (l *leader) notifyExecuted() {
+func (l *leader) notifyExecuted(entry group.Entry) {
 	if l.machine.IsHalted() {
 		l.stopExecutor()
+	}
+	if len(entry.Data) > 0 {
+		for _, read := range l.barrier.recordExecution() {
+			l.dispatchRequest(read.request)
+		}
 	}
 	l.triggerPropose()
 }
@@ -188,6 +197,7 @@ func (l *leader) proposeEntry() bool {
 	l.deferral.recordEntry(len(proposed.requests) > 0, now)
 	proposed.data = wire.Marshal(entry)
 	l.proposals = append(l.proposals, proposed)
+	l.barrier.recordProposal()
 	l.config.Replica.Propose(l.term, proposed.data)
 	l.detectLateEntry()
 	return true

@@ -53,7 +53,15 @@ func (p *Partition) beginQuery(r *request) {
 	case p.leader == nil:
 		p.redirect(r)
 	case !isReached:
-		p.leader.addRead(r, newLostSessionResponse(p.config.ID))
+		// A follower may have applied the session's entry before this leader has.
+		p.runWhenCurrent(r, func() {
+			if p.machine.CheckSession(r.session) == core.SessionReached {
+				p.beginQuery(r)
+			} else {
+				p.answer(r, newLostSessionResponse(p.config.ID))
+			}
+		})
+	case p.leader.barrier.holdRead(r):
 	default:
 		stepStrongRead.Record()
 		if response := p.runQuery(r); response != nil {

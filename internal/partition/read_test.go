@@ -100,3 +100,31 @@ func TestNewSessionIsNotLostToAPeersColdStart(t *testing.T) {
 	token := c.call(newQuery("get:a/1:a", "a/1")).SessionToken
 	c.requireResult("-", c.call(newSessionQuery(token, "get:b/2:a", "b/2")))
 }
+
+// commitWithoutLeader returns the token of a follower's session read of a command that the leader has not executed.
+func (c *testCluster) commitWithoutLeader() []byte {
+	g := c.groups[0]
+	g.getLeader().isIsolated = true
+	c.start(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(2 * g.commitInterval)
+	response := g.replicas[1].call(newSessionQuery(nil, "get:a/1:a", "a/1"))
+	c.requireResult("1", response)
+	return response.SessionToken
+}
+
+func TestStrongReadSeesWhatAFollowerHasShown(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.commitWithoutLeader()
+	read := c.start(newQuery("get:a/1:a", "a/1"))
+	c.RunFor(transitDelay / 2)
+	c.groups[0].getLeader().applyCommitted() // The replica applies what has committed before it confirms a read.
+	c.requireResult("1", read.waitForResponse())
+}
+
+func TestLeaderBehindAFollowerLosesNoSession(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	read := c.start(newSessionQuery(c.commitWithoutLeader(), "get:a/1:a", "a/1"))
+	c.RunFor(transitDelay / 2)
+	c.groups[0].getLeader().applyCommitted()
+	c.requireResult("1", read.waitForResponse())
+}

@@ -73,6 +73,9 @@ func (p *Partition) recordExecution(entry group.Entry, applied *core.Applied) {
 func (p *Partition) recordCommit() {
 	q := &p.outputs
 	entry := q.uncommitted[0]
+	if reason := entry.summary.HaltReason; reason != "" && q.committed.HaltReason == "" {
+		p.config.Logger.Error("partition halted", "partition", p.config.ID, "reason", reason)
+	}
 	q.uncommitted, q.committed = slices.Delete(q.uncommitted, 0, 1), entry.summary
 	if entry.commitTime = p.loop.GetElapsed(); entry.needsRelease {
 		q.unconfirmed = append(q.unconfirmed, entry)

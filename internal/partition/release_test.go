@@ -3,11 +3,14 @@ package partition
 // Each test executes an entry, lets something be computed from it, and then truncates it.
 
 import (
+	"bytes"
+	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -160,4 +163,41 @@ func TestStatusRootAndStageRequestsSeeCommittedStateOnly(t *testing.T) {
 	repeated := c.executeWithoutCommit(g, request)
 	g.elect(2, false)
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, repeated.waitForResponse().Code)
+}
+
+func TestUncommittedMismatchIsNotReportedAsAHalt(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 3)
+	g, logOutput := c.groups[1], &bytes.Buffer{}
+	deposed := g.getLeader()
+	deposed.config.Logger = slog.New(slog.NewTextHandler(logOutput, nil))
+	// The peer acknowledges a message that only this leader's successor has sent.
+	batch := &corepb.ChannelBatch{SenderEpoch: 1, Received: &corepb.ChannelCursor{Sequence: 1}}
+	payload := wire.Marshal(&corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: 1})
+	g.isStalled = true
+	deposed.Receive(1, payload)
+	c.RunFor(busyTickInterval)
+	require.True(t, deposed.machine.IsHalted())
+	for _, request := range []*wire.Request{newQuery("get:b/1:a", "b/1"), c.newCommand("add:b/1:a", "b/1")} {
+		response := deposed.call(request)
+		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
+		require.NotContains(t, response.Message, "restore")
+	}
+	g.elect(1, false)
+	c.requireResult("1", c.call(c.newCommand("add:b/1:a", "b/1")))
+	require.Empty(t, logOutput.String())
+
+	deposed.Receive(1, payload)
+	c.RunFor(busyTickInterval)
+	require.Contains(t, logOutput.String(), "partition halted")
+	require.Contains(t, deposed.call(newQuery("get:b/1:a", "b/1")).Message, "restore")
+}
+
+func TestEffectTraceCountsCommittedLeavesOnly(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	g := c.groups[0]
+	trace := &wire.Request{Operation: &wire.Request_TraceEffects{TraceEffects: &wire.TraceEffectsRequest{LeafIndex: 100}}}
+	expected := g.getLeader().call(trace)
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, expected.Code)
+	c.executeWithoutCommit(g, c.newCommand("add:a/1:a", "a/1"))
+	require.Equal(t, expected.Message, g.getLeader().call(trace).Message)
 }

@@ -34,7 +34,9 @@ type request struct {
 	joinedAttempt bool
 	// readsCommittedLeaves is true if no uncommitted entry can change the answer that the audit tree gives.
 	readsCommittedLeaves bool
-	conflictCount        int
+	// hasMetBarrier is true once a readBarrier has seen the request.
+	hasMetBarrier bool
+	conflictCount int
 }
 
 // IsAnswered implements flow.Request.

@@ -251,7 +251,6 @@ func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 	last := entries[len(entries)-1]
 	position := storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
 	r.dispatched = position
-	r.postDigests(m, true)
 	r.config.ApplyLoop.Post(func() {
 		r.applier.applyEntries(entries)
 		// The entry that was appended with this commit is executed first.
@@ -263,6 +262,7 @@ func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 			})
 		})
 	})
+	r.postDigests(m, true) // After the entries, which the leader may not have executed on append.
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal && entry.GetIndex() > m.configuration.Index && m.node != nil {
 			r.applyConfiguration(m, entry)
