@@ -61,7 +61,7 @@ type callbackRun struct {
 	request  []byte
 }
 
-// callbackRuns is shared by all Machines, as planners is.
+// callbackRuns is shared by all Machines, as scratchPool is.
 var callbackRuns = sync.Pool{New: func() any { return &callbackRun{} }}
 
 // describeResult returns the leaf of a result without a callback run.

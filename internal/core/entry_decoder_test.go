@@ -19,6 +19,11 @@ func TestReusedDecoderReturnsEachEntryUnchanged(t *testing.T) {
 		{Operation: &corepb.Item_Command{Command: &wire.Command{Id: []byte("id"), Payload: make([]byte, 200), FieldPresence: []byte{1}}}},
 		{Operation: &corepb.Item_Command{Command: &wire.Command{Module: "claims", Handler: "submit_claim", Home: "member:M1"}}},
 		{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{Key: "key"}}},
+		{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{Sequence: 1, ResponseBody: []byte("body")}}},
+		{Operation: &corepb.Item_ChannelBatch{ChannelBatch: &corepb.ChannelBatch{Sender: 1}}},
+		{Operation: &corepb.Item_ChannelBatch{ChannelBatch: &corepb.ChannelBatch{
+			Start: &corepb.ChannelCursor{Sequence: 1}, Messages: [][]byte{{1}, {2}}, Mismatch: true,
+		}}},
 	})
 	var decoder entryDecoder
 	rapid.Check(t, func(t *rapid.T) {
