@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -51,28 +53,43 @@ func (fs engineFileSystem) Create(name string, category vfs.DiskWriteCategory) (
 	if category == compactionCategory {
 		writer = fs.pacer.wrapWriter(file)
 	}
-	return tableFile{file, bufio.NewWriterSize(writer, tableWriteBytes)}, nil
+	buffer := tableBuffers.Get().(*bufio.Writer)
+	buffer.Reset(writer)
+	return &tableFile{file, buffer}, nil
 }
+
+// tableBuffers spare each table its own buffer, which is often larger than the table.
+var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableWriteBytes) }}
 
 // tableFile buffers the writes of a table.
 type tableFile struct {
 	vfs.File
+	// buffer is nil after Close.
 	buffer *bufio.Writer
 }
 
-func (f tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
+func (f *tableFile) Write(data []byte) (int, error) { return f.buffer.Write(data) }
 
-func (f tableFile) Sync() error { return cmp.Or(f.buffer.Flush(), f.File.Sync()) }
+func (f *tableFile) Sync() error { return cmp.Or(f.buffer.Flush(), f.File.Sync()) }
 
-func (f tableFile) SyncData() error { return cmp.Or(f.buffer.Flush(), f.File.SyncData()) }
+func (f *tableFile) SyncData() error { return cmp.Or(f.buffer.Flush(), f.File.SyncData()) }
 
 // SyncTo only starts write-back, so it leaves the buffer alone and never reports a full sync.
-func (f tableFile) SyncTo(length int64) (isFullSync bool, err error) {
+func (f *tableFile) SyncTo(length int64) (isFullSync bool, err error) {
 	_, err = f.File.SyncTo(length)
 	return false, err
 }
 
-func (f tableFile) Close() error { return cmp.Or(f.buffer.Flush(), f.File.Close()) }
+func (f *tableFile) Close() error {
+	if f.buffer == nil {
+		return os.ErrClosed
+	}
+	flushErr := f.buffer.Flush()
+	f.buffer.Reset(nil)
+	tableBuffers.Put(f.buffer)
+	f.buffer = nil
+	return cmp.Or(flushErr, f.File.Close())
+}
 
 func (fs engineFileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(name, options...)
