@@ -62,6 +62,20 @@ func TestBenchChecksItsAnswers(t *testing.T) {
 	require.Zero(t, checks.AppliedPayoutCount)
 }
 
+func TestBenchLoadsItsStateBeforeTheSteadyTrial(t *testing.T) {
+	t.Parallel()
+	output := runCommand(t, 0, "bench", "--json", "--scenario", "steady", "--nodes", "3", "--partitions", "2", "--rate", "200",
+		"--preload", "1001", "--steady-duration", "1s", "--warmup", "0s", "--providers", "50", "--members", "200", "--payouts", "pause")
+	var result bench.Result
+	require.NoError(t, json.Unmarshal([]byte(output.stdout), &result))
+	checks, trial := result.Checks, result.Best
+	require.True(t, result.ChecksPassed)
+	require.Equal(t, 1001, result.PreloadedCount)
+	commandCount := checks.ClaimCount + checks.ReversalCount + checks.RejectionCount + checks.IdenticalRetryCount
+	require.EqualValues(t, commandCount, 1001+trial.WorstMinute.Count)
+	require.Regexp(t, "with(out)? cgo$", result.Environment.Build)
+}
+
 func TestBenchTimesEachRequestOfTheGoClient(t *testing.T) {
 	t.Parallel()
 	output := runCommand(t, 0, "bench", "--scenario", "interfaces", "--nodes", "3", "--partitions", "2", "--rate", "100",

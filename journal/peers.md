@@ -9,7 +9,7 @@ A ratio needs the same generator, search, rules and checks on both sides. [Perfo
 
 - A peer is a `workload.Backend`. It numbers each member's commands, and that number stands in for the leaf index, so the same model
   replays every answer. Proofs, roots and the exact netting of overpayments are not checked for a peer.
-- PostgreSQL's write-ahead log is allocated before the run and no checkpoint falls inside it. Both favor PostgreSQL.
+- PostgreSQL's write-ahead log is allocated before the run and no checkpoint falls inside it. Both favor PostgreSQL. [Later runs](steady-state-benchmark.md) have checkpoints.
 - Quorate's client batches, so a PostgreSQL client that batches was added. Members are locked in order, which prevents deadlocks.
   With the provider's row it would hold the hottest lock for a whole batch, so only the append-only ledger has this form.
 

@@ -47,7 +47,7 @@ type compareCommand struct {
 	NodeCPUs      string        `name:"node-cpus" placeholder:"LIST" help:"Pin the servers of both sides to these CPUs, such as 0-11."`
 	Payouts       string        `enum:"deliver,bulk,pause" default:"pause" help:"deliver payouts by single calls or in bulk (PostgreSQL only), or pause their delivery."`
 	P99           time.Duration `name:"p99" default:"50ms" help:"Latency limit of the search."`
-	Duration      time.Duration `default:"10s" help:"Measured time at each rate."`
+	Duration      time.Duration `default:"60s" help:"Measured time at each rate."`
 	Warmup        time.Duration `default:"2s" help:"Unmeasured time before it."`
 	Rate          int           `placeholder:"N" help:"Operations a second to offer to both sides, instead of a search."`
 	StartRate     int           `default:"12000" help:"First rate of Quorate's search."`
@@ -56,6 +56,12 @@ type compareCommand struct {
 	Partitions    int           `default:"8" help:"Quorate's partitions."`
 	Members       int           `placeholder:"N" help:"Members, instead of the standard number."`
 	Providers     int           `placeholder:"N" help:"Providers, instead of the standard number."`
+
+	Steady           bool          `help:"Measure the steady state, as quorate bench --scenario steady does (PostgreSQL only)."`
+	Preload          int           `default:"20000000" help:"--steady: operations to load before the search."`
+	SteadyDuration   time.Duration `default:"10m" help:"--steady: time for which the rate must hold."`
+	DedupRetention   time.Duration `default:"5m" help:"--steady: age at which both sides delete a command ID."`
+	PostgresSettings []string      `name:"postgres-setting" sep:"none" placeholder:"NAME=VALUE" help:"Override a setting."`
 }
 
 func (c *compareCommand) Validate() error {
@@ -64,6 +70,10 @@ func (c *compareCommand) Validate() error {
 		return fmt.Errorf("--runs is %d, --partitions is %d and --workers is %d, expected positive values", c.Runs, c.Partitions, c.Workers)
 	case c.Payouts != "pause" && !strings.HasPrefix(c.Peer, "postgres"):
 		return fmt.Errorf("--payouts %s is not implemented for %s", c.Payouts, c.Peer)
+	case c.Steady && !strings.HasPrefix(c.Peer, "postgres"):
+		return fmt.Errorf("--steady is not implemented for %s", c.Peer)
+	case c.DedupRetention <= 0:
+		return fmt.Errorf("--dedup-retention is %s, expected a value above 0", c.DedupRetention)
 	}
 	return nil
 }
@@ -72,6 +82,9 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	var peerTrials, quorateTrials []*bench.Trial
 	for range c.Runs {
 		parameters := workload.GetStandardParameters(rand.Uint64N(1<<53) + 1)
+		if c.Steady {
+			parameters.MemberCount = bench.SteadyMemberCount
+		}
 		parameters.MemberCount, parameters.ProviderCount = cmp.Or(c.Members, parameters.MemberCount), cmp.Or(c.Providers, parameters.ProviderCount)
 		result, err := c.measurePeer(ctx, parameters)
 		if peerTrials, err = c.appendBestTrial(peerTrials, c.Peer, result, err); err != nil {
@@ -101,8 +114,10 @@ func (c *compareCommand) appendBestTrial(trials []*bench.Trial, name string, res
 	if best == nil {
 		return nil, fmt.Errorf("no rate of %s had a p99 of at most %s", name, c.P99)
 	}
-	fmt.Printf("%s: %.0f claims/s, p50 %.1f ms, p99 %.1f ms, %.0f µs CPU a claim; checked %d claims and %d payouts\n", name, best.ClaimsPerSecond,
-		best.Commands.P50, best.Commands.P99, best.ServerCPUPerClaim, result.Checks.ClaimCount, result.Checks.AppliedPayoutCount)
+	fmt.Printf("%s: %.0f claims/s, p50 %.1f ms, p99 %.1f ms (%.1f in the worst minute), %.0f µs CPU a claim\n",
+		name, best.ClaimsPerSecond, best.Commands.P50, best.Commands.P99, best.WorstMinute.P99, best.ServerCPUPerClaim)
+	fmt.Printf("  %s; checked %d claims and %d payouts\n",
+		result.Environment.Build, result.Checks.ClaimCount, result.Checks.AppliedPayoutCount)
 	return append(trials, best), nil
 }
 
@@ -113,7 +128,9 @@ func (c *compareCommand) measurePeer(ctx context.Context, parameters workload.Pa
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, d.removeDeployment()) }()
-	d.usesBulkCalls = c.Payouts == "bulk"
+	if d.usesBulkCalls, d.postgresSettings = c.Payouts == "bulk", c.PostgresSettings; c.Steady {
+		d.dedupRetention = c.DedupRetention
+	}
 	workerCount := cmp.Or(c.Workers, selected.workerCount)
 	b := &backend{deployment: d, partitionCount: c.Partitions}
 	if b.system, err = selected.start(ctx, d, workerCount); b.system != nil {
@@ -124,15 +141,30 @@ func (c *compareCommand) measurePeer(ctx context.Context, parameters workload.Pa
 	}
 	b.startWorkers(ctx, workerCount, selected.batchSize)
 	defer b.stopWorkers()
+	startRate := cmp.Or(c.PeerStartRate, selected.startRate)
 	options := bench.Options{
-		Workload: parameters, Scenario: bench.NewSearchScenario(cmp.Or(c.PeerStartRate, selected.startRate), c.P99),
+		Workload: parameters, Scenario: bench.NewSearchScenario(startRate, c.P99),
 		Warmup: c.Warmup, Duration: c.Duration, PayoutsPaused: c.Payouts == "pause",
 		ReportProgress: func(line string) { fmt.Fprintln(os.Stderr, line) },
 	}
 	if c.Rate != 0 {
 		options.Scenario = bench.NewFixedRateScenario(c.Rate)
 	}
-	return bench.RunPeer(ctx, options, b)
+	if c.Steady {
+		steady := bench.Steady{Rate: c.Rate, StartRate: startRate, P99Limit: c.P99, PreloadCount: c.Preload, Duration: c.SteadyDuration}
+		if err := steady.Configure(&options); err != nil {
+			return nil, err
+		}
+	}
+	result, err := bench.RunPeer(ctx, options, b)
+	if err != nil {
+		return nil, err
+	}
+	result.Environment.Build = c.Peer
+	if database, isPostgres := b.system.(*postgres); isPostgres {
+		result.Environment.Build, err = database.describeMaintenance(ctx)
+	}
+	return result, err
 }
 
 func (c *compareCommand) measureQuorate(ctx context.Context, parameters workload.Parameters) (*bench.Result, error) {
@@ -143,6 +175,10 @@ func (c *compareCommand) measureQuorate(ctx context.Context, parameters workload
 		"members": parameters.MemberCount, "providers": parameters.ProviderCount, "seed": parameters.Seed,
 	} {
 		arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value))
+	}
+	if c.Steady {
+		arguments = append(arguments, "--scenario=steady", fmt.Sprintf("--preload=%d", c.Preload),
+			"--steady-duration="+c.SteadyDuration.String(), "--dedup-retention="+c.DedupRetention.String())
 	}
 	command := exec.CommandContext(ctx, c.Quorate, arguments...)
 	command.Stderr = os.Stderr

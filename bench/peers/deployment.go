@@ -35,6 +35,10 @@ type deployment struct {
 	gatewayURL    string
 	usesBulkCalls bool
 	stopGateway   func() error
+	// dedupRetention is 0 if command IDs are kept for ever.
+	dedupRetention time.Duration
+	// postgresSettings have the form NAME=VALUE.
+	postgresSettings []string
 }
 
 func newDeployment(ctx context.Context, nodeCPUs string, deliversPayouts bool) (_ *deployment, err error) {

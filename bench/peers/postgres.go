@@ -28,7 +28,7 @@ const (
 	walSegmentCount = 64
 )
 
-// postgresSettings keep checkpoints out of a run, and the whole state in memory.
+// postgresSettings spread checkpoints over their interval, and let vacuum keep up with the queue-like tables.
 // The planner settings keep it on the indexes while the tables are still empty.
 const postgresSettings = `
 listen_addresses = '127.0.0.1'
@@ -37,8 +37,16 @@ max_connections = 600
 shared_buffers = 4GB
 wal_buffers = 64MB
 min_wal_size = 2GB
-max_wal_size = 32GB
-checkpoint_timeout = 1h
+max_wal_size = 16GB
+checkpoint_timeout = 5min
+checkpoint_completion_target = 0.9
+bgwriter_delay = 20ms
+bgwriter_lru_maxpages = 1000
+autovacuum = on
+autovacuum_naptime = 5s
+autovacuum_max_workers = 4
+autovacuum_vacuum_cost_limit = 2000
+maintenance_work_mem = 512MB
 fsync = on
 synchronous_commit = on
 jit = off
@@ -50,7 +58,11 @@ plan_cache_mode = force_generic_plan
 var postgresSchema string
 
 // postgres is a primary with four standbys, of which any two confirm each commit.
-type postgres struct{ pool *pgxpool.Pool }
+type postgres struct {
+	pool *pgxpool.Pool
+	// stopCollection ends the deletion of expired command IDs, and returns its error. It may be repeated.
+	stopCollection func() error
+}
 
 func startPostgres(ctx context.Context, d *deployment, connectionCount int, hasLedgerRow bool) (system, error) {
 	url := fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable", d.getAddress(0, 0))
@@ -70,7 +82,7 @@ func startPostgres(ctx context.Context, d *deployment, connectionCount int, hasL
 			return nil, err
 		}
 	}
-	pool, err := pgxpool.New(ctx, fmt.Sprintf("%s&pool_min_conns=%d&pool_max_conns=%[2]d", url, connectionCount+1))
+	pool, err := pgxpool.New(ctx, fmt.Sprintf("%s&pool_min_conns=%d&pool_max_conns=%[2]d", url, connectionCount+2))
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +97,7 @@ func startPostgres(ctx context.Context, d *deployment, connectionCount int, hasL
 	if err == nil && d.gatewayURL != "" {
 		err = d.startSubcommand("dispatch-payouts", url, d.gatewayURL, fmt.Sprintf("--bulk=%t", d.usesBulkCalls))
 	}
-	return &postgres{pool}, err
+	return &postgres{pool, startDedupCollection(ctx, pool, d.dedupRetention)}, err
 }
 
 func dropPrivileges(command ...string) []string {
@@ -98,6 +110,9 @@ func dropPrivileges(command ...string) []string {
 
 func buildPostgresCommand(d *deployment, nodeIndex int, settings ...string) []string {
 	command := []string{"postgres", "-D", d.getNodeDirectory(nodeIndex), "-p", strconv.Itoa(d.getPort(nodeIndex, 0))}
+	for _, setting := range d.postgresSettings {
+		command = append(command, "-c", setting)
+	}
 	return dropPrivileges(append(command, settings...)...)
 }
 
@@ -231,4 +246,7 @@ func (p *postgres) CountPendingPayouts(ctx context.Context) (count uint64, err e
 	return count, err
 }
 
-func (p *postgres) closeClient() { p.pool.Close() }
+func (p *postgres) closeClient() {
+	_ = p.stopCollection() // describeMaintenance has reported it, unless the run failed earlier.
+	p.pool.Close()
+}

@@ -32,11 +32,12 @@ CREATE TABLE claims (
   PRIMARY KEY (member_id, claim_id)
 );
 
-CREATE TABLE commands (command_id uuid PRIMARY KEY, result answer);
+CREATE TABLE commands (command_id uuid PRIMARY KEY, result answer) WITH (autovacuum_vacuum_scale_factor = 0.1);
 
+-- Every row is deleted soon, so vacuum follows the number of dead rows and not the size.
 CREATE TABLE outbox (
   command_id uuid PRIMARY KEY, claim_id text, member_id text, provider_id text, bank_account text, amount bigint
-);
+) WITH (autovacuum_vacuum_scale_factor = 0, autovacuum_vacuum_threshold = 50000, vacuum_truncate = off);
 
 CREATE FUNCTION post_to_ledger(
   the_provider_id text, added_claim_count bigint, added_payable bigint, added_issued bigint,

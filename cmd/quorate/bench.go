@@ -27,8 +27,8 @@ const (
 type benchCommand struct {
 	Rate      int           `placeholder:"N" help:"Operations a second to offer. Without it, search for the highest rate that meets --p99."`
 	P99       time.Duration `name:"p99" default:"50ms" help:"Latency limit of the search."`
-	StartRate int           `default:"2000" help:"First rate of the search."`
-	Duration  time.Duration `default:"10s" help:"Measured time at each rate."`
+	StartRate int           `default:"10000" help:"First rate of the search, which rises by 10% at a time."`
+	Duration  time.Duration `default:"60s" help:"Measured time at each rate."`
 	Warmup    time.Duration `default:"2s" help:"Unmeasured time before it."`
 	Payouts   string        `enum:"deliver,bulk,pause" default:"deliver" help:"deliver payouts by single calls or in bulk, or pause their delivery."`
 	JSON      bool          `help:"Print JSON, with every trial."`
@@ -46,7 +46,7 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,stranded,state,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, stranded, state, timeline or dedup. --rate then defaults to 25000."`
+	Scenario       string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
 	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
 	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
 	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
@@ -62,12 +62,19 @@ type scenarioFlags struct {
 	StartAt        time.Time     `placeholder:"TIME" help:"timeline: when the load starts (RFC 3339), so that several generators run together."`
 	Operations     int           `default:"10400000" help:"state: operations to load before the measurement."`
 	LoadTimeout    time.Duration `default:"1h" help:"state: time after which the loading ends early."`
+	Preload        int           `default:"20000000" help:"steady: operations to load before the search."`
+	SteadyDuration time.Duration `default:"10m" help:"steady: time for which the rate must hold."`
 	LiveIDs        int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
 }
 
 // configureScenario sets the scenario of options, and the cluster that it needs.
-func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) error {
+func (c *benchCommand) configureScenario(options *bench.Options) error {
+	f, rate := &c.Scenario, cmp.Or(c.Rate, peakRate)
 	switch f.Scenario {
+	case "steady":
+		return bench.Steady{
+			Rate: c.Rate, StartRate: c.StartRate, P99Limit: c.P99, PreloadCount: f.Preload, Duration: f.SteadyDuration,
+		}.Configure(options)
 	case "deployment":
 		return bench.Deployment{Rate: rate, DeploymentCount: f.Deployments}.Configure(options)
 	case "failover":
@@ -103,7 +110,7 @@ func (f *scenarioFlags) configureScenario(options *bench.Options, rate int) erro
 type workloadFlags struct {
 	Providers      int     `default:"${providers}" help:"Number of providers."`
 	ProviderSkew   float64 `default:"${provider_skew}" help:"Zipf exponent of the providers; 0 is uniform."`
-	Members        int     `default:"${members}" help:"Number of members."`
+	Members        *int    `placeholder:"${members}" help:"Number of members; 5000000 with --scenario steady."`
 	MemberSkew     float64 `default:"${member_skew}" help:"Zipf exponent of the members of a partition."`
 	MinLines       int     `default:"${min_lines}" help:"Fewest lines in a claim."`
 	MaxLines       int     `default:"${max_lines}" help:"Most lines in a claim."`
@@ -114,11 +121,17 @@ type workloadFlags struct {
 	seedFlag
 }
 
-func (f *workloadFlags) getParameters() workload.Parameters {
+func (c *benchCommand) getWorkload() workload.Parameters {
+	f, memberCount := &c.Workload, workload.GetStandardParameters(0).MemberCount
+	if f.Members != nil {
+		memberCount = *f.Members
+	} else if c.Scenario.Scenario == "steady" {
+		memberCount = bench.SteadyMemberCount
+	}
 	return workload.Parameters{
 		Seed:          f.chooseSeed(),
 		ProviderCount: f.Providers, ProviderSkew: f.ProviderSkew,
-		MemberCount: f.Members, MemberSkew: f.MemberSkew,
+		MemberCount: memberCount, MemberSkew: f.MemberSkew,
 		MinLineCount: f.MinLines, MaxLineCount: f.MaxLines,
 		CrossPartitionShare: f.CrossPartition, RetryShare: f.Retries, ReversalShare: f.Reversals, ReadShare: f.Reads,
 	}
@@ -127,7 +140,7 @@ func (f *workloadFlags) getParameters() workload.Parameters {
 func (c *benchCommand) Run(ctx context.Context) error {
 	catchBrokenPipe()
 	options := bench.Options{
-		Workload:       c.Workload.getParameters(),
+		Workload:       c.getWorkload(),
 		Scenario:       bench.NewSearchScenario(c.StartRate, c.P99),
 		Warmup:         c.Warmup,
 		Duration:       c.Duration,
@@ -146,7 +159,7 @@ func (c *benchCommand) Run(ctx context.Context) error {
 	if err := c.selectCluster(&options); err != nil {
 		return err
 	}
-	if err := c.Scenario.configureScenario(&options, cmp.Or(c.Rate, peakRate)); err != nil {
+	if err := c.configureScenario(&options); err != nil {
 		return newUsageError("--scenario %s: %w", c.Scenario.Scenario, err)
 	}
 	result, err := bench.Run(ctx, options)

@@ -62,6 +62,8 @@ type Harness struct {
 	httpClient *http.Client
 	run        *workload.Run
 	trials     []*Trial
+	// preloadedCount operations have preceded the trials.
+	preloadedCount int
 	// summary is set by a scenario that measures more than its trials do.
 	summary Summary
 
@@ -131,7 +133,7 @@ func (h *Harness) measureAndVerify(ctx context.Context, result *Result) (_ *Resu
 	if result.Best, err = h.options.Scenario(ctx, h); err != nil {
 		return nil, err
 	}
-	result.Trials, result.Summary = h.trials, h.summary
+	result.Trials, result.Summary, result.PreloadedCount = h.trials, h.summary, h.preloadedCount
 	h.options.ReportProgress("Checking every answer")
 	result.Checks, err = h.run.Verify(ctx, h.getVerifyOptions())
 	result.ChecksPassed = err == nil

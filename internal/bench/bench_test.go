@@ -2,6 +2,7 @@ package bench
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"testing"
 	"time"
@@ -17,17 +18,38 @@ func TestSearchEndsWithinToleranceOfTheCapacity(t *testing.T) {
 		require.NoError(t, searchRate(2_000, func(rate int) (bool, error) {
 			trialCount++
 			require.LessOrEqual(t, rate, MaxRate)
+			require.True(t, bestRate == 0 || float64(rate) <= float64(bestRate)*(1+searchStep), "%d after %d", rate, bestRate)
 			if rate <= capacity {
 				require.Greater(t, rate, bestRate)
 				bestRate = rate
 			}
 			return rate <= capacity, nil
 		}))
-		require.LessOrEqual(t, trialCount, 12)
+		stepCount := math.Log(max(float64(min(capacity, MaxRate))/2_000, 1)) / math.Log(1+searchStep)
+		require.LessOrEqual(t, trialCount, int(stepCount)+12)
 		if capacity <= MaxRate {
 			require.GreaterOrEqual(t, float64(bestRate)*(1+searchTolerance), float64(capacity))
 		}
 	}
+}
+
+func TestOneBadMinuteFailsATrialWhoseOverallP99Passes(t *testing.T) {
+	start := time.Now()
+	recorder := newRecorder(1, start, start.Add(10*time.Minute))
+	for index := range 6000 {
+		intendedTime, latency := start.Add(time.Duration(index)*100*time.Millisecond), time.Millisecond
+		if index >= 1800 && index < 1830 {
+			latency = 100 * time.Millisecond
+		}
+		recorder.recordCompletion(workload.Completion{IntendedTime: intendedTime, AnswerTime: intendedTime.Add(latency)})
+	}
+	trial := &Trial{OfferedRate: 10}
+	recorder.fillTrial(trial)
+	require.InDelta(t, 1, trial.Commands.P99, 0.1)
+	require.InDeltaSlice(t, []float64{1, 1, 1, 100, 1, 1, 1, 1, 1, 1}, trial.MinuteP99s, 0.1)
+	require.EqualValues(t, 600, trial.WorstMinute.Count)
+	require.False(t, (&Harness{}).meetsLimits(trial, 50*time.Millisecond))
+	require.True(t, (&Harness{}).meetsLimits(trial, 101*time.Millisecond))
 }
 
 func TestSlowSenderOmitsNoArrival(t *testing.T) {

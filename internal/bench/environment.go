@@ -23,6 +23,8 @@ const (
 // Environment describes the machine and the cluster of a run.
 type Environment struct {
 	CPUModel string `json:"cpu_model"`
+	// Build is the nodes' version, and whether they use cgo.
+	Build string `json:"build"`
 	// GeneratorCPUCount is the number of CPUs that this process may use.
 	GeneratorCPUCount int `json:"generator_cpus"`
 	// NodeCPUs is empty unless the run pinned the nodes.
@@ -65,6 +67,9 @@ func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
 	}
 	for _, node := range status.Nodes {
 		if node.ID == status.Node {
+			if environment.Build, err = h.describeBuild(ctx, node.URL); err != nil {
+				return environment, err
+			}
 			environment.RoundTrip, err = measureLatency(func() error { return h.fetchDocument(ctx, node.URL+"/healthz", nil) })
 			return environment, err
 		}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -50,6 +51,9 @@ type recorder struct {
 
 	mutex                                            sync.Mutex
 	commands, singlePartition, crossPartition, reads latencyHistogram
+	// minutes divides commands into equal periods of minuteDuration.
+	minutes        []latencyHistogram
+	minuteDuration time.Duration
 	// receiptCount includes the claimCount receipts of new claims.
 	receiptCount, claimCount int
 	errorCount               int
@@ -65,6 +69,10 @@ func newRecorder(partitionCount int, windowStart, windowEnd time.Time) *recorder
 		crossPartition: newLatencyHistogram(), reads: newLatencyHistogram(),
 		longestGaps: make([]time.Duration, partitionCount),
 	}
+	for range max(windowEnd.Sub(windowStart)/time.Minute, 1) {
+		r.minutes = append(r.minutes, newLatencyHistogram())
+	}
+	r.minuteDuration = windowEnd.Sub(windowStart) / time.Duration(len(r.minutes))
 	for range partitionCount {
 		r.lastReceiptTimes = append(r.lastReceiptTimes, windowStart)
 	}
@@ -89,6 +97,8 @@ func (r *recorder) recordCompletion(completion workload.Completion) {
 		return
 	}
 	r.commands.recordLatency(latency)
+	minuteIndex := int(completion.IntendedTime.Sub(r.windowStart) / r.minuteDuration)
+	r.minutes[min(minuteIndex, len(r.minutes)-1)].recordLatency(latency)
 	if operation.CrossPartition {
 		r.crossPartition.recordLatency(latency)
 	} else {
@@ -112,6 +122,22 @@ func (r *recorder) recordReceipt(operation workload.Operation, answerTime time.T
 	}
 }
 
+// watchMinutes calls abort after a minute whose p99 exceeds p99Limit, unless that is the last one.
+func (r *recorder) watchMinutes(ctx context.Context, p99Limit time.Duration, abort func()) {
+	for index, minute := range r.minutes[:len(r.minutes)-1] {
+		// A command that is unanswered after twice the limit cannot lower the p99 below the limit.
+		if sleepFor(ctx, time.Until(r.windowStart.Add(time.Duration(index+1)*r.minuteDuration+2*p99Limit))) != nil {
+			return
+		}
+		r.mutex.Lock()
+		p99 := minute.summarizeLatency().P99
+		r.mutex.Unlock()
+		if p99 > convertToMilliseconds(p99Limit) {
+			abort()
+		}
+	}
+}
+
 // fillTrial writes the summary to trial. No completion may be recorded concurrently.
 func (r *recorder) fillTrial(trial *Trial) {
 	seconds := r.windowEnd.Sub(r.windowStart).Seconds()
@@ -119,6 +145,12 @@ func (r *recorder) fillTrial(trial *Trial) {
 	trial.Commands, trial.Reads = r.commands.summarizeLatency(), r.reads.summarizeLatency()
 	trial.SinglePartition, trial.CrossPartition = r.singlePartition.summarizeLatency(), r.crossPartition.summarizeLatency()
 	trial.ErrorCount = r.errorCount
+	for _, minute := range r.minutes {
+		latency := minute.summarizeLatency()
+		if trial.MinuteP99s = append(trial.MinuteP99s, latency.P99); latency.P99 >= trial.WorstMinute.P99 {
+			trial.WorstMinute = latency
+		}
+	}
 	for partition, gap := range r.longestGaps {
 		gap = max(gap, r.windowEnd.Sub(r.lastReceiptTimes[partition]))
 		trial.LongestGaps = append(trial.LongestGaps, convertToMilliseconds(gap))

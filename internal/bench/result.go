@@ -22,6 +22,8 @@ type Result struct {
 	Environment   Environment         `json:"environment"`
 	Workload      workload.Parameters `json:"workload"`
 	PayoutsPaused bool                `json:"payouts_paused"`
+	// PreloadedCount operations were run before the first trial.
+	PreloadedCount int `json:"preloaded_operations,omitzero"`
 	// Best is the trial that the scenario selected; nil if no trial met its limits.
 	Best         *Trial          `json:"result"`
 	Trials       []*Trial        `json:"trials"`
@@ -49,10 +51,14 @@ func (r *Result) FormatText() string {
 		payouts = "queued but not delivered"
 	}
 	writeRow("Cluster", "%d nodes, %d partitions, %d replicas; payouts %s", environment.NodeCount, environment.PartitionCount, environment.ReplicaCount, payouts)
+	writeRow("Build", "%s", environment.Build)
 	writeRow("Workload", "%d providers (Zipf %g), %d members (Zipf %g), %d to %d lines, seed %d", parameters.ProviderCount,
 		parameters.ProviderSkew, parameters.MemberCount, parameters.MemberSkew, parameters.MinLineCount, parameters.MaxLineCount, parameters.Seed)
 	writeRow("", "%.3g%% cross-partition, %.3g%% retries, %.3g%% reversals, %.3g%% reads",
 		100*parameters.CrossPartitionShare, 100*parameters.RetryShare, 100*parameters.ReversalShare, 100*parameters.ReadShare)
+	if r.PreloadedCount > 0 {
+		writeRow("", "%d operations loaded before the trials", r.PreloadedCount)
+	}
 	switch {
 	case r.Summary != nil:
 		text.WriteString("\n")
@@ -76,8 +82,12 @@ func (r *Result) FormatText() string {
 func (t *Trial) writeRows(writeRow rowWriter) {
 	writeRow("Throughput", "%d/s offered for %g s: %.0f receipts/s, %.0f claims/s", t.OfferedRate, t.DurationSeconds, t.ReceiptsPerSecond, t.ClaimsPerSecond)
 	writeRow("Latency (ms)", "%-17s %9s %8s %8s %8s %8s %8s", "", "count", "p50", "p90", "p99", "p99.9", "max")
-	names := []string{"all commands", "single-partition", "cross-partition", "strong reads"}
-	for index, latency := range []Latency{t.Commands, t.SinglePartition, t.CrossPartition, t.Reads} {
+	names := []string{"all commands", "single-partition", "cross-partition", "strong reads", "worst minute"}
+	latencies := []Latency{t.Commands, t.SinglePartition, t.CrossPartition, t.Reads}
+	if len(t.MinuteP99s) > 1 {
+		latencies = append(latencies, t.WorstMinute)
+	}
+	for index, latency := range latencies {
 		if latency.Count > 0 {
 			writeRow("", "%-17s %9d %8.2f %8.2f %8.2f %8.2f %8.2f", names[index], latency.Count, latency.P50, latency.P90, latency.P99, latency.P999, latency.Max)
 		}
@@ -102,6 +112,10 @@ func (t *Trial) formatLine() string {
 	if t.Aborted {
 		return fmt.Sprintf("%7d/s offered: overloaded, stopped early", t.OfferedRate)
 	}
-	return fmt.Sprintf("%7d/s offered: %.0f receipts/s, p50 %.1f ms, p99 %.1f ms, %.0f µs CPU a claim, payout backlog %d",
-		t.OfferedRate, t.ReceiptsPerSecond, t.Commands.P50, t.Commands.P99, t.ServerCPUPerClaim, t.PayoutBacklog)
+	var minutes string
+	if len(t.MinuteP99s) > 1 {
+		minutes = fmt.Sprintf("; p99 by minute %.1f", t.MinuteP99s)
+	}
+	return fmt.Sprintf("%7d/s offered: %.0f receipts/s, p50 %.1f ms, p99 %.1f ms, %.0f µs CPU a claim, payout backlog %d%s",
+		t.OfferedRate, t.ReceiptsPerSecond, t.Commands.P50, t.Commands.P99, t.ServerCPUPerClaim, t.PayoutBacklog, minutes)
 }

@@ -32,6 +32,8 @@ type TrialOptions struct {
 	Rate int
 	// AbortOnOverload stops sending once the cluster is clearly behind.
 	AbortOnOverload bool
+	// AbortAboveP99, if not 0, stops sending after a minute with a higher p99.
+	AbortAboveP99 time.Duration
 	// Duration, if not 0, replaces Options.Duration.
 	Duration time.Duration
 	// ContinuesLoad starts at once: without a warmup, and without waiting for earlier payouts.
@@ -59,6 +61,10 @@ type Trial struct {
 	SinglePartition Latency `json:"single_partition"`
 	CrossPartition  Latency `json:"cross_partition"`
 	Reads           Latency `json:"reads"`
+	// WorstMinute is Commands in the minute with the highest of MinuteP99s. The minutes divide
+	// the duration evenly, so each is at least 60 s long unless the whole trial is shorter.
+	WorstMinute Latency   `json:"worst_minute"`
+	MinuteP99s  []float64 `json:"p99_ms_by_minute"`
 	// LongestGaps is each partition's longest time between receipts.
 	LongestGaps []float64 `json:"longest_gap_ms_by_partition"`
 	// FailedAttemptCounts counts the attempts that were repeated or ended in an error, by code.
@@ -106,6 +112,9 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 	defer stopSending()
 	var sentCount, answeredCount atomic.Int64
 	go watchProgress(requestContext, &sentCount, &answeredCount, cancelRequests)
+	if options.AbortAboveP99 > 0 {
+		go recorder.watchMinutes(sendContext, options.AbortAboveP99, stopSending)
+	}
 	measured := make(chan error)
 	go func() { measured <- h.measureWindow(sendContext, recorder, trial) }()
 	var concurrentTask sync.WaitGroup

@@ -1,10 +1,8 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -89,20 +87,13 @@ func (v *verifier) readLedgers(ctx context.Context) error {
 // checkCallLog checks every call of the run against the claim that it pays.
 func (v *verifier) checkCallLog(ctx context.Context) error {
 	payouts := make([]payoutState, v.records.getCount())
-	runSuffix := []byte("-" + v.generator.runID + `"`)
-	err := gatewaystub.ReadCallLog(v.options.CallLogPath, func(logged *gatewaystub.Call) error {
-		if !bytes.Contains(logged.Body, runSuffix) {
-			return nil
-		}
-		call := gatewayCall{Key: logged.Key, Outcome: logged.Outcome}
-		err := json.Unmarshal(logged.Body, &call.Body)
+	err := readRunCalls(ctx, v.options.CallLogPath, v.generator.runID, func(call *gatewayCall, err error) {
 		if err == nil {
-			err = v.checkCall(&call, payouts)
+			err = v.checkCall(call, payouts)
 		}
 		if err != nil {
 			v.violations.addf("gateway call with key %s: %v", call.Key, err)
 		}
-		return context.Cause(ctx)
 	})
 	if err == nil {
 		v.checkPayoutAmounts(payouts)
