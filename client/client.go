@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -159,7 +160,9 @@ func (c *Client) getNode(nodeURL string) *node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.nodes[nodeURL] == nil {
-		c.nodes[nodeURL] = &node{client: c, url: nodeURL, wakeup: make(chan struct{}, 1), sent: map[uint64]*call{}}
+		c.nodes[nodeURL] = &node{
+			client: c, url: nodeURL, wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(), sent: map[uint64]*call{},
+		}
 	}
 	return c.nodes[nodeURL]
 }

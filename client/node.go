@@ -26,11 +26,7 @@ const (
 	silenceTimeout = 4 * protocol.HeartbeatInterval
 	// attemptTimeout ends an attempt on a node that is running but does not answer it.
 	attemptTimeout = 5 * time.Second
-	// A batch costs a node as much as several requests. So while busyAttemptCount attempts are
-	// unanswered, and fewer than that wait to be sent, batches are busyBatchInterval apart.
-	busyAttemptCount  = 32
-	busyBatchInterval = time.Millisecond
-	reconnectDelay    = 100 * time.Millisecond
+	reconnectDelay = 100 * time.Millisecond
 )
 
 var errSilent = errors.New("no data received for " + silenceTimeout.String())
@@ -44,6 +40,7 @@ type node struct {
 	url    string
 	// wakeup tells the sender that queue is not empty.
 	wakeup    chan struct{}
+	pacer     *protocol.BatchPacer
 	startOnce sync.Once
 	// failure is set, under mutex, from the end of a stream until the next one is established.
 	failure atomic.Pointer[Error]
@@ -70,6 +67,7 @@ func (n *node) enqueue(pending *call) {
 	failure := n.failure.Load()
 	if failure == nil {
 		n.queue = append(n.queue, pending)
+		n.pacer.RecordCounts(len(n.queue), len(n.sent))
 	}
 	n.mutex.Unlock()
 	if failure != nil {
@@ -170,16 +168,8 @@ func (n *node) sendBatches(ctx context.Context, stream *batchStream, abort conte
 			return
 		}
 		clear(batch.Requests)
-		if n.isBusy() {
-			delay.SleepFor(ctx, busyBatchInterval)
-		}
+		n.pacer.WaitForBatch(ctx)
 	}
-}
-
-func (n *node) isBusy() bool {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return len(n.sent) >= busyAttemptCount && len(n.queue) < busyAttemptCount
 }
 
 // takeRequests moves one batch of attempts from queue to sent.
@@ -196,6 +186,7 @@ func (n *node) takeRequests(requests []*wire.Request) []*wire.Request {
 		}
 	}
 	n.queue = slices.Delete(n.queue, 0, takenCount)
+	n.pacer.RecordCounts(len(n.queue), len(n.sent))
 	return requests
 }
 

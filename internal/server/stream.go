@@ -48,7 +48,10 @@ func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 	if s.streamCount.Add(1) > maxStreams || s.lifetime.Err() != nil {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, maxStreams))
 	}
-	current := &stream{server: s.Server, batches: batches, tokenHash: getCredential(ctx).TokenHash, wakeup: make(chan struct{}, 1)}
+	current := &stream{
+		server: s.Server, batches: batches, tokenHash: getCredential(ctx).TokenHash,
+		wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
+	}
 	current.drained.L = &current.mutex
 	defer context.AfterFunc(s.lifetime, func() { current.stop(errStopping) })()
 	defer current.discardResponses()
@@ -67,6 +70,7 @@ type stream struct {
 	tokenHash []byte
 	// wakeup tells the sender that queue or stopReason has changed.
 	wakeup chan struct{}
+	pacer  *protocol.BatchPacer
 	// sentLeaders is the last table whose notices the sender has sent.
 	sentLeaders *wire.LeaderTable
 
@@ -157,6 +161,7 @@ func (s *stream) queueResponse(tag uint64, requestSize int, isCommand bool, resp
 		s.queue = append(s.queue, response)
 		s.queuedBytes += estimateSize(response)
 	}
+	s.pacer.RecordCounts(len(s.queue), s.requestCount)
 	isFirst := len(s.queue) == 1
 	s.mutex.Unlock()
 	if isFirst {
@@ -197,6 +202,7 @@ func (s *stream) takeResponses(spare []*wire.Response) (responses []*wire.Respon
 	clear(spare)
 	responses, s.queue, s.queuedBytes = s.queue, spare[:0], 0
 	s.drained.Broadcast()
+	s.pacer.RecordCounts(0, s.requestCount)
 	if s.requestCount == 0 {
 		stopReason = s.stopReason
 	}
@@ -220,6 +226,9 @@ func (s *stream) sendBatches(ctx context.Context) error {
 			return nil
 		} else if stopReason != nil {
 			return stopReason
+		}
+		if len(responses) > 0 {
+			s.pacer.WaitForBatch(ctx)
 		}
 		select {
 		case <-s.wakeup:
