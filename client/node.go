@@ -31,7 +31,13 @@ const (
 
 var errSilent = errors.New("no data received for " + silenceTimeout.String())
 
-type batchStream = connect.BidiStreamForClient[wire.RequestBatch, wire.ResponseBatch]
+// batchStream has the methods of connect.BidiStreamForClient that a node uses.
+type batchStream interface {
+	Send(*wire.RequestBatch) error
+	Receive() (*wire.ResponseBatch, error)
+	CloseResponse() error
+	CloseRequest() error
+}
 
 // node is the stream to one node. A call's attempt is in queue, then in sent;
 // whoever removes it from sent, or fails it from queue, ends that attempt.
@@ -44,6 +50,8 @@ type node struct {
 	startOnce sync.Once
 	// failure is set, under mutex, from the end of a stream until the next one is established.
 	failure atomic.Pointer[Error]
+	// isDescribed is true if url is a node's own, which its peers use too, so that no HTTP proxy is in between.
+	isDescribed atomic.Bool
 	// silentTicks counts monitor ticks since the last byte was received.
 	silentTicks atomic.Int32
 
@@ -99,14 +107,14 @@ func (n *node) runStream() error {
 	n.abort = abort
 	n.mutex.Unlock()
 
-	stream := newServiceClient(&http.Client{Transport: envelopeTransport{n.newTransport(ctx)}}, n.url).Stream(ctx)
-	n.client.authorize(stream.RequestHeader())
-	// A nil message sends the headers. Receive reports any failure.
-	_ = stream.Send(nil)
+	stream, err := n.openStream(ctx)
+	if err != nil {
+		abort(err)
+		return context.Cause(ctx)
+	}
 	// Nothing is sent before the node's first batch, so an attempt on a dead node is known not to have run.
 	var sender sync.WaitGroup
-	err := n.receiveBatch(stream)
-	if err == nil {
+	if err = n.receiveBatch(stream); err == nil {
 		n.failure.Store(nil)
 		sender.Go(func() { n.sendBatches(ctx, stream, abort) })
 	}
@@ -118,6 +126,19 @@ func (n *node) runStream() error {
 	sender.Wait()
 	_ = stream.CloseRequest()
 	return context.Cause(ctx)
+}
+
+func (n *node) openStream(ctx context.Context) (batchStream, error) {
+	if n.isDescribed.Load() {
+		if stream, err := n.openDuplexStream(ctx); !errors.Is(err, errDuplexRefused) {
+			return stream, err
+		}
+	}
+	stream := newServiceClient(&http.Client{Transport: envelopeTransport{n.newTransport(ctx)}}, n.url).Stream(ctx)
+	n.client.authorize(stream.RequestHeader())
+	// A nil message sends the headers. Receive reports any failure.
+	_ = stream.Send(nil)
+	return stream, nil
 }
 
 // monitoredConnection reports progress, so that a large batch on a slow link is not mistaken for silence.
@@ -139,18 +160,21 @@ func (n *node) newTransport(streamContext context.Context) *http.Transport {
 	transport := &http.Transport{Protocols: &http.Protocols{}, DisableCompression: true, TLSClientConfig: n.client.tlsConfig.Clone()}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
-		connection, err := (&net.Dialer{}).DialContext(streamContext, network, address)
-		if err != nil {
-			return nil, err
-		}
-		context.AfterFunc(streamContext, func() { _ = connection.Close() })
-		return monitoredConnection{connection, &n.silentTicks}, nil
-	}
+	transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) { return n.dial(streamContext, address) }
 	return transport
 }
 
-func (n *node) sendBatches(ctx context.Context, stream *batchStream, abort context.CancelCauseFunc) {
+// dial returns a connection that is closed when streamContext ends.
+func (n *node) dial(streamContext context.Context, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{}).DialContext(streamContext, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(streamContext, func() { _ = connection.Close() })
+	return monitoredConnection{connection, &n.silentTicks}, nil
+}
+
+func (n *node) sendBatches(ctx context.Context, stream batchStream, abort context.CancelCauseFunc) {
 	batch := &wire.RequestBatch{}
 	for ctx.Err() == nil {
 		if batch.Requests = n.takeRequests(batch.Requests[:0]); len(batch.Requests) == 0 {
@@ -190,7 +214,7 @@ func (n *node) takeRequests(requests []*wire.Request) []*wire.Request {
 	return requests
 }
 
-func (n *node) receiveBatch(stream *batchStream) error {
+func (n *node) receiveBatch(stream batchStream) error {
 	batch, err := stream.Receive()
 	if err != nil {
 		return err
@@ -204,6 +228,7 @@ func (n *node) receiveBatch(stream *batchStream) error {
 		calls[index] = n.sent[response.Tag]
 		delete(n.sent, response.Tag)
 	}
+	n.pacer.RecordCounts(len(n.queue), len(n.sent))
 	n.mutex.Unlock()
 	for index, answered := range calls {
 		if answered != nil {

@@ -213,6 +213,7 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	}
 	for _, described := range description.Nodes {
 		target := c.getNode(described.Url)
+		target.isDescribed.Store(true)
 		if !slices.Contains(c.seeds, target) {
 			if c.config.DisableDirectRouting {
 				continue

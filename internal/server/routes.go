@@ -108,7 +108,7 @@ func (s *Server) newRouter(config Config) http.Handler {
 	_, service := wireconnect.NewQuorateServiceHandler(streamService{s}, connect.WithCodec(protocol.Codec{}),
 		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(protocol.MaxRequestBatchBytes))
 	mux.Handle(wireconnect.QuorateServiceDescribeProcedure, s.guardHandler(access.RoleAny, service))
-	mux.Handle(wireconnect.QuorateServiceStreamProcedure, s.guardHandler(access.RoleAny, service))
+	mux.Handle(wireconnect.QuorateServiceStreamProcedure, s.guardHandler(access.RoleAny, allowHTTP1Streams(service)))
 	if config.Metrics != nil {
 		mux.Handle("/metrics", s.guardHandler(access.RoleMonitor, config.Metrics))
 	}
