@@ -27,8 +27,11 @@ type call struct {
 	session   *Session
 	done      func(*Result, error)
 	// request is copied for each attempt, since a stream may still be encoding an earlier one.
-	request   *wire.Request
-	startTime time.Time
+	request *wire.Request
+	// commandRequest and commandOperation are the memory of a command's request.
+	commandRequest   wire.Request
+	commandOperation wire.Request_Command
+	startTime        time.Time
 	// timeLimit is the shorter of RequestTimeout and the context's timeout.
 	timeLimit time.Duration
 

@@ -22,15 +22,12 @@ import (
 func readProcessCounts(b *testing.B) map[string]float64 {
 	// The runtime samples one in eight of the times that a goroutine is scheduled.
 	const schedulingsPerSample = 8
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	counts := map[string]float64{"cpu-µs/op": float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1e3, "wakeups/op": float64(usage.Nvcsw)}
 	text, err := os.ReadFile("/proc/self/io")
 	require.NoError(b, err)
 	var readCount, writeCount float64
 	_, err = fmt.Sscanf(string(text[strings.Index(string(text), "syscr"):]), "syscr: %f\nsyscw: %f", &readCount, &writeCount)
 	require.NoError(b, err)
-	counts["reads/op"], counts["writes/op"] = readCount, writeCount
+	counts := map[string]float64{"reads/op": readCount, "writes/op": writeCount}
 	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
 	metrics.Read(samples)
 	for _, count := range samples[0].Value.Float64Histogram().Counts {
@@ -48,7 +45,7 @@ func sleepUntil(deadline time.Time) {
 }
 
 // BenchmarkPacedSubmit counts the work of both ends of one stream, for a node that answers each command by itself
-// after 4 ms. 5,000/s is one node's share of 25,000/s. The two pacing threads add up to two wakeups to each command.
+// after 4 ms. 5,000/s is one node's share of 25,000/s. The pacing threads make its CPU time meaningless.
 func BenchmarkPacedSubmit(b *testing.B) {
 	for _, rate := range []int{100, 5000, 25_000} {
 		b.Run(fmt.Sprint(rate), func(b *testing.B) { runPacedSubmit(b, time.Second/time.Duration(rate)) })

@@ -92,7 +92,8 @@ func (s *duplexStream) Send(batch *wire.RequestBatch) error {
 	if _, err := batch.MarshalToSizedBufferVT(chunk[len(chunk)-size:]); err != nil {
 		return err
 	}
-	s.sendBuffer = append(chunk, "\r\n"...)
+	chunk = append(chunk, "\r\n"...)
+	s.sendBuffer = chunk
 	if _, err := s.connection.Write(s.sendBuffer); err != nil {
 		return io.EOF // As with Connect, Receive reports the reason.
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/server"
 	"github.com/nivara-health/quorate/internal/server/servertest"
 	"github.com/nivara-health/quorate/internal/wire/wireconnect"
@@ -48,12 +49,12 @@ func TestStreamUsesHTTP1OnlyWithANodeThatAcceptsIt(t *testing.T) {
 			defer connection.Close()
 
 			// The second claim spans many reads, in both directions.
-			for _, claimID := range []string{"C1", strings.Repeat("C", 900_000)} {
+			for _, fieldText := range []string{"short", strings.Repeat("C", 900_000)} {
 				command := sampleCommand
-				command.Request = `{"claim_id":"` + claimID + `","member_id":"r01/M","provider_id":"r01/P","lines":[]}`
+				command.Request = strings.Replace(schematest.ClaimJSON, "2027-01-05", fieldText, 1)
 				text, err := mustSubmit(t, connection, command).GetJSON()
 				require.NoError(t, err)
-				require.Contains(t, string(text), `"`+claimID+`"`)
+				require.Contains(t, string(text), `"`+fieldText+`"`)
 			}
 			for _, expected := range scenario.expectedVersions {
 				require.Equal(t, expected, <-versions)

@@ -95,7 +95,8 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Re
 	}
 	c.startCall(ctx, pending, command.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
 		built, err := modules.BuildCommand(pending.history.id[:], command.Module, command.Name, text)
-		pending.request = &wire.Request{BatchPriority: command.BatchPriority, Operation: &wire.Request_Command{Command: built}}
+		pending.request, pending.commandOperation.Command = &pending.commandRequest, built
+		pending.request.BatchPriority, pending.request.Operation = command.BatchPriority, &pending.commandOperation
 		return built.GetHome(), err
 	})
 }

@@ -10,7 +10,7 @@ nodes, and never call a command "not executed" when it may have run.
 
 - JSON is converted once, at the edge, to a canonical binary form. Node and client share that code
   (`internal/catalog`), so they accept the same requests and produce the same dedup hash.
-- One Connect stream per node carries batches in both directions. A batch is whatever is waiting; there is no timer.
+- One Connect stream per node carries batches in both directions. A batch is whatever is waiting, at the pace described below.
 - A call is a small state machine advanced by responses and timers, not a goroutine.
 - The node sends a heartbeat every 200 ms. Request timeouts cannot tell a paused node from a slow commit; silence can.
   The client counts silence in its own ticks and in bytes, so neither its own pause nor a large batch looks like a dead node.
@@ -44,6 +44,37 @@ One synchronous `Submit` at a time took 225 to 252 µs a round trip.
 
 With the node killed while it held a response, the receipt came from another node after 14 ms; with it paused,
 after 0.90 s; with it running but not answering, after 6.0 s (one run each, under the race detector).
+
+## The cost of a batch
+
+The client spaced its batches only while 32 requests were unanswered at a node. At 5,000/s for each node and a latency of 4 ms there are
+20, so nearly every command had its own packet, and the node sent each response by itself. HTTP/2 passed each batch through further goroutines.
+
+`go test ./client -bench PacedSubmit -cpu 4 -benchtime 2s` counts both ends of one stream, for each command. Each row adds one change
+to the row above. Three runs each, alternately, with a load average of 24 to 42; a write is about one packet.
+
+| At 5,000/s | Writes | Reads | Goroutine hand-offs | Allocations | Added latency, ms |
+|---|---|---|---|---|---|
+| Before | 1.06 to 1.55 | 2.6 to 3.8 | 9.8 to 14.3 | 36 to 40 | 0.7 to 1.1 |
+| Both ends wait for a quarter of the unanswered requests, at most 1 ms | 0.44 to 0.48 | 1.1 to 1.2 | 3.8 to 4.2 | 31 to 32 | 1.3 to 1.7 |
+| Full-duplex HTTP/1.1 instead of HTTP/2 | 0.35 to 0.39 | 0.7 to 0.8 | 0.9 to 1.0 | 30 | 1.2 to 1.6 |
+| A pooled resolver, the request inside its call, one copy for a small response batch | 0.37 to 0.39 | 0.7 to 0.8 | 0.9 | 21 | 1.2 to 1.3 |
+
+| Before, and after all three | Writes | Hand-offs | Allocations | Added latency, ms |
+|---|---|---|---|---|
+| 100/s, where nothing waits | 2.2; 2.1 | 22; 5.3 | 46; 29 | 1.6 to 1.7; 1.3 |
+| 25,000/s on one stream | 0.14; 0.08 | 1.0; 0.2 to 0.4 | 28; 19 | 1.9 to 2.4; 1.7 to 2.5 |
+
+Pacing costs about 0.6 ms under load. The pause ends by a count because Go's timers round to 1 ms. One synchronous `Submit` took 147 to
+653 µs of CPU before, and 88 to 173 µs with HTTP/1.1; it was lower in each of the three pairs.
+
+HTTP/1.1 is used only with a node's own URL, which its peers reach with an Upgrade, so no proxy buffers it. Hijacking the connection
+was rejected: `http.Server.Shutdown` would no longer wait for the stream, and Connect's handler could not be reused.
+
+**The CPU gain on a cluster is not shown.** On five local nodes at 10,000/s, the streams took 3.4% of the nodes' CPU before and 3.1% after
+(one run each; 24 and 25 µs a claim, on a saturated machine where a claim took 711 and 808 µs). Latency was 24 to 38 ms there, so the old rule
+already formed batches. The remaining profile is flat: a quarter is the kernel, and no step of ours has more than a fifth.
+The budget of 15 µs is therefore not known to be met. Decoding requests into a slab would save two of a node's allocations, and was not built.
 
 ## Wrong guesses
 

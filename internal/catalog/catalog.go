@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -158,6 +159,8 @@ var kindNames = map[wire.HandlerKind]string{
 	wire.HandlerKind_HANDLER_KIND_QUERY:   "query",
 }
 
+var resolverPool = sync.Pool{New: func() any { return &schema.Resolver{} }}
+
 func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, json []byte) (encodedRequest, *Error) {
 	handler := version.GetHandler(name)
 	if handler == nil || handler.Kind != kind {
@@ -173,7 +176,10 @@ func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, j
 	if len(payload) > schema.MaxPayloadBytes {
 		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes in binary form, expected at most %d", len(payload), schema.MaxPayloadBytes)
 	}
-	accesses, err := handler.Resolve(payload)
+	resolver := resolverPool.Get().(*schema.Resolver)
+	defer resolverPool.Put(resolver)
+	resolver.Reset()
+	accesses, err := resolver.Resolve(handler, payload)
 	if err != nil {
 		return encodedRequest{}, newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}

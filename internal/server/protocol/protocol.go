@@ -32,6 +32,8 @@ const (
 	TargetBatchBytes = 256 << 10
 	// MaxRequestBatchBytes holds TargetBatchBytes and one request of the largest size.
 	MaxRequestBatchBytes = 2 << 20
+
+	maxSharedResponseBytes = 16 << 10
 )
 
 // StreamDrainedMessage is the message of the error with which a stopping node ends a stream. It has
@@ -101,6 +103,10 @@ func (Codec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 func (Codec) Unmarshal(encoded []byte, message any) error {
 	// Requests are short-lived, so those of one batch can share one copy.
 	if batch, isRequestBatch := message.(*wire.RequestBatch); isRequestBatch {
+		return batch.UnmarshalVTUnsafe(slices.Clone(encoded))
+	}
+	// A result that its caller keeps retains the whole copy, so only the responses of a small batch share one.
+	if batch, isResponseBatch := message.(*wire.ResponseBatch); isResponseBatch && len(encoded) <= maxSharedResponseBytes {
 		return batch.UnmarshalVTUnsafe(slices.Clone(encoded))
 	}
 	generated, ok := message.(interface{ UnmarshalVT([]byte) error })
