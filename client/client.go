@@ -161,7 +161,8 @@ func (c *Client) getNode(nodeURL string) *node {
 	defer c.mutex.Unlock()
 	if c.nodes[nodeURL] == nil {
 		c.nodes[nodeURL] = &node{
-			client: c, url: nodeURL, wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(), sent: map[uint64]*call{},
+			client: c, url: nodeURL, sent: map[uint64]*call{},
+			wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
 		}
 	}
 	return c.nodes[nodeURL]

@@ -41,7 +41,8 @@ type duplexStream struct {
 }
 
 func (n *node) openDuplexStream(ctx context.Context) (batchStream, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, n.url+wireconnect.QuorateServiceStreamProcedure, nil)
+	streamURL := n.url + wireconnect.QuorateServiceStreamProcedure
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, streamURL, nil)
 	if err != nil {
 		return nil, err
 	}

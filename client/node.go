@@ -160,7 +160,9 @@ func (n *node) newTransport(streamContext context.Context) *http.Transport {
 	transport := &http.Transport{Protocols: &http.Protocols{}, DisableCompression: true, TLSClientConfig: n.client.tlsConfig.Clone()}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
-	transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) { return n.dial(streamContext, address) }
+	transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+		return n.dial(streamContext, address)
+	}
 	return transport
 }
 

@@ -87,7 +87,7 @@ func TestRenewedIDIsStoredBeforeItIsSent(t *testing.T) {
 	connection := newClient(t, cluster, client.Config{})
 	var storedID client.CommandID
 	command.ID, command.IDStore = connection.NewCommandID(), client.IDStoreFunc(func(id client.CommandID) error {
-		if client.CommandID(append(cluster.Nodes[0].LastRequest.Load().GetCommand().GetId(), make([]byte, 16)...)) == id {
+		if string(cluster.Nodes[0].LastRequest.Load().GetCommand().GetId()) == string(id[:]) {
 			return errors.New("the ID was sent before it was stored")
 		}
 		storedID = id

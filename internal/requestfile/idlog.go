@@ -51,7 +51,10 @@ func (r idRecord) appendEncoded(buffer []byte) []byte {
 
 func decodeRecord(encoded *[recordBytes]byte) (record idRecord, isValid bool) {
 	number := binary.BigEndian.Uint64(encoded[:])
-	record = idRecord{int(number &^ unusedFlag), [16]byte(encoded[8:]), client.CommandID(encoded[24:40]), number&unusedFlag != 0}
+	record = idRecord{
+		lineNumber: int(number &^ unusedFlag), isUnused: number&unusedFlag != 0,
+		lineHash: [16]byte(encoded[8:]), commandID: client.CommandID(encoded[24:40]),
+	}
 	return record, crc32.ChecksumIEEE(encoded[:40]) == binary.BigEndian.Uint32(encoded[40:])
 }
 

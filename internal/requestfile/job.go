@@ -249,7 +249,9 @@ func (j *Job) storeBlockIDs(block []numberedLine) error {
 		if line.hasStoredID && !line.record.isUnused {
 			continue
 		}
-		line.record = idRecord{lineNumber: line.number, lineHash: hashLine(line.text), commandID: j.options.AssignID(line.text)}
+		line.record = idRecord{
+			lineNumber: line.number, lineHash: hashLine(line.text), commandID: j.options.AssignID(line.text),
+		}
 		line.isRenewable = !j.options.HasFixedIDs
 		if line.hasStoredID {
 			replaced = append(replaced, replacement{line.recordIndex, line.record})

@@ -60,7 +60,7 @@ func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 	return current.sendBatches(ctx)
 }
 
-// errStopping is sent once requestCount is 0. The server's lifetime has ended by then, so admitRequest refuses the rest.
+// errStopping is sent once requestCount is 0. The server is closed by then, so admitRequest refuses the rest.
 var errStopping = connect.NewError(connect.CodeUnavailable, errors.New(protocol.StreamDrainedMessage))
 
 // stream is one client's stream, with a receiving and a sending goroutine.

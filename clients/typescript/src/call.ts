@@ -102,7 +102,8 @@ export class Call {
     const backoffMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs) * (0.5 + Math.random() / 2);
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
     let timer: NodeJS.Timeout | undefined;
-    await this.#waitFor(new Promise((resolve) => (timer = setTimeout(resolve, delayMs)))).finally(() => clearTimeout(timer));
+    const delay = new Promise((resolve) => (timer = setTimeout(resolve, delayMs)));
+    await this.#waitFor(delay).finally(() => clearTimeout(timer));
     const turn = this.#budget.requestRetry();
     await this.#waitFor(turn.granted).finally(turn.cancel);
   }

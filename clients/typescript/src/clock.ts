@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 
 /**
  * A partition refuses all commands until its clock passes the fence of a cold start, so an ID that is still ahead on
- * arrival is past the fence. With the permitted clock skew of 250 ms, this is within the 1 s by which an ID may be ahead.
+ * arrival is past the fence. With the permitted clock skew of 250 ms, it is within the permitted lead of 1 s.
  */
 const commandIdLeadMs = 500;
 /** The lead below which an ID is renewed. */

@@ -32,7 +32,7 @@ interface ClusterFile {
 /** Reads a `cluster.json`, and the trust root and certificate authority that it names. */
 export async function loadClusterFile(path: string): Promise<ClientConfig> {
   const content = await buffer(createReadStream(path, { end: maxFileBytes }));
-  const readNamedFile = (name: string | undefined) => (name ? readFile(resolve(dirname(path), name), "utf8") : undefined);
+  const readNamedFile = (name?: string) => (name ? readFile(resolve(dirname(path), name), "utf8") : undefined);
   let file: ClusterFile;
   try {
     file = decodeClusterFile(content);
@@ -73,7 +73,8 @@ function checkValue(text: string, node: Node, shape: Shape, path: string): void 
   if (shape === "string") {
     requireValid(node.type === "string" && !/\p{Surrogate}/u.test(node.value), "a string of Unicode text");
   } else if (shape === "integer") {
-    requireValid(/^-?\d+$/.test(text.slice(node.offset, node.offset + node.length)) && Number.isSafeInteger(node.value), "an integer");
+    const literal = text.slice(node.offset, node.offset + node.length);
+    requireValid(/^-?\d+$/.test(literal) && Number.isSafeInteger(node.value), "an integer");
   } else if (Array.isArray(shape)) {
     requireValid(node.type === "array", "an array");
     node.children!.forEach((child, index) => checkValue(text, child, shape[0], `${path}[${index}]`));
@@ -90,7 +91,9 @@ function checkMembers(text: string, object: Node, shape: Record<string, Shape>, 
     const name: string = key.value;
     const quotedName = JSON.stringify(name.slice(0, 256));
     const earlier = earlierKeys.get(name.toLowerCase());
-    if (earlier) throw createError(text, key, `the key ${quotedName} repeats one on line ${getLine(text, earlier.offset)}`);
+    if (earlier) {
+      throw createError(text, key, `the key ${quotedName} repeats one on line ${getLine(text, earlier.offset)}`);
+    }
     if (!Object.hasOwn(shape, name)) throw createError(text, key, `unknown field ${quotedName}; keys are lower-case`);
     earlierKeys.set(name, key);
     checkValue(text, value, shape[name]!, path ? `${path}.${name}` : name);

@@ -106,7 +106,7 @@ func (Codec) Unmarshal(encoded []byte, message any) error {
 		return batch.UnmarshalVTUnsafe(slices.Clone(encoded))
 	}
 	// A result that its caller keeps retains the whole copy, so only the responses of a small batch share one.
-	if batch, isResponseBatch := message.(*wire.ResponseBatch); isResponseBatch && len(encoded) <= maxSharedResponseBytes {
+	if batch, found := message.(*wire.ResponseBatch); found && len(encoded) <= maxSharedResponseBytes {
 		return batch.UnmarshalVTUnsafe(slices.Clone(encoded))
 	}
 	generated, ok := message.(interface{ UnmarshalVT([]byte) error })
