@@ -16,7 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/ledger"
-	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 )
 
 // The archive and its key file in a cluster's directory, unless others are given.
@@ -70,7 +70,7 @@ func (c *newArchiveClient) initializeOnce(ctx context.Context) error {
 	return nil
 }
 
-// WriteSegment implements partition.ArchiveClient.
+// WriteSegment implements checkpoint.ArchiveClient.
 func (c *newArchiveClient) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	if segment.Mark.AfterIndex == 0 {
 		if err := c.initializeOnce(ctx); err != nil {
@@ -81,7 +81,7 @@ func (c *newArchiveClient) WriteSegment(ctx context.Context, segment *core.Segme
 }
 
 // openArchive returns the node's archive, and a function that cancels its requests and closes it.
-func (i *instance) openArchive() (archive *partition.Archive, closeArchive func(), err error) {
+func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func(), err error) {
 	configuration := i.config.Archive
 	isFirstStart, err := hasBootstrapMarker(i.configPath, i.config)
 	if err != nil {
@@ -93,7 +93,7 @@ func (i *instance) openArchive() (archive *partition.Archive, closeArchive func(
 		cancel()
 		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
-	var client partition.ArchiveClient = ledger.NewArchive(store)
+	var client checkpoint.ArchiveClient = ledger.NewArchive(store)
 	if isFirstStart {
 		newClient := &newArchiveClient{Archive: ledger.NewArchive(store)}
 		startContext, cancelStart := context.WithTimeout(ctx, archiveInitializationTimeout)
@@ -101,7 +101,7 @@ func (i *instance) openArchive() (archive *partition.Archive, closeArchive func(
 		cancelStart()
 		client = newClient
 	}
-	archive = &partition.Archive{
+	archive = &checkpoint.Archive{
 		Client: client,
 		RunTask: func(timeout time.Duration, task func(context.Context)) {
 			go func() {

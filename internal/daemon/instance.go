@@ -20,7 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/handlerlog"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
-	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/server"
@@ -60,7 +60,7 @@ type instance struct {
 	store         *storage.Store
 	transport     *transport.Transport
 	gatewayClient *httpgateway.Client
-	archive       *partition.Archive
+	archive       *checkpoint.Archive
 	node          *node.Node
 }
 

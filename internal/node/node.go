@@ -22,7 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/network"
-	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
@@ -71,7 +71,7 @@ type Config struct {
 	Workers        core.Workers
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
-	Archive   *partition.Archive
+	Archive   *checkpoint.Archive
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }

@@ -3,8 +3,10 @@ package partition
 // This file connects a leader to package flow.
 
 import (
+	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -34,37 +36,37 @@ func (l *leader) admit(r *request) {
 		return
 	}
 	if operation := r.GetEffectOperation(); operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD && !l.hasGateway(operation.Gateway) {
-		l.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
+		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
 		return
 	}
 	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
-		l.refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
+		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
 		return
 	}
 	if stage := r.GetStageModule(); stage != nil && len(stage.CompressedArtifact) == 0 {
-		l.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
+		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
-	l.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
+	l.requests.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }
 
 // refuseQueuedIfUnavailable refuses the queued requests while none may be proposed.
 func (l *leader) refuseQueuedIfUnavailable() {
-	if _, queuedCount := l.flow.CountQueued(); queuedCount == 0 {
+	if _, queuedCount := l.requests.flow.CountQueued(); queuedCount == 0 {
 		return
 	}
 	if reason := l.getUnavailableReason(); reason != "" {
-		for r, isFound := l.flow.Dequeue(); isFound; r, isFound = l.flow.Dequeue() {
-			l.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
+		for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
+			l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
 		}
 	}
 }
 
 // redirectQueued sends every request that has not been proposed to the next leader.
 func (l *leader) redirectQueued() {
-	for r, isFound := l.flow.Dequeue(); isFound; r, isFound = l.flow.Dequeue() {
-		l.redirect(r)
+	for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
+		l.requests.redirect(r)
 	}
 }
 
@@ -79,4 +81,8 @@ func (l *leader) waitForSlot() bool {
 		})
 	}
 	return delay > 0
+}
+
+func (l *leader) hasGateway(name string) bool {
+	return slices.ContainsFunc(l.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/partition/confirm"
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
@@ -18,85 +19,66 @@ var (
 	stepFindDivergence = probe.NewStep("partition.find_divergence")
 )
 
-// ReceiveDigests implements group.Speculator.
-func (p *Partition) ReceiveDigests(term uint64, digests []group.FollowerDigest) {
-	if p.leader == nil || p.leader.term != term {
-		return
-	}
-	for _, digest := range digests {
-		p.tracker.RecordAcknowledgement(digest)
-	}
-	if len(p.tracker.ListSuspects()) > 0 {
-		p.busyTick.armAtMultiple(busyTickInterval)
-	}
-	p.compareDigests()
-	p.armBusyTick()
+// digestExchange sends and receives one replica's digests.
+type digestExchange struct {
+	partition *Partition
+	// tracker is nil while the partition has no machine.
+	tracker *confirm.Tracker
+	// reportedIndex is the last entry whose digest the leader has been sent.
+	reportedIndex uint64
+	triggerReport func()
 }
 
 // reportDigests sends the leader the digests that it has not been sent.
-func (p *Partition) reportDigests() {
+func (e *digestExchange) reportDigests() {
+	p := e.partition
 	leaderNode, index := p.status.Leader, p.outputs.committed.Position.Index
-	if p.machine != nil && leaderNode != 0 && leaderNode != p.config.NodeID && p.reportedIndex < index {
-		p.sendDigests(leaderNode, p.reportedIndex+1, false)
-		p.reportedIndex = index
+	if p.machine != nil && leaderNode != 0 && leaderNode != p.config.NodeID && e.reportedIndex < index {
+		e.sendDigests(leaderNode, e.reportedIndex+1, false)
+		e.reportedIndex = index
 	}
 }
 
 // sendDigests sends the newest digests from firstIndex on. They share the writes of Raft's acknowledgements.
-func (p *Partition) sendDigests(node group.NodeID, firstIndex uint64, replyRequested bool) {
+func (e *digestExchange) sendDigests(node group.NodeID, firstIndex uint64, replyRequested bool) {
+	p := e.partition
 	report := &corepb.DigestReport{Epoch: p.machine.GetEpoch()}
-	report.FirstIndex, report.Digests = p.tracker.BuildReport(firstIndex)
+	report.FirstIndex, report.Digests = e.tracker.BuildReport(firstIndex)
 	p.sendPeerMessage(node, p.config.ID, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: report})
 }
 
 // pollDigests asks nodes for the digests that followers send only to the leader, or that were lost.
-func (p *Partition) pollDigests(nodes []group.NodeID) {
+func (e *digestExchange) pollDigests(nodes []group.NodeID) {
+	p := e.partition
 	if p.leader != nil && len(nodes) > 0 {
 		p.leader.updateFollowers()
 	}
 	for _, node := range nodes {
 		if node != p.config.NodeID {
 			stepPollDigests.Record()
-			p.sendDigests(node, 0, true)
+			e.sendDigests(node, 0, true)
 		}
 	}
 }
 
-func (p *Partition) receiveDigestReport(from group.NodeID, report *corepb.DigestReport, replyRequested bool) {
+func (e *digestExchange) receiveDigestReport(from group.NodeID, report *corepb.DigestReport, replyRequested bool) {
+	p := e.partition
 	if report.Epoch != p.machine.GetEpoch() || len(report.Digests) == 0 {
 		return
 	}
 	if replyRequested {
-		p.sendDigests(from, 0, false)
+		e.sendDigests(from, 0, false)
 		if p.leader != nil {
 			p.leader.updateFollowers()
 		}
 	}
-	p.tracker.RecordReport(from, report.FirstIndex, report.Digests)
-	p.compareDigests()
-}
-
-// compareDigests releases what a majority agrees with, or rebuilds this replica if a majority disagrees.
-func (p *Partition) compareDigests() {
-	releasedIndex, differences := p.tracker.Compare()
-	for _, difference := range differences {
-		p.config.Logger.Error("replicas have diverged",
-			"partition", p.config.ID, "peer", difference.Node.String(), "log_index", difference.Index)
-		p.sendDigests(difference.Node, 0, false)
-	}
-	if p.releaseOutputs(releasedIndex); p.machine == nil {
-		return
-	}
-	if index := p.tracker.GetDisputedIndex(); index != 0 {
-		p.busyTick.armAtMultiple(busyTickInterval)
-		if nodes := p.tracker.FindOutvotingMajority(); nodes != nil {
-			p.HandleDivergence(index, nodes)
-		}
-	}
+	e.tracker.RecordReport(from, report.FirstIndex, report.Digests)
+	e.compareDigests()
 }
 
 // tickAgreement reports whether there is work for another tick.
-func (p *Partition) tickAgreement() bool {
+func (e *digestExchange) tickAgreement() bool {
+	p := e.partition
 	now := p.loop.GetElapsed()
 	// No request still waits for such an entry, but its proposal must be taken off the queue.
 	for p.leader == nil && len(p.outputs.unconfirmed) > 0 && now-p.outputs.unconfirmed[0].commitTime > requestTimeout {
@@ -105,13 +87,48 @@ func (p *Partition) tickAgreement() bool {
 	if p.machine == nil {
 		return false
 	}
-	unconfirmed, nodes := p.outputs.unconfirmed, p.tracker.ListSuspects()
+	unconfirmed, nodes := p.outputs.unconfirmed, e.tracker.ListSuspects()
 	isLate := len(unconfirmed) > 0 && (p.leader == nil || now-unconfirmed[0].commitTime >= busyTickInterval)
-	if isLate || p.tracker.GetDisputedIndex() != 0 {
+	if isLate || e.tracker.GetDisputedIndex() != 0 {
 		nodes = p.status.Voters
 	}
-	p.pollDigests(nodes)
+	e.pollDigests(nodes)
 	return len(nodes) > 0 || len(unconfirmed) > 0
+}
+
+// compareDigests releases what a majority agrees with, or rebuilds this replica if a majority disagrees.
+func (e *digestExchange) compareDigests() {
+	p := e.partition
+	releasedIndex, differences := e.tracker.Compare()
+	for _, difference := range differences {
+		p.config.Logger.Error("replicas have diverged",
+			"partition", p.config.ID, "peer", difference.Node.String(), "log_index", difference.Index)
+		e.sendDigests(difference.Node, 0, false)
+	}
+	if p.releaseOutputs(releasedIndex); p.machine == nil {
+		return
+	}
+	if index := e.tracker.GetDisputedIndex(); index != 0 {
+		p.busyTick.armAtMultiple(busyTickInterval)
+		if nodes := e.tracker.FindOutvotingMajority(); nodes != nil {
+			p.HandleDivergence(index, nodes)
+		}
+	}
+}
+
+// ReceiveDigests implements group.Speculator.
+func (p *Partition) ReceiveDigests(term uint64, digests []group.FollowerDigest) {
+	if p.leader == nil || p.leader.term != term {
+		return
+	}
+	for _, digest := range digests {
+		p.digests.tracker.RecordAcknowledgement(digest)
+	}
+	if len(p.digests.tracker.ListSuspects()) > 0 {
+		p.busyTick.armAtMultiple(busyTickInterval)
+	}
+	p.digests.compareDigests()
+	p.armBusyTick()
 }
 
 var _ group.DivergenceHandler = (*Partition)(nil)

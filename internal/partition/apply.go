@@ -23,7 +23,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 		return err
 	}
 	p.outputs.committed = p.machine.Summarize()
-	p.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
+	p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
 	return nil
 }
 
@@ -63,14 +63,14 @@ func (p *Partition) dropMachineOnError(err error) error {
 // dropMachine forgets the state, and with it the fate of everything proposed.
 func (p *Partition) dropMachine() {
 	p.stopLeading()
-	p.machine, p.tracker, p.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
-	p.sessionToken = nil
+	p.machine, p.digests.tracker, p.digests.reportedIndex, p.outputs, p.verifier = nil, nil, 0, outputQueue{}, nil
+	p.requests.sessionToken = nil
 	p.certifiedVoters.Store(nil)
 	p.ready.Store(false)
-	for _, pending := range p.unanswered {
-		p.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
+	for _, pending := range p.requests.unanswered {
+		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
 	}
-	p.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
+	p.requests.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
 	clear(p.attemptWaiters)
 }
 
@@ -99,12 +99,12 @@ func (p *Partition) Apply(entry group.Entry) error {
 	}
 	if entry.Epoch != nil {
 		// Digests of the last epoch confirm nothing in this one.
-		p.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.committed.OutputDigest)
-		p.tracker.RecordExecution(p.machine.GetOutputDigest())
-		p.reportedIndex = entry.Index - 1
+		p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.committed.OutputDigest)
+		p.digests.tracker.RecordExecution(p.machine.GetOutputDigest())
+		p.digests.reportedIndex = entry.Index - 1
 	}
 	if p.recordCommit(); p.leader == nil {
-		p.triggerReport()
+		p.digests.triggerReport()
 	}
 	return nil
 }
@@ -155,7 +155,7 @@ func (p *Partition) CommitExecuted() {
 		return
 	}
 	// The digest has left with an acknowledgement.
-	p.reportedIndex = p.outputs.uncommitted[0].Index
+	p.digests.reportedIndex = p.outputs.uncommitted[0].Index
 	p.recordCommit()
 }
 
@@ -165,12 +165,12 @@ func (p *Partition) RollBack(committedIndex uint64) error {
 		return nil
 	}
 	p.stopLeading()
-	p.outputs.uncommitted, p.outputs.requestedIndex, p.sessionToken = nil, 0, nil
-	p.tracker.RollBack()
+	p.outputs.uncommitted, p.outputs.requestedIndex, p.requests.sessionToken = nil, 0, nil
+	p.digests.tracker.RollBack()
 	p.certifiedVoters.Store(nil)
-	for _, pending := range p.unanswered {
+	for _, pending := range p.requests.unanswered {
 		if !pending.inLog {
-			p.redirect(pending)
+			p.requests.redirect(pending)
 		}
 	}
 	return p.reopenMachine(committedIndex)

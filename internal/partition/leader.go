@@ -2,10 +2,10 @@ package partition
 
 import (
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/executor"
@@ -44,7 +44,7 @@ type leader struct {
 	channels     *channel.Table
 	collector    *checkpoint.Collector
 	proofWaiters []proofWaiter
-	archiver     archiver
+	archiver     *checkpoint.Archiver
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
 	released         core.Summary
 	releasedOutboxes []*wire.OutboxState
@@ -65,6 +65,10 @@ func newLeader(p *Partition) *leader {
 		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick,
 	})
 	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
+	l.archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
+		Archive: p.config.Archive, Cluster: p.config.Cluster, Loop: p.loop, Machine: p.machine, CheckRead: p.checkRead,
+		Propose: l.addDeferrableItem, Logger: p.config.Logger.With("partition", p.config.ID),
+	})
 	// A term begins with committed state, which the first confirmation releases.
 	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
 	l.copyOutputs(initial, l.channels.ListPeers(), true)
@@ -83,13 +87,14 @@ func (l *leader) stop() {
 	l.paymentHolds.replace(nil)
 	l.channels.Stop()
 	l.collector.Stop()
+	l.archiver.Stop()
 	l.stopExecutor()
 	l.redirectQueued()
 	for _, read := range l.barrier.reads {
-		l.redirect(read.request)
+		l.requests.redirect(read.request)
 	}
-	l.redirectReads(l.reads)
-	l.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
+	l.requests.redirectReads(l.reads)
+	l.requests.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
 	l.serveWaitingProofs()
 }
 
@@ -140,7 +145,7 @@ func (l *leader) proposeEntries() {
 	for !l.isStopped() {
 		l.refuseQueuedIfUnavailable()
 		// Batch requests never open the wider window, in which they would delay the others.
-		normalCount, queuedCount := l.flow.CountQueued()
+		normalCount, queuedCount := l.requests.flow.CountQueued()
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		if hasItems && !l.status.HandingOver && (!flow.HasWindow(len(l.proposals), len(l.internalItems)+normalCount) || l.waitForSlot()) {
 			return
@@ -159,7 +164,7 @@ func (l *leader) proposeEntry() bool {
 	if !trusted {
 		return false
 	}
-	now, seed := l.loop.GetElapsed(), l.generateSeed()
+	now, seed := l.loop.GetElapsed(), generateSeed(l.loop.GetRandom())
 	entry := &corepb.Entry{
 		Version:             l.getProtocolVersion(),
 		UnixNanos:           unixNanos,
@@ -183,7 +188,7 @@ func (l *leader) proposeEntry() bool {
 	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
 	l.reads = nil
 	for len(proposed.requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
-		r, isFound := l.flow.Dequeue()
+		r, isFound := l.requests.flow.Dequeue()
 		if !isFound {
 			break
 		}
@@ -191,7 +196,7 @@ func (l *leader) proposeEntry() bool {
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
 		byteCount += r.byteCount
 	}
-	if _, queuedCount := l.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
+	if _, queuedCount := l.requests.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
 		l.lastStampUnixNanos = unixNanos
 	}
 	l.deferral.recordEntry(len(proposed.requests) > 0, now)
@@ -248,13 +253,9 @@ func (l *leader) isScrubStepDue() bool {
 		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
 }
 
-func (p *Partition) generateSeed() (seed [32]byte) {
+func generateSeed(random *rand.Rand) (seed [32]byte) {
 	for offset := 0; offset < len(seed); offset += 8 {
-		binary.LittleEndian.PutUint64(seed[offset:], p.loop.GetRandom().Uint64())
+		binary.LittleEndian.PutUint64(seed[offset:], random.Uint64())
 	}
 	return seed
-}
-
-func (p *Partition) hasGateway(name string) bool {
-	return slices.ContainsFunc(p.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }

@@ -58,7 +58,7 @@ func (p *Partition) submit(r *request) {
 func (p *Partition) refuseOnStalledRoute(r *request) {
 	if command := r.GetCommand(); command != nil && p.leader != nil {
 		if refusal := p.machine.CheckRoute(command); refusal.Code != wire.Code_CODE_OK && p.checkMachine() && p.getUnavailableReason() == "" {
-			p.refuse(r, refusal.Code, "%s", refusal.Message)
+			p.requests.refuse(r, refusal.Code, "%s", refusal.Message)
 		}
 	}
 }
@@ -66,7 +66,7 @@ func (p *Partition) refuseOnStalledRoute(r *request) {
 // joinLockQueue refuses r at once if it would probably wait until its timeout.
 func (p *Partition) joinLockQueue(entity string, r *request) {
 	if waiters := p.lockWaiters.byEntity[entity]; r.arrival-waiters[0].arrival > maxLockQueueDelay {
-		p.refuse(r, wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(waiters))
+		p.requests.refuse(r, wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(waiters))
 		return
 	}
 	r.conflictCount++
@@ -75,7 +75,7 @@ func (p *Partition) joinLockQueue(entity string, r *request) {
 
 func (p *Partition) enqueue(r *request) {
 	if p.leader == nil || p.status.HandingOver {
-		p.redirect(r)
+		p.requests.redirect(r)
 	} else if !r.IsAnswered() {
 		p.leader.admit(r)
 	}
@@ -86,16 +86,16 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 	// A proposal from before a cold start may have committed, and paid, in history that was lost.
 	for entry.Epoch != nil && !entry.Epoch.Genesis && len(p.proposals) > 0 {
 		ended := p.popProposal()
-		p.redirectReads(ended.reads)
+		p.requests.redirectReads(ended.reads)
 		for _, r := range ended.requests {
-			p.abandon(r, wire.Code_CODE_NOT_LEADER, "a cold start has ended the epoch of the request")
+			p.requests.abandon(r, wire.Code_CODE_NOT_LEADER, "a cold start has ended the epoch of the request")
 		}
 	}
 	// A proposal that an entry of a later term has overtaken can never commit.
 	for len(p.proposals) > 0 && p.proposals[0].term < entry.Term {
 		stepProposalLost.Record()
 		lost := p.popProposal()
-		p.redirectReads(lost.reads)
+		p.requests.redirectReads(lost.reads)
 		for _, r := range lost.requests {
 			r.inLog = false
 			p.enqueue(r)
@@ -107,12 +107,12 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 			return
 		}
 		now, proposed := p.loop.GetElapsed(), p.popProposal()
-		p.flow.RecordRelease(now - proposed.proposeTime)
+		p.requests.flow.RecordRelease(now - proposed.proposeTime)
 		if p.leader != nil {
 			p.leader.recordConfirmation(entry.Index, now-proposed.proposeTime)
 		}
 		for _, read := range proposed.reads {
-			p.answer(read.request, read.response)
+			p.requests.answer(read.request, read.response)
 		}
 		for index, result := range entry.results[len(entry.results)-len(proposed.requests):] {
 			p.handleResult(proposed.requests[index], result, &entry.summary)

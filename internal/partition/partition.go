@@ -23,9 +23,7 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/partition/channel"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
-	"github.com/nivara-health/quorate/internal/partition/confirm"
 	"github.com/nivara-health/quorate/internal/partition/flow"
-	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -60,7 +58,7 @@ type Config struct {
 	// Workers, if set, replaces the goroutines that execute handlers in parallel.
 	Workers core.Workers
 	// Archive may be nil; the ledger then stays in Store.
-	Archive *Archive
+	Archive *checkpoint.Archive
 	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
 	Signer *audit.Signer
 	// OnFault reports a fault of the host that occurred outside Apply.
@@ -74,8 +72,6 @@ type Partition struct {
 	loop   loop.Loop
 
 	// Any goroutine may use these.
-	flow            flow.Controller[*request]
-	counters        commandCounters
 	paymentHolds    paymentHolds
 	ready           atomic.Bool
 	queuedPeerBytes atomic.Int64
@@ -91,12 +87,8 @@ type Partition struct {
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime time.Duration
-	// sessionToken caches the token of the entry at tokenPosition.
-	sessionToken  []byte
-	tokenPosition session.Position
 
-	// unanswered holds every accepted request in order of arrival, and some answered ones.
-	unanswered []*request
+	requests requestTable
 	// proposals are the entries that this replica has proposed and not yet answered.
 	// They outlive its leadership, because they may still commit.
 	proposals []*proposal
@@ -106,25 +98,22 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
-	// tracker is nil while machine is.
-	tracker *confirm.Tracker
+	digests digestExchange
 	outputs outputQueue
-	// reportedIndex is the last entry whose digest the leader has been sent.
-	reportedIndex uint64
-	triggerReport func()
 	// verifier is nil while machine is.
 	verifier *checkpoint.Verifier
 	router   channel.Router
 
-	archiveReadCount int
-	busyTick         tickTimer
+	auditReader auditReader
+	busyTick    tickTimer
 }
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
-	p.triggerReport = loop.NewTrigger(p.loop, p.reportDigests)
+	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
+	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
 		GetStatus: func() *group.Status { return &p.status }, Send: p.sendPeerMessage,
@@ -145,8 +134,8 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.stopLeading()
 	}
 	if status.Leader != p.status.Leader || status.Term != p.status.Term {
-		p.reportedIndex = 0
-		p.triggerReport()
+		p.digests.reportedIndex = 0
+		p.digests.triggerReport()
 	}
 	p.status = status
 	if !status.CaughtUp {
@@ -159,11 +148,11 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.leader.redirectQueued()
 	}
 	if p.machine != nil {
-		p.tracker.SetVoters(status.Voters)
-		p.compareDigests()
+		p.digests.tracker.SetVoters(status.Voters)
+		p.digests.compareDigests()
 	}
 	if p.leader == nil && len(p.outputs.unconfirmed) > 0 {
-		p.pollDigests(status.Voters)
+		p.digests.pollDigests(status.Voters)
 	}
 	p.busyTick.armAtMultiple(busyTickInterval)
 }
@@ -197,7 +186,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		case message.EndedEpoch != 0:
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
-			p.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
+			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
 		case message.CommitRequested && p.leader != nil:
 			p.leader.updateFollowers()
 		case message.SignatureRequest != nil:

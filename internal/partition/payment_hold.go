@@ -129,14 +129,14 @@ func (l *leader) refuseForMatching(r *request) bool {
 	operation := r.GetEffectOperation()
 	switch action := operation.GetAction(); {
 	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && l.paymentHolds.isHeld(operation.Gateway):
-		l.refuse(
+		l.requests.refuse(
 			r,
 			wire.Code_CODE_INVALID_REQUEST,
 			"the payments of gateway %s have not been matched yet",
 			operation.Gateway,
 		)
 	case action == wire.EffectAction_EFFECT_ACTION_MATCH && l.getProtocolVersion() < version.Second:
-		l.refuse(
+		l.requests.refuse(
 			r,
 			wire.Code_CODE_UNAVAILABLE,
 			"the protocol version is %d, expected %d",

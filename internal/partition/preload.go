@@ -31,7 +31,7 @@ func (p *Partition) answerWhenCompiled(r *request) {
 		return
 	}
 	if p.leader == nil {
-		p.redirect(r)
+		p.requests.redirect(r)
 		return
 	}
 	codeHash := r.GetStageModule().CodeHash

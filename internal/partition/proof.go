@@ -15,8 +15,22 @@ type proofWaiter struct {
 	treeSize uint64
 }
 
-func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
-	serve := func() { p.proveAtTreeSize(r, cmp.Or(operation.TreeSize, p.outputs.committed.TreeSize)) }
+// serveWaitingProofs follows a new checkpoint, or the end of leadership.
+func (l *leader) serveWaitingProofs() {
+	waiters := l.proofWaiters
+	l.proofWaiters = nil
+	for _, waiter := range waiters {
+		if l.isStopped() {
+			l.requests.redirect(waiter.request)
+		} else if !waiter.IsAnswered() {
+			l.auditReader.proveAtTreeSize(waiter.request, waiter.treeSize)
+		}
+	}
+}
+
+func (a *auditReader) serveProof(r *request, operation *wire.ProofRequest) {
+	p := a.partition
+	serve := func() { a.proveAtTreeSize(r, cmp.Or(operation.TreeSize, p.outputs.committed.TreeSize)) }
 	if operation.TreeSize != 0 && operation.TreeSize <= p.outputs.committed.TreeSize {
 		serve()
 	} else {
@@ -24,23 +38,25 @@ func (p *Partition) serveProof(r *request, operation *wire.ProofRequest) {
 	}
 }
 
-func (p *Partition) proveAtTreeSize(r *request, treeSize uint64) {
+func (a *auditReader) proveAtTreeSize(r *request, treeSize uint64) {
+	p := a.partition
 	leafIndex := r.GetProof().LeafIndex
 	signed, isSigned := p.verifier.FindCheckpoint(treeSize)
 	switch {
 	case leafIndex >= treeSize:
-		p.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", leafIndex, treeSize)
+		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", leafIndex, treeSize)
 	case isSigned || treeSize > p.outputs.committed.TreeSize:
-		p.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return p.readProof(leafIndex, treeSize, signed) })
+		a.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return a.readProof(leafIndex, treeSize, signed) })
 	case p.leader == nil:
-		p.redirect(r)
+		p.requests.redirect(r)
 	default:
 		p.leader.proofWaiters = append(p.leader.proofWaiters, proofWaiter{r, treeSize})
 		p.leader.collector.SignIfRequested()
 	}
 }
 
-func (p *Partition) readProof(leafIndex, treeSize uint64, signed checkpoint.Signed) (*wire.Response, error) {
+func (a *auditReader) readProof(leafIndex, treeSize uint64, signed checkpoint.Signed) (*wire.Response, error) {
+	p := a.partition
 	tree := p.machine.GetTree()
 	proof, err := tree.Prove(leafIndex, treeSize)
 	if err != nil {
@@ -52,29 +68,17 @@ func (p *Partition) readProof(leafIndex, treeSize uint64, signed checkpoint.Sign
 	return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
 }
 
-// serveWaitingProofs follows a new checkpoint, or the end of leadership.
-func (l *leader) serveWaitingProofs() {
-	waiters := l.proofWaiters
-	l.proofWaiters = nil
-	for _, waiter := range waiters {
-		if l.isStopped() {
-			l.redirect(waiter.request)
-		} else if !waiter.IsAnswered() {
-			l.proveAtTreeSize(waiter.request, waiter.treeSize)
-		}
-	}
-}
-
 // serveReceipt looks up a command's receipt without running the command.
-func (p *Partition) serveReceipt(r *request, operation *wire.ReceiptRequest) {
+func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
+	p := a.partition
 	p.runWhenCurrent(r, func() {
 		result := p.machine.FindReceipt(operation.CommandId, operation.Home)
 		switch {
 		case !p.checkMachine():
 		case result.PendingAttempt != 0:
-			p.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
+			p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
 		case result.Code == wire.Code_CODE_TOO_OLD:
-			p.searchReceipt(r, operation.CommandId, result.Message)
+			a.searchReceipt(r, operation.CommandId, result.Message)
 		case result.Code != wire.Code_CODE_OK:
 			p.holdAnswer(r, wire.NewErrorResponse(result.Code, "%s", result.Message))
 		default:
@@ -86,10 +90,11 @@ func (p *Partition) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 }
 
 // searchReceipt looks in the audit tree for a command that has no dedup record, for the given reason.
-func (p *Partition) searchReceipt(r *request, commandID []byte, reason string) {
+func (a *auditReader) searchReceipt(r *request, commandID []byte, reason string) {
+	p := a.partition
 	tree := p.machine.GetTree()
 	search := tree.NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))
-	p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
+	a.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
 		switch receipt, isDone, err := tree.AdvanceSearch(search); {
 		case !isDone || err != nil:
 			return nil, err

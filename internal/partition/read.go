@@ -3,7 +3,6 @@ package partition
 import (
 	"time"
 
-	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/probe"
@@ -27,12 +26,12 @@ var (
 // runWhenCurrent calls read once this replica has applied everything that was acknowledged before r arrived.
 func (p *Partition) runWhenCurrent(r *request, read func()) {
 	if p.leader == nil {
-		p.redirect(r)
+		p.requests.redirect(r)
 		return
 	}
 	p.config.Replica.ConfirmRead(func(confirmed bool) {
 		if !confirmed {
-			p.redirect(r)
+			p.requests.redirect(r)
 		} else if !r.IsAnswered() {
 			read()
 		}
@@ -51,14 +50,14 @@ func (p *Partition) beginQuery(r *request) {
 		p.requestCommit(p.outputs.getExecutedIndex() + 1)
 		p.sessionWaiters = append(p.sessionWaiters, r)
 	case p.leader == nil:
-		p.redirect(r)
+		p.requests.redirect(r)
 	case !isReached:
 		// A follower may have applied the session's entry before this leader has.
 		p.runWhenCurrent(r, func() {
 			if p.machine.CheckSession(r.session) == core.SessionReached {
 				p.beginQuery(r)
 			} else {
-				p.answer(r, newLostSessionResponse(p.config.ID))
+				p.requests.answer(r, newLostSessionResponse(p.config.ID))
 			}
 		})
 	case p.leader.barrier.holdRead(r):
@@ -94,15 +93,9 @@ func (l *leader) confirmReads() {
 		if isConfirmed && !l.isStopped() {
 			l.holdAnswers(reads...)
 		} else {
-			l.redirectReads(reads)
+			l.requests.redirectReads(reads)
 		}
 	})
-}
-
-func (p *Partition) redirectReads(reads []heldAnswer) {
-	for _, read := range reads {
-		p.redirect(read.request)
-	}
 }
 
 func (p *Partition) wakeSessionWaiters() {
@@ -112,7 +105,7 @@ func (p *Partition) wakeSessionWaiters() {
 		switch {
 		case r.IsAnswered():
 		case p.loop.GetElapsed()-r.arrival > sessionWaitTimeout:
-			p.redirect(r)
+			p.requests.redirect(r)
 		default:
 			p.dispatchRequest(r)
 		}
@@ -122,14 +115,14 @@ func (p *Partition) wakeSessionWaiters() {
 // runQuery returns the answer that the last executed entry gives, or nil if r is answered or waits elsewhere.
 func (p *Partition) runQuery(r *request) *wire.Response {
 	if reason := p.getUnreadableReason(); reason != "" {
-		p.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
 		return nil
 	}
 	unixNanos, trusted := p.config.ReadTrustedClock()
 	if !trusted {
 		unixNanos = 0 // The machine then uses log time.
 	}
-	result, isLocal := p.machine.RunQuery(r.GetQuery(), unixNanos, p.generateSeed())
+	result, isLocal := p.machine.RunQuery(r.GetQuery(), unixNanos, generateSeed(p.loop.GetRandom()))
 	switch {
 	case !p.checkMachine():
 	case !isLocal:
@@ -139,64 +132,9 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		p.retryAfterConflict(r, result.LockedEntity)
 	default:
 		summary := p.machine.Summarize()
-		return p.makeResponse(r, result, &summary)
+		return p.requests.makeResponse(r, result, &summary)
 	}
 	return nil
-}
-
-// runAtTreeSize calls read with the tree size to use: treeSize or, if that is 0, the current one.
-// It calls read again after fetching archived leaves, so read must have no side effect.
-func (p *Partition) runAtTreeSize(r *request, treeSize uint64, read func(treeSize uint64) (*wire.Response, error)) {
-	currentSize := p.outputs.committed.TreeSize
-	if treeSize > currentSize {
-		p.refuse(r, wire.Code_CODE_NOT_FOUND, "tree_size is %d, but partition %d has %d leaves", treeSize, p.config.ID, currentSize)
-		return
-	}
-	if treeSize == 0 {
-		treeSize = currentSize
-	}
-	r.readsCommittedLeaves = true
-	p.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) { return read(treeSize) })
-}
-
-// serveRoot waits briefly for tree_size, since a follower applies an entry a moment after the leader.
-func (p *Partition) serveRoot(r *request, operation *wire.RootRequest) {
-	if r.IsAnswered() {
-		return
-	}
-	if operation.TreeSize > p.outputs.committed.TreeSize && p.loop.GetElapsed()-r.arrival < requestTimeout/2 {
-		p.requestCommit(p.outputs.getExecutedIndex())
-		p.loop.PostAfter(busyTickInterval, func() { p.serveRoot(r, operation) })
-		return
-	}
-	p.runAtTreeSize(r, operation.TreeSize, func(treeSize uint64) (*wire.Response, error) {
-		root, err := p.machine.GetTree().ReadRoot(treeSize)
-		return &wire.Response{Detail: &wire.Response_Root{Root: &wire.Root{TreeSize: treeSize, AuditRoot: root}}}, err
-	})
-}
-
-func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusRequest) {
-	if p.leader == nil && !operation.Local {
-		p.redirect(r)
-		return
-	}
-	machine := p.getCommittedMachine()
-	if machine == nil {
-		return
-	}
-	status := machine.GetStatus()
-	p.paymentHolds.addToStatus(status)
-	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
-	if p.leader != nil && p.leader.executor != nil {
-		status.GatewayErrors = listGatewayErrors(p.leader.executor, status.Outboxes)
-	}
-	if operation.IncludeActivity {
-		status.Activity = p.describeActivity(machine)
-	}
-	for _, node := range p.status.CurrentNodes {
-		status.CurrentNodes = append(status.CurrentNodes, uint32(node))
-	}
-	p.answer(r, &wire.Response{Detail: &wire.Response_PartitionStatus{PartitionStatus: status}})
 }
 
 func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsRequest) {
@@ -205,7 +143,7 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 		return
 	}
 	if operation.Limit > maxListedEffects {
-		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "limit is %d, expected at most %d", operation.Limit, maxListedEffects)
+		p.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "limit is %d, expected at most %d", operation.Limit, maxListedEffects)
 		return
 	}
 	limit := int(operation.Limit)

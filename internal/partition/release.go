@@ -66,7 +66,7 @@ func (p *Partition) recordExecution(entry group.Entry, applied *core.Applied) {
 		p.leader.copyOutputs(executed, applied.ChangedChannels, applied.OutboxesChanged)
 	}
 	p.outputs.uncommitted = append(p.outputs.uncommitted, executed)
-	p.tracker.RecordExecution(executed.summary.OutputDigest)
+	p.digests.tracker.RecordExecution(executed.summary.OutputDigest)
 }
 
 // recordCommit follows the commit of the oldest executed entry.
@@ -81,10 +81,10 @@ func (p *Partition) recordCommit() {
 		q.unconfirmed = append(q.unconfirmed, entry)
 		p.armBusyTick()
 	}
-	p.tracker.RecordCommit()
+	p.digests.tracker.RecordCommit()
 	p.verifier.RecordCommit(entry.summary.TreeSize)
 	if p.machine != nil && len(q.unconfirmed)+len(q.answers) > 0 {
-		p.compareDigests()
+		p.digests.compareDigests()
 	}
 }
 
@@ -103,7 +103,7 @@ func (p *Partition) releaseOutputs(releasedIndex uint64) {
 	}
 	q.answers = slices.DeleteFunc(q.answers, func(held heldAnswer) bool {
 		if held.index <= releasedIndex {
-			p.answer(held.request, held.response)
+			p.requests.answer(held.request, held.response)
 		}
 		return held.request.IsAnswered()
 	})
@@ -130,7 +130,7 @@ func (p *Partition) holdAnswers(answers ...heldAnswer) {
 	q := &p.outputs
 	for _, held := range answers {
 		if p.leader == nil && held.index <= q.committed.Position.Index || p.leader != nil && held.index <= p.leader.released.Position.Index {
-			p.answer(held.request, held.response)
+			p.requests.answer(held.request, held.response)
 			continue
 		}
 		q.answers = append(q.answers, held)
@@ -143,8 +143,8 @@ func (p *Partition) discardOutputs(reason string) {
 	if len(p.outputs.unconfirmed) == 0 {
 		return
 	}
-	for _, pending := range p.unanswered {
-		p.abandon(pending, wire.Code_CODE_NOT_LEADER, reason)
+	for _, pending := range p.requests.unanswered {
+		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, reason)
 	}
 	p.outputs.unconfirmed, p.proposals = nil, nil
 	clear(p.attemptWaiters)

@@ -45,9 +45,9 @@ func (r *request) IsAnswered() bool { return r.respond == nil }
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
 	r := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT()}
-	switch verdict := p.flow.Admit(r, getPriority(message), r.byteCount, r.arrival); {
+	switch verdict := p.requests.flow.Admit(r, getPriority(message), r.byteCount, r.arrival); {
 	case !verdict.IsAdmitted:
-		p.countError(message)
+		p.requests.countError(message)
 		respond(newCapacityRefusal(verdict.RetryDelay))
 	case verdict.IsFirst:
 		p.loop.Post(p.dispatchArrived)
@@ -55,8 +55,8 @@ func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) 
 }
 
 func (p *Partition) dispatchArrived() {
-	for _, r := range p.flow.TakeArrived() {
-		p.unanswered = append(p.unanswered, r)
+	for _, r := range p.requests.flow.TakeArrived() {
+		p.requests.unanswered = append(p.requests.unanswered, r)
 		p.dispatchRequest(r)
 	}
 	p.armBusyTick()
@@ -65,15 +65,15 @@ func (p *Partition) dispatchArrived() {
 func (p *Partition) dispatchRequest(r *request) {
 	var err error
 	if r.session, err = session.Decode(r.SessionToken); err != nil {
-		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		p.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "%v", err)
 		return
 	}
 	if p.machine == nil || !p.status.CaughtUp {
-		p.redirect(r)
+		p.requests.redirect(r)
 		return
 	}
 	if p.machine.CheckSession(r.session) == core.SessionLost {
-		p.answer(r, newLostSessionResponse(p.config.ID))
+		p.requests.answer(r, newLostSessionResponse(p.config.ID))
 		return
 	}
 	switch operation := r.Operation.(type) {
@@ -82,75 +82,26 @@ func (p *Partition) dispatchRequest(r *request) {
 	case *wire.Request_Query:
 		p.beginQuery(r)
 	case *wire.Request_Proof:
-		p.serveProof(r, operation.Proof)
+		p.auditReader.serveProof(r, operation.Proof)
 	case *wire.Request_FindReceipt:
-		p.serveReceipt(r, operation.FindReceipt)
+		p.auditReader.serveReceipt(r, operation.FindReceipt)
 	case *wire.Request_Root:
-		p.serveRoot(r, operation.Root)
+		p.auditReader.serveRoot(r, operation.Root)
 	case *wire.Request_PartitionStatus:
 		p.serveStatus(r, operation.PartitionStatus)
 	case *wire.Request_TraceEffects:
-		p.serveEffectTrace(r, operation.TraceEffects)
+		p.auditReader.serveEffectTrace(r, operation.TraceEffects)
 	case *wire.Request_ListFailedSends:
 		p.serveFailedSendList(r, operation.ListFailedSends)
 	case *wire.Request_ListEffects:
 		p.serveEffectList(r, operation.ListEffects)
 	default:
-		p.refuse(r, wire.Code_CODE_INVALID_REQUEST, "request has no operation that a partition performs")
+		p.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "request has no operation that a partition performs")
 	}
-}
-
-// answer responds to r, unless it has been answered.
-func (p *Partition) answer(r *request, response *wire.Response) {
-	respond := r.respond
-	if respond == nil {
-		return
-	}
-	r.respond = nil
-	p.countAnswer(r, response.Code)
-	p.flow.RecordAnswer(r.byteCount)
-	respond(response)
-}
-
-// refuse tells the client that r did not execute. An answered request is never proposed.
-func (p *Partition) refuse(r *request, code wire.Code, format string, arguments ...any) {
-	if !r.IsAnswered() {
-		p.answer(r, wire.NewErrorResponse(code, format, arguments...))
-	}
-}
-
-func (p *Partition) redirect(r *request) {
-	p.refuse(r, wire.Code_CODE_NOT_LEADER, "this replica of partition %d cannot serve the request", p.config.ID)
 }
 
 func newLostSessionResponse(partition group.ID) *wire.Response {
 	return wire.NewErrorResponse(wire.Code_CODE_SESSION_LOST, "session token names history that partition %d has discarded", partition)
-}
-
-// abandon stops waiting for r. It refuses r with code only if r can never execute.
-func (p *Partition) abandon(r *request, code wire.Code, reason string) {
-	if r.inLog && r.GetQuery() == nil && !r.IsAnswered() {
-		stepOutcomeUnknown.Record()
-		code = wire.Code_CODE_OUTCOME_UNKNOWN
-	}
-	p.refuse(r, code, "partition %d: %s", p.config.ID, reason)
-}
-
-func (p *Partition) expireRequests() {
-	now := p.loop.GetElapsed()
-	for len(p.unanswered) > 0 {
-		oldest := p.unanswered[0]
-		if !oldest.IsAnswered() && now-oldest.arrival < requestTimeout {
-			return
-		}
-		if oldest.conflictCount > 0 {
-			p.abandon(oldest, wire.Code_CODE_OVERLOADED, "an entity of the request stayed locked until the timeout")
-		} else {
-			p.abandon(oldest, wire.Code_CODE_UNAVAILABLE, "no result before the timeout")
-		}
-		p.unanswered[0] = nil
-		p.unanswered = p.unanswered[1:]
-	}
 }
 
 // answerResult responds with a final result of the released entry that summary describes.
@@ -159,7 +110,7 @@ func (p *Partition) answerResult(r *request, result core.Result, summary *core.S
 	if operation := r.GetEffectOperation(); operation != nil {
 		commandID = operation.OperationId
 	}
-	response := p.makeResponse(r, result, summary)
+	response := p.requests.makeResponse(r, result, summary)
 	if result.Record != nil && commandID != nil {
 		if !bytes.Equal(commandID, result.RequestID[:]) {
 			p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
@@ -171,28 +122,5 @@ func (p *Partition) answerResult(r *request, result core.Result, summary *core.S
 			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
 		}
 	}
-	p.answer(r, response)
-}
-
-// makeResponse returns a response without a receipt.
-func (p *Partition) makeResponse(r *request, result core.Result, summary *core.Summary) *wire.Response {
-	if result.Code != wire.Code_CODE_OK {
-		return wire.NewErrorResponse(result.Code, "%s", result.Message)
-	}
-	response := &wire.Response{Replayed: result.Replayed, SessionToken: p.makeSessionToken(r, summary)}
-	if record := result.Record; record != nil {
-		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
-	}
-	return response
-}
-
-// makeSessionToken covers r's session and the entry that summary describes, never a later one, which may not commit.
-func (p *Partition) makeSessionToken(r *request, summary *core.Summary) []byte {
-	if len(r.session) > 0 {
-		return r.session.Merge(summary.GetPositions()).Encode()
-	}
-	if p.sessionToken == nil || p.tokenPosition != summary.Position {
-		p.sessionToken, p.tokenPosition = summary.EncodePositions(), summary.Position
-	}
-	return p.sessionToken
+	p.requests.answer(r, response)
 }

@@ -66,7 +66,7 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 		s.confirmedShares = map[group.NodeID]float64{}
 	}
 	for _, node := range l.status.Voters {
-		if s.confirmedShares[node] -= s.confirmedShares[node] / smoothingDivisor; l.tracker.GetAgreedIndex(node) >= index {
+		if s.confirmedShares[node] -= s.confirmedShares[node] / smoothingDivisor; l.digests.tracker.GetAgreedIndex(node) >= index {
 			s.confirmedShares[node] += 1.0 / smoothingDivisor
 		}
 	}
@@ -78,7 +78,7 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 // selectFastestFollowers chooses among the voters that have confirmed the entry before index.
 func (l *leader) selectFastestFollowers(index uint64) {
 	candidates := slices.DeleteFunc(slices.Clone(l.status.Voters), func(node group.NodeID) bool {
-		return node == l.config.NodeID || l.tracker.GetAgreedIndex(node)+1 < index
+		return node == l.config.NodeID || l.digests.tracker.GetAgreedIndex(node)+1 < index
 	})
 	nodes := make([]group.NodeID, len(l.status.Voters)/2)
 	if len(nodes) == 0 || len(candidates) < len(nodes) || l.status.ReplacingVoter {

@@ -66,7 +66,7 @@ func (p *Partition) startIdleTicks() {
 }
 
 func (p *Partition) runBusyTick() {
-	p.expireRequests()
+	p.requests.expireRequests()
 	if p.machine == nil {
 		return
 	}
@@ -74,12 +74,12 @@ func (p *Partition) runBusyTick() {
 	p.wakeLockWaiters()
 	p.wakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
-	awaitsAgreement := p.tickAgreement()
+	awaitsAgreement := p.digests.tickAgreement()
 	if !p.checkMachine() {
 		return
 	}
 	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted()
-	if leaderIsBusy || awaitsAgreement || len(p.unanswered) > 0 || awaitsReadiness {
+	if leaderIsBusy || awaitsAgreement || len(p.requests.unanswered) > 0 || awaitsReadiness {
 		p.busyTick.armAtMultiple(busyTickInterval)
 	}
 }
@@ -88,7 +88,7 @@ func (p *Partition) runIdleTick() {
 	if p.machine == nil {
 		return
 	}
-	p.pollDigests(p.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
+	p.digests.pollDigests(p.digests.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if l := p.leader; l != nil {
 		if l.pacing.takeSample(l.released.Position.Index) {
 			l.selectAllFollowers()

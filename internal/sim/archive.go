@@ -16,7 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
 	"github.com/nivara-health/quorate/internal/ledger"
-	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/replay"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -79,8 +79,8 @@ func (s *simulation) createArchive() {
 
 func (m *archiveMount) isDropped() bool { return m.Backend != m.mounted }
 
-func (a *archive) newClient() *partition.Archive {
-	return &partition.Archive{Client: a, RunTask: a.runTask, LocalLeafCount: a.localLeafCount, MaxBacklogBytes: 64 << 20}
+func (a *archive) newClient() *checkpoint.Archive {
+	return &checkpoint.Archive{Client: a, RunTask: a.runTask, LocalLeafCount: a.localLeafCount, MaxBacklogBytes: 64 << 20}
 }
 
 func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
@@ -91,7 +91,7 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 	a.simulation.Schedule(a.simulation.drawDuration(latency), func() { task(context.Background()) })
 }
 
-// WriteSegment implements partition.ArchiveClient.
+// WriteSegment implements checkpoint.ArchiveClient.
 func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
 		err := a.nodeView.WriteSegment(ctx, segment, cluster)
@@ -103,7 +103,7 @@ func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 	return a.getOutageError()
 }
 
-// FetchTree implements partition.ArchiveClient.
+// FetchTree implements checkpoint.ArchiveClient.
 func (a *archive) FetchTree(ctx context.Context, id group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
 	err := a.nodeView.FetchTree(ctx, id, epochs, archived)
 	a.simulation.require(err == nil || a.mount.isDropped(),

@@ -1,0 +1,124 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// maxArchiveReadCount bounds a replica's requests that wait for the archive.
+const maxArchiveReadCount = 64
+
+var stepReadArchive = probe.NewStep("partition.read_archive")
+
+// auditReader answers the requests that read the audit tree, whose older leaves it fetches from the archive.
+type auditReader struct {
+	partition *Partition
+	// archiveReadCount counts the fetches in flight.
+	archiveReadCount int
+}
+
+// answerFromTree answers r with the response of read, which it repeats until
+// the tree has every archived leaf and node that read needs. A nil response asks for another step.
+func (a *auditReader) answerFromTree(r *request, archived *audit.Archived, read func() (*wire.Response, error)) {
+	p := a.partition
+	var response *wire.Response
+	var err error
+	machine, archive := p.machine, p.config.Archive
+	switch isComplete := machine.GetTree().ReadWithArchived(archived, func() { response, err = read() }); {
+	case isComplete && response == nil && err == nil:
+		p.loop.Post(func() {
+			if p.machine == machine && !r.IsAnswered() {
+				a.answerFromTree(r, audit.NewArchived(), read)
+			}
+		})
+		return
+	case isComplete:
+		if isValid := p.checkRead(err); isValid && r.readsCommittedLeaves {
+			p.requests.answer(r, response)
+		} else if isValid {
+			p.holdAnswer(r, response)
+		}
+		return
+	case archive == nil:
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, and node %s has none configured", p.config.NodeID)
+		return
+	case a.archiveReadCount == maxArchiveReadCount:
+		p.requests.refuse(r, wire.Code_CODE_OVERLOADED, "partition %d has %d reads of the archive in flight", p.config.ID, maxArchiveReadCount)
+		return
+	}
+	stepReadArchive.Record()
+	a.archiveReadCount++
+	epochs := machine.ListEpochs()
+	archive.RunTask(requestTimeout, func(ctx context.Context) {
+		err := archive.Client.FetchTree(ctx, p.config.ID, epochs, archived)
+		p.loop.Post(func() {
+			switch a.archiveReadCount--; {
+			case err != nil:
+				p.config.Logger.Error("cannot read the archive", "partition", p.config.ID, "error", err)
+				p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, which cannot be read; see the log of node %s", p.config.NodeID)
+			case p.machine == machine && !r.IsAnswered():
+				a.answerFromTree(r, archived, read)
+			}
+		})
+	})
+}
+
+// runAtTreeSize calls read with the tree size to use: treeSize or, if that is 0, the current one.
+// It calls read again after fetching archived leaves, so read must have no side effect.
+func (a *auditReader) runAtTreeSize(r *request, treeSize uint64, read func(treeSize uint64) (*wire.Response, error)) {
+	p := a.partition
+	currentSize := p.outputs.committed.TreeSize
+	if treeSize > currentSize {
+		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "tree_size is %d, but partition %d has %d leaves", treeSize, p.config.ID, currentSize)
+		return
+	}
+	if treeSize == 0 {
+		treeSize = currentSize
+	}
+	r.readsCommittedLeaves = true
+	a.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) { return read(treeSize) })
+}
+
+// serveRoot waits briefly for tree_size, since a follower applies an entry a moment after the leader.
+func (a *auditReader) serveRoot(r *request, operation *wire.RootRequest) {
+	p := a.partition
+	if r.IsAnswered() {
+		return
+	}
+	if operation.TreeSize > p.outputs.committed.TreeSize && p.loop.GetElapsed()-r.arrival < requestTimeout/2 {
+		p.requestCommit(p.outputs.getExecutedIndex())
+		p.loop.PostAfter(busyTickInterval, func() { a.serveRoot(r, operation) })
+		return
+	}
+	a.runAtTreeSize(r, operation.TreeSize, func(treeSize uint64) (*wire.Response, error) {
+		root, err := p.machine.GetTree().ReadRoot(treeSize)
+		return &wire.Response{Detail: &wire.Response_Root{Root: &wire.Root{TreeSize: treeSize, AuditRoot: root}}}, err
+	})
+}
+
+func (a *auditReader) serveEffectTrace(r *request, operation *wire.TraceEffectsRequest) {
+	p := a.partition
+	p.runWhenCurrent(r, func() {
+		tree := p.machine.GetTree()
+		if leafCount := p.outputs.committed.TreeSize; operation.LeafIndex >= leafCount {
+			p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but partition %d has %d leaves",
+				operation.LeafIndex, p.config.ID, leafCount)
+			return
+		}
+		trace := &wire.EffectTrace{Intents: p.machine.ListLeafIntents(operation.LeafIndex), TreeSize: tree.GetSize()}
+		if !p.checkMachine() {
+			return
+		}
+		a.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
+			isDone, err := tree.AdvanceEffectTrace(operation, trace)
+			// A slow archive shortens the page, which would otherwise time out on every retry.
+			if err != nil || !isDone && p.loop.GetElapsed()-r.arrival < requestTimeout/4 {
+				return nil, err
+			}
+			return &wire.Response{Detail: &wire.Response_EffectTrace{EffectTrace: trace}}, nil
+		})
+	})
+}
