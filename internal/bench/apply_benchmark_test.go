@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/schema"
@@ -37,6 +38,8 @@ const (
 	applyMemberCount = 100_000
 	// commandsPerRound are spread over at most one entry of each partition.
 	commandsPerRound = 160
+	// roundsPerResultBatch of 4 ms are the executor's interval between batches.
+	roundsPerResultBatch = 12
 )
 
 // applyCounts is the work of Machine.Apply.
@@ -69,6 +72,7 @@ type applyNode struct {
 	loop     loop.Loop
 	machines []*core.Machine
 	states   []*storage.State
+	store    *storage.Store
 	counts   applyCounts
 }
 
@@ -88,7 +92,7 @@ func newApplyNode(b *testing.B, table *placement.Table, loader execution.Loader)
 		require.NoError(b, store.Close())
 		require.NoError(b, device.Close())
 	})
-	n := &applyNode{b: b, loop: loops.NewLoop("apply")}
+	n := &applyNode{b: b, store: store, loop: loops.NewLoop("apply")}
 	for id := range group.ID(table.PartitionCount) {
 		_, state := store.OpenGroup(id, n.loop, n.loop)
 		counted := countingStore{state.GetOverlay(), &n.counts}
@@ -153,10 +157,11 @@ type logRecorder struct {
 	entries []partitionEntry
 
 	commandCount, roundCount uint64
+	isGatewayDown            bool
 }
 
 type recordingLeader struct {
-	logIndex uint64
+	logIndex, nextResultRound uint64
 	// items form the next entry.
 	items              []*corepb.Item
 	sentSequences      map[group.ID]uint64
@@ -243,7 +248,10 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 			r.addItem(peer, &corepb.Item{Operation: &corepb.Item_ChannelBatch{ChannelBatch: batch.CloneVT()}})
 		}
 	}
-	r.addPayoutResults(partition)
+	if !r.isGatewayDown && r.roundCount >= leader.nextResultRound {
+		leader.nextResultRound = r.roundCount + roundsPerResultBatch
+		r.addPayoutResults(partition)
+	}
 	return err
 }
 
@@ -254,9 +262,10 @@ func (r *logRecorder) addPayoutResults(partition group.ID) {
 			leader.lastIntentSequence = intent.Sequence
 			r.addItem(partition, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
 				Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key,
-				Outcome: wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
+				Outcome:      wire.EffectOutcome_EFFECT_OUTCOME_APPLIED,
+				ResponseBody: fmt.Appendf(nil, `{"idempotency_key":%q,"status":"applied"}`, intent.Key),
 			}}})
-			return true
+			return len(leader.items) < flow.MaxEntryItems
 		})
 	}
 }
@@ -297,14 +306,19 @@ func BenchmarkApply(b *testing.B) {
 	}
 }
 
-func measureApply(b *testing.B, partitionCount int) {
-	b.ReportAllocs()
+func newApplyCluster(b *testing.B, partitionCount int) (*placement.Table, execution.Loader) {
 	loader := sandbox.NewLoader(sandbox.Options{})
 	b.Cleanup(loader.Close)
 	table := &placement.Table{PartitionCount: partitionCount, NamedGroups: map[string]group.ID{}}
 	for index := range 64 {
 		table.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}
+	return table, loader
+}
+
+func measureApply(b *testing.B, partitionCount int) {
+	b.ReportAllocs()
+	table, loader := newApplyCluster(b, partitionCount)
 	recorder := newLogRecorder(b, table, loader)
 	setup, claims := recorder.recordWorkload()
 	for b.Loop() {

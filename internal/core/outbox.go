@@ -115,6 +115,16 @@ func (m *Machine) readIntent(storeKey []byte, effectKey string) *wire.Intent {
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.
 func (m *Machine) ListOutboxes() []*wire.OutboxState { return m.outboxes }
 
+// findOutbox returns nil if gateway has had no intent.
+func (m *Machine) findOutbox(gateway string) *wire.OutboxState {
+	for _, outbox := range m.outboxes {
+		if outbox.Gateway == gateway {
+			return outbox
+		}
+	}
+	return nil
+}
+
 // pointReadIntentCount is how many of the newest intents ScanIntents reads by
 // key: they are in the store's cache, where that is cheaper than an ordered scan.
 const pointReadIntentCount = 256
@@ -122,8 +132,8 @@ const pointReadIntentCount = 256
 // ScanIntents visits, from firstSequence on, the intents of gateway that are
 // pending, or else those that are not, until visit returns false or the host has a fault.
 func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64, visit func(*wire.Intent) bool) {
-	index := slices.IndexFunc(m.outboxes, func(outbox *wire.OutboxState) bool { return outbox.Gateway == gateway })
-	if index < 0 {
+	outbox := m.findOutbox(gateway)
+	if outbox == nil {
 		return
 	}
 	prefix := byte(parkedPrefix)
@@ -135,7 +145,7 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 		m.decodeRecord(key, value, intent)
 		return m.Err() == nil && visit(intent)
 	}
-	lastSequence := m.outboxes[index].LastSequence
+	lastSequence := outbox.LastSequence
 	if lastSequence > pointReadIntentCount && firstSequence < lastSequence-pointReadIntentCount {
 		start := makeIntentKey(prefix, gateway, firstSequence)
 		m.store.Scan(start, kv.GetPrefixEnd(start[:len(start)-8]), visitRecord)

@@ -5,9 +5,18 @@ package core
 // own callback run and leaf, so the outputs never depend on the batching (journal/payout-results.md).
 
 import (
+	"bytes"
+
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// maxSequenceGap between two results of a batch bounds the intents that its scan passes over.
+	maxSequenceGap = 16
+	// The newest recentIntentCount intents of an outbox are likely to be in memory.
+	recentIntentCount = 2048
 )
 
 // resultBatch is reused memory. Its intents alias stored values.
@@ -44,22 +53,40 @@ func (b *resultBatch) takeIntent(m *Machine, items []*corepb.Item) *wire.Intent 
 
 func (b *resultBatch) readIntents(m *Machine, items []*corepb.Item) {
 	b.resetKeys()
-	var previous *wire.EffectResult
-	for _, item := range items {
+	b.intents, b.nextIndex = b.intents[:0], 0
+	first := items[0].GetEffectResult()
+	lastSequence := first.Sequence
+	for index, item := range items {
 		result := item.GetEffectResult()
-		if result == nil || previous != nil && (result.Gateway != previous.Gateway || result.Sequence <= previous.Sequence) {
+		if index > 0 && (result == nil || result.Gateway != first.Gateway ||
+			result.Sequence <= lastSequence || result.Sequence-lastSequence > maxSequenceGap) {
 			break
 		}
 		b.addKey(appendIntentKey(b.keyBuffer, pendingPrefix, result.Gateway, result.Sequence))
-		previous = result
+		*extendList(&b.intents), lastSequence = wire.Intent{}, result.Sequence
+	}
+	if len(b.keys) > 1 && m.findOutbox(first.Gateway).GetLastSequence() > lastSequence+recentIntentCount {
+		b.scanIntents(m)
+		return
 	}
 	m.store.PrefetchKeys(b.keys)
-	b.intents, b.nextIndex = b.intents[:0], 0
-	for _, key := range b.keys {
-		intent := extendList(&b.intents)
-		*intent = wire.Intent{}
-		m.readAliasedRecord(key, intent)
+	for index, key := range b.keys {
+		m.readAliasedRecord(key, b.intents[index])
 	}
+}
+
+// scanIntents reads the intents of a backlog. They are on disk, where a scan costs less than point reads.
+func (b *resultBatch) scanIntents(m *Machine) {
+	index, end := 0, append(bytes.Clone(b.keys[len(b.keys)-1]), 0)
+	m.store.Scan(b.keys[0], end, func(key, value []byte) bool {
+		for bytes.Compare(b.keys[index], key) < 0 {
+			index++
+		}
+		if bytes.Equal(b.keys[index], key) {
+			m.checkDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
+		}
+		return true
+	})
 }
 
 // prefetchRecords prefetches the single-row tables of the intents' entities, which most callbacks read.

@@ -1,0 +1,49 @@
+# Applying payout results
+
+## Problem
+
+A result cost 38 to 61 µs on five replicas, against a budget of 18, although its callback only updates two rows. The profile
+showed cache misses and allocations rather than computation: an entry had one or two results, and each read its intent, its
+entity and its claim one after the other.
+
+## Options
+
+`BenchmarkApply/partitions=64` with 30,000 members, on a busy machine, the variants side by side. Times there vary by a fifth, so
+each cell also gives the cost of a result over that of a command in the same profile. Both are for each claim, on one replica.
+
+| Variant | µs | Of a command | Allocations of a claim |
+|---|---|---|---|
+| Results in the next entry | 13.8, 14.3, 15.7 | 0.67, 0.89, 0.89 | 25 |
+| Batches every 32, 64 or 128 ms | 11.2; 10.7, 9.2; 11.3 | 0.58; 0.54, 0.49; 0.58 | 25 |
+| Batches every 48 ms | 9.8 | 0.50 | 25 |
+| No batches; intents and entities prefetched, memory reused | 12.0 | 0.70 | 15 |
+| **Both** | 8.4 | 0.42 | 15 |
+
+Intervals above 50 ms gain nothing. They also leave more rows to be flushed before their result reads them.
+A batch is a run of the existing items, so no format changed and protocol 1 replays to the same roots. In
+`BenchmarkSimulatedDrain`, payouts went from 93.9% and 95.0% of the gateway's limit to 93.8% and 95.0%.
+
+## A missed budget
+
+On five real nodes (16 partitions, 6,000 claims/s, an overloaded machine), a result cost 0.71, 0.63, 0.59 of a command before and
+0.40, 0.49, 0.44 after. A third less does not reach 18 µs. What remains is the callback with its two rows (41%),
+the leaf (22%), reading the intent (17%), and writing the rows and building the request. Not built:
+
+- **One leaf for a batch.** It could save most of the 22%. But a result's leaf is the only link from a command to its effect's outcome once the
+  intent has gone. The list of a batch's members would need storage, archiving and a second proof format in every verifier.
+- **One guest call for a batch.** Entering and resetting the guest are about 10%; the rest of a callback is its row accesses.
+  A failed callback would have to be undone inside a running guest.
+- **A smaller intent record.** Keeping all outbox rows in memory had saved nothing measurable.
+
+## Memory during a drain
+
+With 2 million payouts, a node went from 1,007 MiB to 1,620 MiB during the drain. The executor's windows are bounded
+and far smaller. `BenchmarkDrain` applies results to a backlog on disk. Each made two reads of the engine, for the intent and for
+the claim, and the read cache kept both rows, which are never read again. At 370 bytes a result, a drain fills the cache's 448 MiB.
+
+| Three runs each | µs a result | Engine reads | Bytes added to the cache |
+|---|---|---|---|
+| Point reads | 24.2, 23.4, 25.0 | 2.00 | 370 |
+| **One scan for a batch's intents**, except the newest 2,048 | 23.9, 17.9, 18.6 | 1.25 | 200 |
+
+The rest is the claim's row, which only the cache's admission rule can keep out. The full scenario was not run again.
