@@ -13,7 +13,8 @@ them in several cases, and must not slow the usual claim.
 
 Two variants differ in case at some index, so the masks never miss one. On a hit, one scan covers the keys from the
 upper-case to the lower-case form, and each further page starts at the next variant. A member without masks gets them
-from one page of its claims; with more than 500 claims it scans for every ID that has a letter. The options were
+from its claims; with more than 10,000 claims it scans for every ID that has a letter. That pass also sets a flag
+if a stored ID is padded, as `"X1 "` is, and only such a member's claims are compared with every stored ID. The options were
 compared by counting reads and writes, not timed. `sdktest` asserts that consistently cased IDs cause no undeclared read.
 
 What remains: the first release's module keeps unknown fields, so after a rollback it stores claims under masks that

@@ -104,6 +104,23 @@ func TestUncheckedClaimsStayReversibleAndCountAsDuplicates(t *testing.T) {
 	}
 }
 
+func TestStoredPaddedIDBlocksItsUnpaddedForm(t *testing.T) {
+	for _, otherCount := range []int{0, 1200} {
+		f := newFixture(t, newPlan(0, 0, 0))
+		f.storeUncheckedClaims(100, "X1 ", " X2", "\ufeffx3\u00a0\r", "X 4", " ")
+		for index := range otherCount {
+			f.storeUncheckedClaims(0, fmt.Sprint("A", index))
+		}
+		for _, acceptedID := range []string{"X4", "X"} {
+			for _, claimID := range []string{"X1", "x1", "X2", "X3"} {
+				requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newClaim(claimID, 100))
+			}
+			_, err := sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim(acceptedID, 0))
+			require.NoError(t, err)
+		}
+	}
+}
+
 func TestServiceDateIsAtMostOneDayAfterLogTime(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	claim := newClaim("C1", 100)

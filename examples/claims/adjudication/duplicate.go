@@ -8,12 +8,15 @@ import (
 	"math"
 
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/sdk"
 )
 
 const (
 	claimPageSize = 500
-	caseBit       = 'a' - 'A'
+	// maxPageCount keeps a pass over a member's claims, and a rebuild before it, within the runtime's limits on reads.
+	maxPageCount = 20
+	caseBit      = 'a' - 'A'
 )
 
 // ReserveClaimID reports whether the member has or had no claim with the valid claimID in any letter case.
@@ -28,6 +31,9 @@ func ReserveClaimID(ctx *sdk.Context, memberID string, member *eligibility.Membe
 	}
 	upperMask, lowerMask := computeCaseMasks(claimID)
 	if upperMask&cases.LowerMask|lowerMask&cases.UpperMask != 0 && hasCaseVariant(ctx, memberID, claimID) {
+		return false
+	}
+	if cases.HasPaddedID && hasPaddedVariant(ctx, memberID, claimID) {
 		return false
 	}
 	cases.UpperMask |= upperMask
@@ -47,18 +53,42 @@ func computeCaseMasks(id string) (upperMask, lowerMask uint64) {
 	return upperMask, lowerMask
 }
 
-// rebuildCases reads one page of claims. If there are more, it assumes both cases at every index.
+// visitClaimIDs visits the IDs in the first maxPageCount pages of a member's claims, and reports whether that is all.
+func visitClaimIDs(ctx *sdk.Context, memberID string, visit func(claimID string)) (isComplete bool) {
+	start := ""
+	for range maxPageCount {
+		page := Claims.Scan(ctx, memberID, sdk.Range{Start: start, Limit: claimPageSize})
+		for index := range page.Entries {
+			visit(page.Entries[index].Key)
+		}
+		if start = page.NextStart; start == "" {
+			return true
+		}
+	}
+	return false
+}
+
+// rebuildCases assumes both cases at every index if the member has more claims than it can read.
 func rebuildCases(ctx *sdk.Context, memberID string, cases *eligibility.ClaimIDCases) {
 	cases.Generation = eligibility.ClaimIDCasesGeneration
-	page := Claims.Scan(ctx, memberID, sdk.Range{Limit: claimPageSize})
-	if page.NextStart != "" {
-		cases.UpperMask, cases.LowerMask = math.MaxUint64, math.MaxUint64
-	}
-	for index := range page.Entries {
-		upperMask, lowerMask := computeCaseMasks(page.Entries[index].Key)
+	isComplete := visitClaimIDs(ctx, memberID, func(storedID string) {
+		upperMask, lowerMask := computeCaseMasks(storedID)
 		cases.UpperMask |= upperMask
 		cases.LowerMask |= lowerMask
+		cases.HasPaddedID = cases.HasPaddedID || identifier.TrimPadding(storedID) != storedID
+	})
+	if !isComplete {
+		cases.UpperMask, cases.LowerMask = math.MaxUint64, math.MaxUint64
 	}
+}
+
+// hasPaddedVariant reports whether a stored ID, without its padding, is claimID in any letter case.
+func hasPaddedVariant(ctx *sdk.Context, memberID, claimID string) (isFound bool) {
+	upper := convertCase(claimID, 'a')
+	visitClaimIDs(ctx, memberID, func(storedID string) {
+		isFound = isFound || convertCase(identifier.TrimPadding(storedID), 'a') == upper
+	})
+	return isFound
 }
 
 // hasCaseVariant scans from the upper-case to the lower-case form of claimID, between which all its variants

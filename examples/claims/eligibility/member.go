@@ -51,6 +51,8 @@ type ClaimIDCases struct {
 	Generation int    `quorate:"8,claim_id_cases_generation"`
 	UpperMask  uint64 `quorate:"9,claim_id_upper_mask"`
 	LowerMask  uint64 `quorate:"10,claim_id_lower_mask"`
+	// HasPaddedID is true if the first release stored an ID that begins or ends with an invisible character.
+	HasPaddedID bool `quorate:"11,claim_id_is_padded"`
 }
 
 // Accumulator is a member's spending in one calendar year. It exceeds the Plan's limits only if update_member lowers them.

@@ -29,3 +29,16 @@ func RejectMissing(fieldName, id string, missingErr error) error {
 	}
 	return missingErr
 }
+
+// TrimPadding removes ASCII spaces and control characters, no-break and zero-width
+// spaces, and byte-order marks from both ends of id.
+func TrimPadding(id string) string {
+	start, end := len(id), 0
+	for index, character := range id {
+		isPadding := character <= ' ' || character == 0x7f || character == 0xa0 || character == 0x200b || character == 0xfeff
+		if !isPadding {
+			start, end = min(start, index), index+len(string(character))
+		}
+	}
+	return id[min(start, end):min(end, len(id))]
+}
