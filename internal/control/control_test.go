@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/placement"
+	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -265,4 +266,16 @@ func TestRollbackByCodeHashUndoesAnAddedEffectAndRunsOnce(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_ID_CONFLICT, f.submitDeployment(4, &wire.DeployRequest{CodeHash: third.CodeHash}).Code)
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, f.submitDeployment(6, &wire.DeployRequest{CodeHash: make([]byte, 32)}).Code)
 	f.requireActive(third.CodeHash)
+}
+
+func TestOnRejectionIsRefusedUntilProtocolTwo(t *testing.T) {
+	f := newFixture(t)
+	manifest := schematest.NewManifest()
+	manifest.Handlers[0].RejectedTarget = "other/record"
+	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: []byte("1"), Manifest: wire.Marshal(manifest)})
+	require.Contains(t, f.deploy(1, artifact).Message, "uses OnRejection, which needs protocol version 2")
+	raise := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: 2}}
+	f.control.Handle(&wire.Request{Operation: &wire.Request_Administration{Administration: raise}}, func(*wire.Response) {})
+	f.scheduler.RunFor(time.Second)
+	require.Equal(t, wire.Code_CODE_OK, f.deploy(2, artifact).Code)
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -232,13 +234,25 @@ func (c *Control) matchWithLog(s *submission) {
 	}
 }
 
+// checkProtocolFeatures refuses a manifest with a handler that protocolVersion would never run.
+func checkProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) error {
+	for _, handler := range manifest.Handlers {
+		if handler.RejectedTarget != "" && protocolVersion < version.Second {
+			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+
+				"run 'quorate cluster finalize-upgrade' first", handler.Name, version.Second)
+		}
+	}
+	return nil
+}
+
 func (c *Control) proposeDeployment(s *submission) {
 	catalog, manifest := c.machine.catalog, s.version.Manifest
 	checkManifest, isRollback := schema.CheckCompatibility, hasVersion(c.machine.findModule(manifest.Module), s.version.CodeHash)
 	if isRollback {
 		checkManifest = schema.CheckRollback
 	}
-	if err := checkManifest(catalog, manifest); err != nil {
+	protocolVersion := max(c.config.Cluster.ProtocolVersion, catalog.ProtocolVersion)
+	if err := cmp.Or(checkManifest(catalog, manifest), checkProtocolFeatures(manifest, protocolVersion)); err != nil {
 		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return
 	}
