@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,27 +23,81 @@ import (
 
 const sdktestPath = sdkModulePath + "/sdk/sdktest"
 
+var errOldSDK = errors.New("the module's SDK is too old to check its tests in the sandbox")
+
 // BuildAndReplayTests is Build for an author's module. It also runs the module's sdktest tests, repeats each
 // of their invocations in the sandbox, and fails if one behaves differently there. It returns their number.
 func BuildAndReplayTests(ctx context.Context, directory string) (_ *wire.Artifact, replayedCount int, err error) {
 	artifact, err := Build(ctx, directory)
-	if err != nil {
-		return nil, 0, err
+	// A test that builds its own module must not run itself again.
+	if err != nil || os.Getenv(recording.DirectoryVariable) != "" {
+		return artifact, 0, err
 	}
+	replayedCount, err = replayTests(ctx, directory, artifact)
+	if errors.Is(err, errOldSDK) {
+		replayedCount, err = replayTestsWithCurrentSDK(ctx, directory)
+	}
+	return artifact, replayedCount, err
+}
+
+// replayTestsWithCurrentSDK checks a temporary copy of a project whose own SDK cannot record its tests.
+func replayTestsWithCurrentSDK(ctx context.Context, directory string) (replayedCount int, err error) {
+	copyDirectory, err := os.MkdirTemp("", "quorate-project-")
+	if err != nil {
+		return 0, fmt.Errorf("create a directory for the project's copy: %w", err)
+	}
+	defer os.RemoveAll(copyDirectory)
+	var artifact *wire.Artifact
+	if err = copyProject(directory, copyDirectory); err == nil {
+		artifact, err = Build(ctx, copyDirectory)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%w; run 'quorate module update-sdk %s' (a copy with today's SDK failed: %w)",
+			errOldSDK, directory, err)
+	}
+	return replayTests(ctx, copyDirectory, artifact)
+}
+
+// copyProject copies the regular files of source, outside hidden directories such as .git, and updates the copy's SDK.
+func copyProject(source, destination string) error {
+	if _, err := os.Stat(filepath.Join(source, SDKDirectory)); err != nil {
+		return err
+	}
+	err := fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir() && path != "." && entry.Name()[0] == '.':
+			return fs.SkipDir
+		case entry.IsDir():
+			return os.MkdirAll(filepath.Join(destination, path), 0o700)
+		case !entry.Type().IsRegular():
+			return nil
+		}
+		content, err := os.ReadFile(filepath.Join(source, path))
+		return errors.Join(err, os.WriteFile(filepath.Join(destination, path), content, 0o600))
+	})
+	if err != nil {
+		return err
+	}
+	return UpdateSDK(destination)
+}
+
+func replayTests(ctx context.Context, directory string, artifact *wire.Artifact) (replayedCount int, err error) {
 	recordingDirectory, err := os.MkdirTemp("", "quorate-recording-")
 	if err != nil {
-		return nil, 0, fmt.Errorf("create recording directory: %w", err)
+		return 0, fmt.Errorf("create recording directory: %w", err)
 	}
 	defer os.RemoveAll(recordingDirectory)
 	paths, err := recordTests(ctx, directory, recordingDirectory)
 	if err != nil || len(paths) == 0 {
-		return artifact, 0, err
+		return 0, err
 	}
 	replayedCount, err = replayRecordings(ctx, artifact, paths)
 	if errors.Is(err, errDivergence) {
 		err = explainDivergence(ctx, directory, err)
 	}
-	return artifact, replayedCount, err
+	return replayedCount, err
 }
 
 // listTestedPackages returns the packages of the author's Go module that are linked in and use sdktest.
@@ -63,8 +118,7 @@ func listTestedPackages(ctx context.Context, directory string) (importPaths []st
 		}
 	}
 	if len(importPaths) > 0 && !canRecord {
-		return nil, fmt.Errorf("the module's SDK is too old to check its tests in the sandbox; "+
-			"run 'quorate module update-sdk %s'", directory)
+		return nil, errOldSDK
 	}
 	return importPaths, nil
 }

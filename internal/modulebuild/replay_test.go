@@ -2,9 +2,13 @@ package modulebuild
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/sdk/sdktest/recording"
 )
 
 // keyedSource is a module whose command stores a row under the result of makeKey.
@@ -103,4 +107,26 @@ func New() string { return string(rune('a' + atomic.AddUint32(&counter, 1))) }`)
 	writeSource(t, directory, "allow.go", "package main\n\n"+allowResetDirective+importPath+"\n")
 	_, err = CompileWasm(t.Context(), directory)
 	require.NoError(t, err)
+}
+
+func TestProjectWithAnOldSDKIsCheckedInACopy(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "project")
+	require.NoError(t, CreateProject(directory, "project"))
+	// An SDK of the first release has no package recording.
+	sdkDirectory := filepath.Join(directory, SDKDirectory, "sdk", "sdktest")
+	require.NoError(t, os.RemoveAll(sdkDirectory))
+	require.NoError(t, os.Mkdir(sdkDirectory, 0o700))
+	writeSource(t, sdkDirectory, "sdktest.go", "package sdktest")
+	_, replayedCount, err := BuildAndReplayTests(t.Context(), directory)
+	require.NoError(t, err)
+	require.Positive(t, replayedCount)
+	require.NoDirExists(t, filepath.Join(sdkDirectory, "recording"), "the project is unchanged")
+}
+
+func TestBuildInsideARecordedTestRunsNoTests(t *testing.T) {
+	t.Setenv(recording.DirectoryVariable, t.TempDir())
+	_, replayedCount, err := BuildAndReplayTests(t.Context(), writeKeyedModule(t, "strconv", "", "return strconv.Itoa(1)"))
+	require.NoError(t, err)
+	require.Zero(t, replayedCount)
 }
