@@ -26,6 +26,7 @@ func (c *testCluster) requireIdle() {
 		for _, replica := range g.replicas {
 			require.Equal(c.t, status.AuditRoot, replica.machine.GetTree().GetRoot())
 			require.Zero(c.t, replica.requests.flow.GetUnansweredCount()+len(replica.proposals)+len(replica.attemptWaiters))
+			require.Zero(c.t, replica.requests.flow.GetUnansweredBytes())
 		}
 	}
 }

@@ -137,6 +137,13 @@ func (c *Controller[R]) RecordAnswer(byteCount int) {
 	c.unansweredCount, c.unansweredBytes = c.unansweredCount-1, c.unansweredBytes-byteCount
 }
 
+// GetUnansweredBytes sums the sizes of the admitted requests without a RecordAnswer.
+func (c *Controller[R]) GetUnansweredBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.unansweredBytes
+}
+
 // GetUnansweredCount counts the admitted requests without a RecordAnswer.
 func (c *Controller[R]) GetUnansweredCount() int {
 	c.mutex.Lock()

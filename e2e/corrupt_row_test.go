@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+// The fault changes the leader's copy of the balance, and no later command reads it.
+func TestQueryOnProcessesReturnsNoCorruptRow(t *testing.T) {
+	t.Parallel()
+	faultDirectory := t.TempDir()
+	configureNode := func(node *config.Node) {
+		node.RowFaultDirectory = filepath.Join(faultDirectory, node.ID.String())
+		require.NoError(t, os.Mkdir(node.RowFaultDirectory, 0o700))
+	}
+	cluster := startLocalCluster(t, localcluster.Options{
+		NodeCount: 3, PartitionCount: 1, ModuleDirectory: "../examples/starter", ConfigureNode: configureNode,
+	})
+	leader, err := cluster.GetLeader(t.Context(), 0)
+	require.NoError(t, err)
+	faultPath := daemon.GetRowFaultPath(filepath.Join(faultDirectory, leader.Name), 0)
+	require.NoError(t, os.WriteFile(faultPath, nil, 0o600))
+	waitUntil(t, func() error {
+		if _, err := os.Stat(faultPath); err == nil {
+			return fmt.Errorf("%s has not armed the fault", leader.Name)
+		}
+		return nil
+	})
+	submitAccepted(t, cluster.Client, "starter", "deposit", `{"account_id": "A", "amount_cents": 20}`)
+	require.JSONEq(t, `{"balance_cents": 20}`, queryJSON(t, cluster, "starter", "get_account", `{"account_id": "A"}`))
+	waitUntil(t, func() error {
+		counts, err := cluster.ReadStepCounts(t.Context(), leader)
+		if err == nil && counts["core.read_corrupt_value"] == 0 {
+			err = fmt.Errorf("%s has read no corrupt value", leader.Name)
+		}
+		return err
+	})
+}
