@@ -58,7 +58,9 @@ export class Cluster {
   static async startCluster(...flags: string[]): Promise<Cluster> {
     const cluster = new Cluster(await mkdtemp(join(tmpdir(), "quorate-typescript-")));
     const basePort = String((await findFreePorts(4)) + 1);
-    const dev = cluster.startProcess("dev", "--data-dir", "D", "--nodes", "3", "--partitions", "2", "--base-port", basePort, ...flags);
+    if (!flags.includes("--partitions")) flags.push("--partitions", "2");
+    if (!flags.includes("--nodes")) flags.push("--nodes", "3");
+    const dev = cluster.startProcess("dev", "--data-dir", "D", "--base-port", basePort, ...flags);
     let log = "";
     dev.stderr?.on("data", (chunk) => (log += chunk));
     await waitUntil("cluster.json exists", () => {
