@@ -11,26 +11,30 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/storage/osdisk"
 )
 
 const (
 	providersPerGroup = 5_000
 	claimsPerEntry    = 32
-	// Each group keeps this many dedup records and audit leaves, and deletes older ones every entriesPerCollection.
-	retainedClaimCount   = 1_300_000
-	entriesPerCollection = 512
+	// Every entriesPerSegment, a group deletes its ledger entries, and its leaves but those of retainedLeafCount claims.
+	entriesPerSegment = 48
+	retainedLeafCount = 20_000
+	// One claim in rereadPeriod also reads an old row, as a retry or a reversal does.
+	rereadPeriod = 32
 	// claimsPerSecond leaves compaction time to keep up, so that its cost is counted.
-	claimsPerSecond = 50_000
+	claimsPerSecond = 25_000
 )
 
 // claimGenerator makes the reads and writes of claims on one partition, with
-// the keys and sizes of the claims example. Payouts stay queued.
+// the keys and sizes of the claims example.
 type claimGenerator struct {
 	state                 *State
 	random                *rand.Rand
 	providers             *rand.Zipf
 	memberCount, sequence uint64
 	key, value            []byte
+	memberKeys            [claimsPerEntry][]byte
 }
 
 func newClaimGenerator(state *State, memberCount uint64) *claimGenerator {
@@ -79,28 +83,54 @@ func (c *claimGenerator) updateRow(key []byte, size, randomBytes int) {
 	c.state.Set(key, c.makeValue(size, randomBytes))
 }
 
-func (c *claimGenerator) applyEntry() {
-	for range claimsPerEntry {
-		c.sequence++
-		member, provider := c.random.Uint64N(c.memberCount), c.providers.Uint64()
-		c.updateRow(c.makeKey("d", c.sequence, c.random.Uint64(), 0, member, 1), 146, 56)
-		c.updateRow(c.makeRowKey("rmember:r05/M", member, "member"), 45, 8)
-		c.updateRow(c.makeRowKey("rmember:r05/M", member, "claims", 2*c.sequence+1), 32, 16)
-		c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "provider"), 18, 8)
-		c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "claims", member, 0, 2*c.sequence+1), 33, 8)
-		if c.sequence%4 != 0 {
-			c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "", c.random.Uint64(), c.random.Uint64()), 1, 0)
-			c.state.Set(c.makeKey("ibank", c.sequence), c.makeValue(184, 56))
-		}
+func (c *claimGenerator) applyClaim(member uint64) {
+	c.sequence++
+	provider := c.providers.Uint64()
+	c.updateRow(c.makeDedupKey(c.sequence), 136, 56)
+	c.updateRow(c.makeRowKey("rmember:r05/M", member, "member"), 45, 8)
+	c.updateRow(c.makeRowKey("rmember:r05/M", member, "claims", 2*c.sequence+1), 32, 16)
+	c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "provider"), 18, 8)
+	c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "claims", member, 0, 2*c.sequence+1), 33, 8)
+	if c.sequence%4 != 0 {
+		c.updateRow(c.makeRowKey("rprovider:r05/P", provider, "", c.random.Uint64(), c.random.Uint64()), 1, 0)
+		c.state.Set(c.makeKey("ibank", c.sequence), c.makeValue(184, 56))
 	}
-	c.state.Set(c.makeKey("Ll", c.sequence), c.makeValue(claimsPerEntry*190, claimsPerEntry*112))
+	if c.sequence%rereadPeriod == 0 {
+		c.state.Get(c.makeDedupKey(1 + c.random.Uint64N(c.sequence)))
+	}
+}
+
+func (c *claimGenerator) makeDedupKey(sequence uint64) []byte {
+	hash := hashKey(c.makeKey("d", sequence))
+	return c.makeKey("d", sequence+hash%64, hash, 0, hash%c.memberCount, 1)
+}
+
+func (c *claimGenerator) applyEntry() {
+	var members [claimsPerEntry]uint64
+	for index := range members {
+		members[index] = c.random.Uint64N(c.memberCount)
+		c.memberKeys[index] = append(c.memberKeys[index][:0], c.makeRowKey("rmember:r05/M", members[index], "member")...)
+	}
+	c.state.PrefetchKeys(c.memberKeys[:])
+	for _, member := range members {
+		c.applyClaim(member)
+	}
+	c.state.Set(c.makeKey("Le", c.sequence), c.makeValue(claimsPerEntry*350, claimsPerEntry*120))
+	c.state.Set(c.makeKey("Ll", c.sequence), c.makeValue(claimsPerEntry*300, claimsPerEntry*176))
 	c.state.Set(c.makeKey("m"), c.makeValue(400, 64))
-	if c.sequence > retainedClaimCount && c.sequence%(claimsPerEntry*entriesPerCollection) == 0 {
-		for _, prefix := range []string{"d", "Ll"} {
-			c.state.DeleteRange([]byte(prefix), c.makeKey(prefix, c.sequence-retainedClaimCount))
-		}
+	if c.sequence%(claimsPerEntry*entriesPerSegment) == 0 {
+		c.deleteSegment("Le", c.sequence)
+		c.deleteSegment("Ll", c.sequence-min(c.sequence, retainedLeafCount))
+	}
+	for sequence := c.sequence - claimsPerEntry + 1; sequence <= c.sequence; sequence++ {
+		c.state.Delete(c.makeKey("ibank", sequence))
 	}
 	c.finishEntry()
+}
+
+func (c *claimGenerator) deleteSegment(prefix string, end uint64) {
+	start := appendNumbers([]byte(prefix), end-min(end, claimsPerEntry*entriesPerSegment))
+	c.state.DeleteRange(start, c.makeKey(prefix, end))
 }
 
 // applyClaims applies claimCount claims, one in each period on average.
@@ -120,10 +150,11 @@ func (c *claimGenerator) applyClaims(applyLoop loop.Loop, claimCount uint64, per
 	applyLoop.Post(applyNext)
 }
 
-// BenchmarkClaim reports the CPU time of the whole process per claim, with
+// BenchmarkClaim reports the bytes of tables and the CPU time of the whole process for each claim, with
 // flushes, compactions and garbage collection. Run it with -benchtime 3000000x.
 func BenchmarkClaim(b *testing.B) {
-	for _, size := range []struct{ groupCount, memberCount int }{{8, 200_000}, {1, 3_100_000}} {
+	sizes := []struct{ groupCount, memberCount int }{{8, 1_000_000}, {64, 1_000_000}, {1, 3_100_000}, {1, 12_000_000}}
+	for _, size := range sizes {
 		b.Run(fmt.Sprintf("groups=%d,members=%d", size.groupCount, size.memberCount), func(b *testing.B) {
 			if b.N == 1 {
 				return // The run with which testing sizes the next.
@@ -134,7 +165,7 @@ func BenchmarkClaim(b *testing.B) {
 				generators = append(generators, newClaimGenerator(store.OpenOfflineState(id), uint64(size.memberCount/size.groupCount)))
 			}
 			var running sync.WaitGroup
-			startCPU := getProcessCPUTime(b)
+			before := measureClaimCosts(b, store)
 			b.ResetTimer()
 			for id, claims := range generators {
 				applyLoop := runtime.NewLoop("apply")
@@ -143,8 +174,22 @@ func BenchmarkClaim(b *testing.B) {
 				claims.applyClaims(applyLoop, uint64(b.N/size.groupCount), time.Duration(size.groupCount)*time.Second/claimsPerSecond, running.Done)
 			}
 			running.Wait()
-			b.ReportMetric(float64(getProcessCPUTime(b)-startCPU)/float64(b.N), "cpu-ns/claim")
-			b.ReportMetric(float64(store.GetStatistics().EngineReadCount)/float64(b.N), "engine-reads/claim")
+			for unit, total := range measureClaimCosts(b, store) {
+				b.ReportMetric((total-before[unit])/float64(b.N), unit+"/claim")
+			}
 		})
+	}
+}
+
+func measureClaimCosts(b *testing.B, store *Store) map[string]float64 {
+	statistics := store.GetStatistics()
+	written := store.engine.(interface{ GetWrittenBytes() osdisk.WrittenBytes }).GetWrittenBytes()
+	return map[string]float64{
+		"cpu-ns":       float64(getProcessCPUTime(b)),
+		"engine-reads": float64(statistics.EngineReadCount),
+		"cached-B":     float64(statistics.ReadCacheAllocatedBytes),
+		"ingested-B":   float64(written.Ingested),
+		"flushed-B":    float64(written.Flushed),
+		"compacted-B":  float64(written.Compacted),
 	}
 }

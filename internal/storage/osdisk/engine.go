@@ -111,6 +111,19 @@ func visitRows(iterator *pebble.Iterator, visit func(key, value []byte) bool) er
 	return nil
 }
 
+// WrittenBytes counts the bytes of the tables that an engine has written since it was opened.
+type WrittenBytes struct{ Ingested, Flushed, Compacted uint64 }
+
+// GetWrittenBytes counts a compaction once it has finished.
+func (e *engine) GetWrittenBytes() (written WrittenBytes) {
+	for _, level := range e.db.Metrics().Levels {
+		written.Ingested += level.TableBytesIngested
+		written.Flushed += level.TableBytesFlushed
+		written.Compacted += level.TableBytesCompacted
+	}
+	return written
+}
+
 func (e *engine) Flush() error { return classifyError(e.faults.runInterruptibly(e.db.Flush)) }
 
 func (e *engine) Close() error {
