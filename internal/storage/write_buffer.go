@@ -15,8 +15,6 @@ const (
 	maxDirtyRanges = 64
 	// minTableSlots is a power of two.
 	minTableSlots = 16
-	// dirtyValueAlignment leaves a value room to grow in place.
-	dirtyValueAlignment = 8
 )
 
 // dirtyRow is: the key's length (4), the value's length (4), which is 0 for a
@@ -72,10 +70,12 @@ type writeBuffer struct {
 	table       []tableSlot
 	arena       arena
 	valueRegion arenaRegion
-	ranges      []keyRange
-	rowCount    int
-	size        int
-	classes     [256]*rowClass
+	// freeValues holds, by capacity, the memory of values that no row refers to any more.
+	freeValues map[int][]arenaAddress
+	ranges     []keyRange
+	rowCount   int
+	size       int
+	classes    [256]*rowClass
 	// usedClasses are the indexes of the classes that have rows.
 	usedClasses []byte
 	// hasOneRegion keeps the keys beside the values, for a buffer that is too small to need a chunk for each class.
@@ -108,6 +108,7 @@ func (b *writeBuffer) reset() {
 	}
 	b.usedClasses, b.valueRegion, b.ranges, b.rowCount, b.size = b.usedClasses[:0], arenaRegion{}, nil, 0, 0
 	b.pivotKey, b.marker, b.deletionCount, b.emptyRanges = nil, stateMarker{}, 0, emptyRanges{}
+	b.freeValues = nil
 	b.isCommitted.Store(false)
 }
 
@@ -219,11 +220,10 @@ func (b *writeBuffer) addRow(key []byte, hash uint64, isNew bool) dirtyRow {
 func (b *writeBuffer) setRowValue(row dirtyRow, value []byte) {
 	if len(value) == 0 {
 		b.deletionCount++
+		b.releaseValue(row)
 	} else if len(value) > row.getValueCapacity() {
-		capacity := roundUp(len(value), dirtyValueAlignment)
-		binary.LittleEndian.PutUint32(row[8:], uint32(capacity))
-		binary.LittleEndian.PutUint32(row[12:], uint32(b.arena.allocateBytes(&b.valueRegion, capacity)))
-		b.size += capacity
+		b.releaseValue(row)
+		b.allocateValue(row, len(value))
 	}
 	binary.LittleEndian.PutUint32(row[4:], uint32(len(value)))
 	copy(b.getRowValue(row), value)
