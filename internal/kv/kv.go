@@ -9,7 +9,7 @@ package kv
 type Store interface {
 	// Get returns the value of key, or nil. The value stays valid.
 	Get(key []byte) []byte
-	// PrefetchKeys hints that keys are about to be read or written. It does no I/O and keeps no argument.
+	// PrefetchKeys hints that keys are about to be read or written. It waits for no I/O and keeps no argument.
 	PrefetchKeys(keys [][]byte)
 	// Scan visits the keys in [start, end) in order until visit returns false.
 	// The arguments are valid only during the call, and visit must not write.

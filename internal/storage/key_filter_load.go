@@ -29,6 +29,8 @@ type filterLoader struct {
 	store  *Store
 	filter bloomFilter
 	pause  time.Duration
+	// isReplacement means that the loader holds Store.isReplacingFilter until its last step.
+	isReplacement bool
 	// remaining holds the ranges of engine keys that were not read yet.
 	remaining []keyRange
 	hashes    []uint64
@@ -61,30 +63,50 @@ func (f *keyFilter) releaseFilter(store *Store) {
 }
 
 // replaceFullFilter must directly follow freezeDirty: the loader then finds every earlier key in the engine.
+// A node loads one replacement at a time, since a filter and its replacement are both in memory.
 func (s *State) replaceFullFilter() {
-	stepReplaceFullFilter.Record()
-	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
-	if s.store.recordFault(err) != nil {
+	if !s.store.isReplacingFilter.CompareAndSwap(false, true) {
 		return
 	}
-	loader := s.beginFilterLoad(max(keyCount+s.frozen.rowCount, s.filter.loadedKeyCount), filterLoadPause)
+	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
+	keyCount = max(keyCount+s.frozen.rowCount, s.filter.loadedKeyCount)
+	if s.store.recordFault(err) != nil || !s.filter.isReplacementSparser(s.store, keyCount) {
+		s.filter.maxKeyCount = s.filter.keyCount + s.filter.keyCount/4
+		s.store.isReplacingFilter.Store(false)
+		return
+	}
+	stepReplaceFullFilter.Record()
+	loader := s.beginFilterLoad(keyCount, filterLoadPause)
+	loader.isReplacement = true
 	s.store.commitLoop.PostAfter(loader.pause, func() {
 		s.commitFrozen()
 		loader.continueLoad()
 	})
 }
 
-// allocateFilter returns an empty filter for keyCount keys and their growth, and charges it in place of
-// f's previous one. Past the node's budget a filter is too small, which only sends more reads to the engine.
-func (f *keyFilter) allocateFilter(store *Store, keyCount, groupCount int) bloomFilter {
+// isReplacementSparser reports whether a new filter for keyCount keys would have at least a quarter fewer
+// keys in each block. Past the node's budget that needs deleted keys; otherwise a load reads all keys for nothing.
+func (f *keyFilter) isReplacementSparser(store *Store, keyCount int) bool {
+	blockCount := f.getBlockCount(store, keyCount, len(store.listGroups()), store.filterBytes.Load())
+	return 4*float64(keyCount)*float64(len(f.current)) <= 3*float64(f.keyCount)*float64(blockCount)
+}
+
+// getBlockCount returns the size of f's replacement for keyCount keys and their growth, if the node's filters
+// have usedBytes. Past the node's budget a filter is too small, which only sends more reads to the engine.
+func (f *keyFilter) getBlockCount(store *Store, keyCount, groupCount int, usedBytes int64) int {
 	limits := &store.limits
 	size := keyCount * cacheLineBytes / keysPerFilterBlock
 	size = max(minFilterGrowth*size, min(maxFilterGrowth*size, limits.FilterBytes/groupCount))
+	freeBytes := limits.FilterBytes - int(usedBytes) + f.chargedBytes
+	return max(min(size, freeBytes), limits.MinFilterBytes, cacheLineBytes) / cacheLineBytes
+}
+
+// allocateFilter returns an empty filter for keyCount keys, and charges it in place of f's previous one.
+func (f *keyFilter) allocateFilter(store *Store, keyCount, groupCount int) bloomFilter {
 	for {
 		usedBytes := store.filterBytes.Load()
-		otherBytes := int(usedBytes) - f.chargedBytes
-		blockCount := max(min(size, limits.FilterBytes-otherBytes), limits.MinFilterBytes, cacheLineBytes) / cacheLineBytes
-		if store.filterBytes.CompareAndSwap(usedBytes, int64(otherBytes+blockCount*cacheLineBytes)) {
+		blockCount := f.getBlockCount(store, keyCount, groupCount, usedBytes)
+		if store.filterBytes.CompareAndSwap(usedBytes, usedBytes+int64(blockCount*cacheLineBytes-f.chargedBytes)) {
 			f.chargedBytes = blockCount * cacheLineBytes
 			return make(bloomFilter, blockCount)
 		}
@@ -100,8 +122,9 @@ func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader
 }
 
 func (l *filterLoader) continueLoad() {
-	if !l.isCanceled.Load() && l.store.Err() == nil {
-		_ = l.store.recordFault(l.loadKeys())
+	isEnded := l.isCanceled.Load() || l.store.Err() != nil || l.store.recordFault(l.loadKeys()) != nil
+	if l.isReplacement && (isEnded || l.isComplete.Load()) {
+		l.store.isReplacingFilter.Store(false)
 	}
 }
 

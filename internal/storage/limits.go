@@ -25,6 +25,8 @@ type Limits struct {
 	MinFilterBytes, FilterBytes int
 	// FilterLoadRows is how many keys of a group Open reads for its filter, and each later step.
 	FilterLoadRows int
+	// MinParallelReadCount is how many uncached rows an entry must declare for the read loop to help with them.
+	MinParallelReadCount int
 }
 
 // GetSmallLimits returns limits under which a few hundred entries cause
@@ -43,6 +45,8 @@ func GetSmallLimits() Limits {
 		MinFilterBytes:  64,
 		FilterLoadRows:  16,
 		FilterBytes:     16 << 10,
+
+		MinParallelReadCount: 2,
 	}
 }
 
@@ -61,5 +65,7 @@ func (l Limits) applyDefaults() Limits {
 		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 512<<10),
 		FilterLoadRows:  cmp.Or(l.FilterLoadRows, 16<<10),
 		FilterBytes:     cmp.Or(l.FilterBytes, 160<<20),
+
+		MinParallelReadCount: cmp.Or(l.MinParallelReadCount, 32),
 	}
 }

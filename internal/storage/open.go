@@ -26,11 +26,13 @@ func Open(options Options) (*Store, error) {
 	}
 	s := &Store{options: options, limits: options.Limits.applyDefaults()}
 	s.cacheBudget.limitBytes = int64(s.limits.ReadCacheBytes)
+	s.missHistory = newMissHistory(s.limits.ReadCacheBytes)
 	// Errors during Open are returned, not reported to OnFault.
 	var isOpen openFlag
 	s.options.OnFault = isOpen.guardCallback(options.OnFault)
 	s.writeLoop, s.fileLoop = s.newLoop("storage-write"), s.newLoop("storage-file")
 	s.commitLoop, s.flushLoop = s.newLoop("storage-commit"), s.newLoop("storage-flush")
+	s.readLoop = s.newLoop("storage-read")
 
 	err := s.load()
 	isOpen.Store(err == nil)

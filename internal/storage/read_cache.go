@@ -95,16 +95,18 @@ func (c *readCache) prefetchBucket(hash uint64) {
 	prefetch.LoadLine(c.index.findBucket(getCacheTag(hash)))
 }
 
-// prefetchRow waits for the bucket of hash.
-func (c *readCache) prefetchRow(hash uint64) {
+// prefetchRow waits for the bucket of hash. It reports whether a row has the same tag.
+func (c *readCache) prefetchRow(hash uint64) (isLikelyCached bool) {
 	tag := getCacheTag(hash)
 	if bucket := c.index.findBucket(tag); bucket != nil {
 		for _, slot := range bucket {
 			if slot.getTag() == tag {
 				prefetchBytes(c.getRow(slot))
+				isLikelyCached = true
 			}
 		}
 	}
+	return isLikelyCached
 }
 
 func (c *readCache) findRow(key []byte, hash uint64) (cachedRow, cacheSlot) {

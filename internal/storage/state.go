@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -40,6 +39,9 @@ type State struct {
 	filter     keyFilter
 	cache      readCache
 	overlay    Overlay
+	// parallelReads is nil, or belongs to the last PrefetchKeys. uncachedIndexes is that method's buffer.
+	parallelReads   *parallelReads
+	uncachedIndexes []int
 	// deferredFlushes wait for the current entry to finish.
 	deferredFlushes []func()
 
@@ -107,15 +109,20 @@ func (s *State) prefetchIndexes(hash uint64) {
 // PrefetchKeys implements kv.Store.
 func (s *State) PrefetchKeys(keys [][]byte) {
 	var hashes [32]uint64
-	for batch := range slices.Chunk(keys, len(hashes)) {
+	s.uncachedIndexes = s.uncachedIndexes[:0]
+	for firstIndex := 0; firstIndex < len(keys); firstIndex += len(hashes) {
+		batch := keys[firstIndex:min(firstIndex+len(hashes), len(keys))]
 		for index, key := range batch {
 			hashes[index] = hashKey(key)
 			s.prefetchIndexes(hashes[index])
 		}
-		for _, hash := range hashes[:len(batch)] {
-			s.cache.prefetchRow(hash)
+		for index, hash := range hashes[:len(batch)] {
+			if !s.cache.prefetchRow(hash) && s.filter.current.mayContain(hash) {
+				s.uncachedIndexes = append(s.uncachedIndexes, firstIndex+index)
+			}
 		}
 	}
+	s.beginParallelReads(keys, s.uncachedIndexes)
 }
 
 // Get implements kv.Store.
@@ -151,24 +158,29 @@ func (s *State) copyValue(value []byte) []byte {
 	return value
 }
 
-func (s *State) readUncachedValue(key []byte, hash uint64) []byte {
-	value, isDecided := s.dirty.getValue(key, hash)
-	if !isDecided && s.frozen != nil {
-		value, isDecided = s.frozen.getValue(key, hash)
+// getBufferedValue reports whether the dirty or the frozen buffer decides the value of key.
+func (s *State) getBufferedValue(key []byte, hash uint64) (value []byte, isDecided bool) {
+	if value, isDecided = s.dirty.getValue(key, hash); !isDecided && s.frozen != nil {
+		return s.frozen.getValue(key, hash)
 	}
-	if isDecided {
+	return value, isDecided
+}
+
+func (s *State) readUncachedValue(key []byte, hash uint64) []byte {
+	if value, isDecided := s.getBufferedValue(key, hash); isDecided {
 		return s.copyValue(value)
 	}
-	s.store.engineReadCount.Add(1)
-	s.engineKey = s.prefix.encodeKey(s.engineKey, key)
-	value, err := s.store.engine.Get(s.engineKey)
-	if err != nil {
-		s.store.reportFault(err)
-	} else if !isLedgerKey(key) {
-		s.cache.writeRow(key, hash, value, true)
-		if value == nil {
-			s.filter.keyCount++
-		}
+	value, isFound := s.parallelReads.getValue(key, hash)
+	if !isFound {
+		s.engineKey = s.prefix.encodeKey(s.engineKey, key)
+		value = s.store.readEngine(s.engineKey)
+	}
+	if isLedgerKey(key) || s.Err() != nil {
+		return value
+	}
+	s.cache.writeRow(key, hash, value, value != nil && kv.IsRecordKey(key) || s.store.missHistory.recordMiss(hash))
+	if value == nil {
+		s.filter.keyCount++
 	}
 	return value
 }

@@ -52,6 +52,7 @@ func (s *State) Close() {
 	s.commitAll()
 	s.reportDirtyBytes()
 	s.cache.dropRows()
+	s.cancelParallelReads()
 	s.spare, s.deferredFlushes, s.overlay = nil, nil, Overlay{state: s}
 }
 
@@ -60,6 +61,7 @@ func (s *State) resetRows() {
 	s.dirty, s.frozen, s.isInEntry, s.emptyEngineRanges = newWriteBuffer(), nil, false, emptyRanges{}
 	s.reportDirtyBytes()
 	s.cache.dropRows()
+	s.cancelParallelReads()
 }
 
 // FinishEntry marks the end of the writes of the entry at position. Writes
@@ -146,6 +148,7 @@ func (s *State) commitAll() {
 func (s *State) freezeDirty() {
 	s.commitFrozen()
 	s.releaseFrozen()
+	s.cancelParallelReads()
 	s.dirty.marker, s.frozenMarker = s.stateMarker, s.stateMarker
 	s.frozen, s.dirty, s.spare = s.dirty, s.spare, nil
 	if s.dirty == nil {

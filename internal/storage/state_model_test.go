@@ -26,6 +26,8 @@ type stateChecker struct {
 	expected    *kvtest.Store
 	random      *rand.Rand
 	keyCount    int
+	// hintedKeys is the argument of the last PrefetchKeys.
+	hintedKeys [][]byte
 	// keptValues are results of Get, each with a copy that was made at once.
 	keptValues [][2][]byte
 }
@@ -66,12 +68,25 @@ func (c *stateChecker) finishEntry() {
 
 func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
 	for range c.random.IntN(100) {
+		// The hinted keys are written, deleted and read in this entry and in later ones.
+		if len(c.hintedKeys) == 0 || c.random.IntN(200) == 0 {
+			c.hintedKeys = c.hintedKeys[:0]
+			for range 1 + c.random.IntN(80) {
+				c.hintedKeys = append(c.hintedKeys, c.makeKey())
+			}
+			store.PrefetchKeys(c.hintedKeys)
+		}
 		key := c.makeKey()
+		if c.random.IntN(3) == 0 {
+			key = bytes.Clone(c.hintedKeys[c.random.IntN(len(c.hintedKeys))])
+		}
 		switch operation := c.random.IntN(200); {
 		case operation < 80:
 			maxBytes := 40
 			if operation == 0 {
 				maxBytes = 1 << c.random.IntN(17)
+			} else if operation < 20 {
+				maxBytes = 2 * minReusedValueBytes
 			}
 			value := fmt.Appendf(nil, "%*d", c.random.IntN(maxBytes), c.random.Uint32())
 			store.Set(key, value)
@@ -81,7 +96,6 @@ func (c *stateChecker) runOperations(t require.TestingT, store kv.Store) {
 			store.Delete(key)
 			c.expected.Delete(key)
 		case operation < 195:
-			store.PrefetchKeys([][]byte{key, c.makeKey()})
 			value := store.Get(key)
 			require.Equal(t, c.expected.Get(key), value, "key %q", key)
 			c.keptValues = append(c.keptValues, [2][]byte{value, bytes.Clone(value)})

@@ -62,11 +62,14 @@ type Store struct {
 
 	gate                                       taskGate
 	writeLoop, fileLoop, commitLoop, flushLoop loop.Loop
+	readLoop                                   loop.Loop
 
 	cacheBudget cacheBudget
+	missHistory missHistory
 	// filterBytes and dirtyBytes are sums over all groups.
 	filterBytes, dirtyBytes atomic.Int64
 	engineReadCount         atomic.Uint64
+	isReplacingFilter       atomic.Bool
 
 	mutex sync.Mutex
 	// groups is sorted by ID, and is replaced on each change.
@@ -177,6 +180,14 @@ func (s *Store) reportFault(err error) {
 	}
 }
 
+// readEngine returns the value of a row, or nil. An error becomes the Store's fault.
+func (s *Store) readEngine(engineKey []byte) []byte {
+	s.engineReadCount.Add(1)
+	value, err := s.engine.Get(engineKey)
+	_ = s.recordFault(err)
+	return value
+}
+
 func (s *Store) commitBatch(batch disk.BulkBatch) error {
 	if err := s.Err(); err != nil {
 		return err
@@ -201,7 +212,7 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) stopLoops() {
-	for _, l := range []loop.Loop{s.writeLoop, s.fileLoop, s.commitLoop, s.flushLoop} {
+	for _, l := range []loop.Loop{s.writeLoop, s.fileLoop, s.commitLoop, s.flushLoop, s.readLoop} {
 		l.Stop()
 	}
 }
