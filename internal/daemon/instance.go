@@ -156,6 +156,7 @@ func (i *instance) startNode() error {
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
+		ReadIdleShare: newIdleShareReader(),
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)

@@ -47,7 +47,7 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		RunInline:  n.config.Runtime.RunInline,
-		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, ReadTrustedClock: n.guard.ReadTrustedClock,
+		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
 	})}

@@ -69,6 +69,8 @@ type Config struct {
 	// ProcessorCount and Workers are those of partition.Config. Without either, handlers run serially.
 	ProcessorCount int
 	Workers        core.Workers
+	// ReadIdleShare is that of replica.Throttle. Without it, catch-up and snapshots run at full speed.
+	ReadIdleShare func() float64
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive
@@ -91,6 +93,8 @@ type Node struct {
 	exports     *export.Service
 	digestLoop  loop.Loop
 	uploadLimit replica.UploadLimit
+	// throttle is nil without Config.ReadIdleShare.
+	throttle *replica.Throttle
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 
@@ -109,6 +113,10 @@ func New(configuration Config) (*Node, error) {
 		return nil, fmt.Errorf("read the cached catalog: %w", err)
 	}
 	n := &Node{config: configuration, directory: newDirectory(configuration.Cluster.Placement.PartitionCount)}
+	if n.config.ReadIdleShare != nil {
+		isLoaded := func() bool { return n.pacer.GetDelay(0, 0) > 0 }
+		n.throttle = &replica.Throttle{IsLoaded: isLoaded, ReadIdleShare: n.config.ReadIdleShare}
+	}
 	n.router = newRouter(n.config.ID, n.config.Runtime.NewLoop("router"), n.config.Network, n.directory)
 	n.exports, n.digestLoop = n.createExportService(), n.config.Runtime.NewLoop("digest")
 	n.createGossiper()

@@ -33,6 +33,8 @@ type appendQueue struct {
 	pendingBytes int
 	// last describes the newest append of this tick, whether it is pending or sent.
 	last appendEnd
+	// isThrottled is true while the peer catches up, and only ticks send to it.
+	isThrottled bool
 }
 
 type appendEnd struct{ to, lastIndex, commitIndex uint64 }
@@ -57,8 +59,8 @@ func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message
 		// Entries may share its array with Raft's log.
 		q.pending.Entries, q.pending.Commit = append(slices.Clip(q.pending.Entries), message.Entries...), message.Commit
 	default:
-		r.sendPendingAppend(m, q)
-		q.pending = message
+		r.sendPendingAppend(m, q) // If q is throttled, its append is lost: Raft has gone back or skipped it.
+		q.pending, q.pendingBytes = message, 0
 	}
 	q.last = end
 	for _, entry := range message.Entries {
@@ -70,7 +72,7 @@ func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message
 }
 
 func (r *Replica) sendPendingAppend(m *member, q *appendQueue) {
-	if message := q.pending; message != nil {
+	if message := q.pending; message != nil && !q.isThrottled {
 		q.pending, q.pendingBytes = nil, 0
 		r.sendRaftMessage(m, network.LaneNormal, message)
 	}
@@ -81,7 +83,7 @@ func (r *Replica) sendDueAppends(m *member) {
 	for _, peer := range l.peers {
 		pending := peer.appends.pending
 		switch isSelected := l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node); {
-		case pending == nil:
+		case pending == nil || peer.appends.isThrottled:
 		case l.handover != nil || isSelected && !m.isDeferrableNotice(pending):
 			r.sendPendingAppend(m, &peer.appends)
 		case !l.isAppendTimerArmed && len(pending.Entries) > 0:
@@ -92,14 +94,19 @@ func (r *Replica) sendDueAppends(m *member) {
 
 // tickAppends precedes a heartbeat, which announces the commit of the entries that p is known to hold.
 func (r *Replica) tickAppends(m *member, p *peer) {
-	switch q := &p.appends; {
+	q, budget := &p.appends, r.getCatchUpBudget(m, p)
+	q.isThrottled = false
+	switch {
 	case q.pending == nil:
 		q.last = appendEnd{} // The next empty append repairs a loss.
 	case len(q.pending.Entries) == 0 && getMatchIndex(m.node, q.last.to) >= q.last.lastIndex:
 		q.pending = nil
+	case budget > 0 && len(q.pending.Entries) > budget:
+		r.sendAppendPrefix(m, q, budget)
 	default:
 		r.sendPendingAppend(m, q)
 	}
+	q.isThrottled = budget > 0
 }
 
 // isDeferrableNotice reports whether message only announces the commit of entries that followers have already executed.

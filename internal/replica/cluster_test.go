@@ -41,6 +41,9 @@ type testCluster struct {
 	// dropMessage, if set, sees each message and returns true to drop it.
 	dropMessage  func(from, to group.NodeID, envelope *replicapb.Envelope) bool
 	isLoadPaused bool
+	// isThrottled gives the processes that start from now on no spare CPU time. logBytes, if set, is their log limit.
+	isThrottled bool
+	logBytes    int
 }
 
 type machine struct {
@@ -108,6 +111,7 @@ func (m *machine) startProcess() {
 	m.process, m.fault = process, nil
 	recordFault := func(err error) { m.fault = err }
 	options := storage.Options{Disk: m.disk, Runtime: process, Logger: logger, Limits: storage.GetSmallLimits(), OnFault: recordFault}
+	options.Limits.LogBytes = max(options.Limits.LogBytes, c.logBytes)
 	if m.markerRegion != nil {
 		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
 	}
@@ -119,6 +123,9 @@ func (m *machine) startProcess() {
 		ReadTrustedClock: func() (int64, bool) { return process.GetUnixNanos(), m.isClockTrusted },
 		OnCreated:        func() { m.isCreated = true },
 		OnFault:          recordFault,
+	}
+	if c.isThrottled {
+		config.Throttle = &Throttle{IsLoaded: func() bool { return true }, ReadIdleShare: func() float64 { return 0 }}
 	}
 	m.noteTarget()
 	// Like a node that was added later, a spare does not know the founders.

@@ -85,7 +85,7 @@ func (r *Replica) tickMember() {
 	}
 	r.allowCompaction()
 	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
-	m.commitIndexAtLastTick = m.commitIndex
+	m.commitIndexBeforeLastTick, m.commitIndexAtLastTick = m.commitIndexAtLastTick, m.commitIndex
 }
 
 func (r *Replica) tickFollower(m *member) {

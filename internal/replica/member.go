@@ -44,10 +44,10 @@ type member struct {
 	isCaughtUp       bool
 
 	// node is nil while the state is being replaced.
-	node                  *raft.RawNode
-	term, vote            uint64
-	leaderID, commitIndex uint64
-	commitIndexAtLastTick uint64
+	node                                             *raft.RawNode
+	term, vote                                       uint64
+	leaderID, commitIndex                            uint64
+	commitIndexAtLastTick, commitIndexBeforeLastTick uint64
 	// isApplyCurrent is true if the apply loop was at most one tick behind at the last tick.
 	isApplyCurrent bool
 	// lastAckTerm and lastAckIndex are those of the last acknowledgement sent since a heartbeat.

@@ -63,6 +63,8 @@ type Config struct {
 	SnapshotChunkBytes int
 	// UploadLimit is shared by the replicas of a node; nil is no limit.
 	UploadLimit *UploadLimit
+	// Throttle is also shared; nil is no limit.
+	Throttle *Throttle
 
 	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
 	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.

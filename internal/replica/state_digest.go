@@ -108,7 +108,9 @@ func (r *Replica) hashState(c *comparison) {
 			stepHashState.Record()
 			r.post(func() { r.setOwnReport(c, statusHashed, snapshot.GetDigest()) })
 		case !c.isRemoved.Load():
-			r.config.DigestLoop.Post(hashChunk)
+			r.config.RaftLoop.Post(func() {
+				r.scheduleChunk(snapshot.Position.Index, false, func() { r.config.DigestLoop.Post(hashChunk) })
+			})
 			return
 		}
 		snapshot.Close()

@@ -213,21 +213,28 @@ func (r *Replica) advanceUpload(u *upload, ack *replicapb.SnapshotAck) {
 func (r *Replica) readChunks(u *upload) {
 	for !u.hasReadAll && len(u.window)+u.readingCount < snapshotWindowChunks {
 		u.readingCount++
-		u.readLoop.Post(func() {
-			if u.hasReadEnded {
-				return
+		r.scheduleChunk(u.snapshot.Position.Index, true, func() {
+			if !u.isClosed {
+				u.readLoop.Post(func() { r.readNextChunk(u) })
 			}
-			chunk, err := u.readChunk(r.config.SnapshotChunkBytes)
-			u.hasReadEnded = chunk.IsLast || err != nil
-			r.post(func() {
-				if err != nil {
-					r.fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
-				} else if !u.isClosed {
-					r.addChunk(u, chunk)
-				}
-			})
 		})
 	}
+}
+
+// readNextChunk runs on readLoop.
+func (r *Replica) readNextChunk(u *upload) {
+	if u.hasReadEnded {
+		return
+	}
+	chunk, err := u.readChunk(r.config.SnapshotChunkBytes)
+	u.hasReadEnded = chunk.IsLast || err != nil
+	r.post(func() {
+		if err != nil {
+			r.fail(fmt.Errorf("read snapshot at index %d: %w", u.snapshot.Position.Index, err))
+		} else if !u.isClosed {
+			r.addChunk(u, chunk)
+		}
+	})
 }
 
 // readChunk runs on readLoop.

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+const outageDuration = 4 * time.Second
+
+// startThrottledCluster returns five machines without spare CPU time, of which the last has missed outageDuration.
+func startThrottledCluster(t *testing.T) (c *testCluster, lagging *machine) {
+	c = newCluster(t, 1, 5)
+	c.isThrottled, c.logBytes = true, 1<<20
+	startMachines(c.machines...)
+	c.waitUntilHealthy()
+	c.waitUntil("the preferred leader", func() bool { return c.getLeader() == c.machines[0] })
+	c.isolateMachines(c.machines[4])
+	c.RunFor(outageDuration)
+	c.healNetwork()
+	return c, c.machines[4]
+}
+
+func (c *testCluster) timeCatchUp(lagging *machine) time.Duration {
+	return c.waitUntil("the catch-up", func() bool { return lagging.application.applied.Index >= c.history.lastIndex })
+}
+
+func TestCatchUpOnABusyNodeRunsAtTwiceTheCommitRate(t *testing.T) {
+	c, lagging := startThrottledCluster(t)
+	restoreCount := lagging.application.restoreCount
+	require.InDelta(t, outageDuration, c.timeCatchUp(lagging), float64(outageDuration/5))
+	require.Equal(t, restoreCount, lagging.application.restoreCount, "it needed no snapshot")
+}
+
+func TestCatchUpThatTheQuorumNeedsIsNotThrottled(t *testing.T) {
+	c, _ := startThrottledCluster(t)
+	c.RunFor(5 * tickPeriod)
+	killMachines(c.machines[2:4]...)
+	require.Less(t, c.waitForCommit(), 3*tickPeriod)
+}
+
+func TestCatchUpSpeedsUpWhileCPUTimeIsIdle(t *testing.T) {
+	c, lagging := startThrottledCluster(t)
+	c.machines[0].replica.config.Throttle.ReadIdleShare = func() float64 { return 1 }
+	require.Less(t, c.timeCatchUp(lagging), outageDuration/2)
+}
+
+func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
+	c, _ := startThrottledCluster(t)
+	leader, receiver := c.machines[0], c.machines[3]
+	// A chunk is then due once in a tick.
+	leader.replica.config.SnapshotChunkBytes = int(uploadBytesPerSecond * tickPeriod / time.Second)
+	var startTimes []time.Duration
+	for range 3 {
+		leader.replica.scheduleChunk(c.history.lastIndex, true, func() { startTimes = append(startTimes, c.GetElapsed()) })
+	}
+	c.RunFor(time.Second)
+	require.InDelta(t, 2*tickPeriod, startTimes[2]-startTimes[0], float64(5*time.Millisecond))
+
+	chunkCount := 0
+	leader.replica.config.SnapshotChunkBytes = 512
+	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {
+		chunkCount += min(len(envelope.SnapshotChunk.GetData()), 1)
+		return false
+	}
+	receiver.killProcess()
+	receiver.replaceDisk(nil)
+	receiver.startProcess()
+	c.waitUntilHealthy()
+	require.Positive(t, chunkCount)
+}
+
+func TestThrottleHalvesItsSpeedAndRestartsAtTheFloor(t *testing.T) {
+	idleShare, isLoaded, now := 1.0, true, time.Minute
+	throttle := &Throttle{IsLoaded: func() bool { return isLoaded }, ReadIdleShare: func() float64 { return idleShare }}
+	sampleSpeeds := func(count int) (speeds []int) {
+		for range count {
+			now += speedInterval
+			speeds = append(speeds, throttle.getSpeed(now))
+		}
+		return speeds
+	}
+	require.Equal(t, []int{1, 2, 3, 4, 5}, sampleSpeeds(5))
+	idleShare = 0.1
+	require.Equal(t, []int{2, 1, 1}, sampleSpeeds(3))
+	idleShare = 1
+	require.Equal(t, []int{2, 3}, sampleSpeeds(2))
+	now += speedResetPeriod
+	require.Equal(t, []int{1}, sampleSpeeds(1))
+	isLoaded = false
+	require.Equal(t, []int{0}, sampleSpeeds(1))
+}
+
+func TestRandomFaultsWithThrottledCatchUp(t *testing.T) {
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		c := newRandomCluster(t, seed, false)
+		c.isThrottled, c.logBytes = true, int(seed/2%2)<<20
+		runRandomFaultsOn(c)
+	})
+}

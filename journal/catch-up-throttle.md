@@ -1,0 +1,32 @@
+# Throttling catch-up and snapshots
+
+## Problem
+A node's return raised p99 up to twenty times ([scale.md](scale.md)). Each leader sent a returning follower 1 MiB at once and more with each
+acknowledgement, which it applied as fast as its cores allowed. For snapshots, each healthy node read one state and hashed three others, at a
+core or more each, whatever its load.
+
+## Options
+| Option | Verdict |
+|---|---|
+| Idle priority for those threads | Not built. A starved thread holds a Go processor and Pebble's locks, and delays every collection. |
+| The follower pauses between batches | Not built. A hot partition that needs most of a core would never catch up under a fixed duty cycle. |
+| The leader delays acknowledgements | Not built. It needs no queue, but the first window passes whole: 64 MiB for 64 groups. |
+| A pause in proportion to each chunk's read time | Not built. Readers work ahead on other goroutines, so that time says little. Chunks are paced by bytes. |
+| On or off, by idle time | Not built. It would alternate between the floor and saturation, and p99 counts the latter. |
+| **The leader sends a multiple of its own commit rate, which rises additively and halves** | Built. The floor of twice that rate finishes by construction. |
+
+## Counts
+In the simulator, with a follower cut off for 4 s and no idle CPU time, its catch-up took 22 ms unthrottled and about 4 s throttled.
+With idle time it took under 2 s, and when the quorum needed the follower the next commit came within 300 ms.
+
+The effect on p99 is not measured. Four alternating runs of `--scenario failover --faults kill` at 6,000/s, at a load average of 80 to 140, had
+a normal p99 of 52 to 102 ms, and after the return 1.7 and 2.0 times that without the throttle, and 2.0 and 2.3 times with it. That is within their
+noise. The threshold of 35% and both floors were chosen from the [rebuild's roofline](rebuild.md#roofline), and not tuned.
+
+## What failed
+The first version left silent peers out, since nothing reaches them. A peer is silent at the last tick before it returns, so its
+whole first window passed unthrottled.
+
+## Not built
+A node takes back the leadership of each group 2 to 4 s after that group is current, even while its other groups still catch up.
+The sender measures its own idle time, so on separate machines the receiver can still be saturated then.
