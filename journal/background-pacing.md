@@ -29,6 +29,16 @@ Each second, on all five nodes together, at 140 claims/s. One run of 4 s each.
 - **Archive segments stay at 2 s.** That interval is how much of the ledger a disaster can lose. Only the mark is deferred.
 - **A lone command's result is not deferred.** Waiting pays only if another request is likely to come.
 
+## What remains
+With these changes and the inline Raft loops together, a claim at 140/s takes about 145 wake-ups instead of 193. At one claim a second
+the cluster still wakes 8,000 to 9,000 times a second, as before: heartbeats of Raft and gossip, pings and the stall probe set that,
+and their periods set the failover times.
+
+Half of the wake-ups are the Go runtime's monitor thread, which polls every 20 µs again after each idle period.
+`GODEBUG=schedtrace=2000000000` keeps it from ever sleeping deeply, so it backs off to 10 ms. In one pair of concurrent runs that cut the wake-ups from
+125 to 85 a claim at 140/s, and from 8,100 to 4,200 a second at 1/s. CPU time fell by 4% and 29%, at a load average of 100. It is not
+adopted: a processor that blocks in a system call would be retaken after up to 20 ms, which may cost a node with two cores its tail.
+
 ## What failed
 - Leaving trailing followers to the tick altogether. An entry whose selected followers had died then took 98 ms unless the
   partition noticed. The 25 ms timer stays, aligned with the stall probe, and sends only what is uncommitted or large.

@@ -20,8 +20,11 @@ In the simulator, with a follower cut off for 4 s and no idle CPU time, its catc
 With idle time it took under 2 s, and when the quorum needed the follower the next commit came within 300 ms.
 
 The effect on p99 is not measured. Four alternating runs of `--scenario failover --faults kill` at 6,000/s, at a load average of 80 to 140, had
-a normal p99 of 52 to 102 ms, and after the return 1.7 and 2.0 times that without the throttle, and 2.0 and 2.3 times with it. That is within their
-noise. The threshold of 35% and both floors were chosen from the [rebuild's roofline](rebuild.md#roofline), and not tuned.
+a normal p99 of 52 to 102 ms, and after the return 1.7 and 2.0 times that without the throttle, and 2.0 and 2.3 times with it. That shows no
+gain, and is within their noise. The threshold of 35% and both floors were chosen from the [rebuild's roofline](rebuild.md#roofline), and not tuned.
+
+On the same saturated machine, and so at the floor, a wiped replica of 74 MB was current after 10.8 s at 3,000 operations a second, with a p99
+of 2.0 times the one before. That is 7 MB/s, against 50 on an idle machine before the throttle: the price of the floor. One run.
 
 ## What failed
 The first version left silent peers out, since nothing reaches them. A peer is silent at the last tick before it returns, so its
