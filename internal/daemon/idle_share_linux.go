@@ -20,7 +20,8 @@ type cpuSample struct {
 func readCPUSample() cpuSample {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // Fails only for invalid arguments.
-	sample := cpuSample{time: time.Now(), processSeconds: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}
+	processTime := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	sample := cpuSample{time: time.Now(), processSeconds: processTime.Seconds()}
 	var allowed unix.CPUSet
 	files, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {

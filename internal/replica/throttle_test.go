@@ -55,8 +55,9 @@ func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
 	// A chunk is then due once in a tick.
 	leader.replica.config.SnapshotChunkBytes = int(uploadBytesPerSecond * tickPeriod / time.Second)
 	var startTimes []time.Duration
+	recordStart := func() { startTimes = append(startTimes, c.GetElapsed()) }
 	for range 3 {
-		leader.replica.scheduleChunk(c.history.lastIndex, true, func() { startTimes = append(startTimes, c.GetElapsed()) })
+		leader.replica.scheduleChunk(c.history.lastIndex, true, recordStart)
 	}
 	c.RunFor(time.Second)
 	require.InDelta(t, 2*tickPeriod, startTimes[2]-startTimes[0], float64(5*time.Millisecond))
