@@ -16,7 +16,7 @@ linters:
   settings:
     depguard:
       rules:
-        # The layers of docs/architecture.md. A pkg matches as a prefix.
+        # The layers of docs/internals/architecture.md. A pkg matches as a prefix.
         contracts:
           files: ["**/internal/{execution,group,kv,loop,network,wire}/*.go", "!$test"]
           list-mode: lax

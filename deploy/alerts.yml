@@ -8,103 +8,103 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbook.md#dead-node
+          runbook: docs/operating/runbook.md#dead-node
       - alert: QuorateNodeNotReady
         expr: quorate_ready == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not caught up."
-          runbook: docs/runbook.md#dead-node
+          runbook: docs/operating/runbook.md#dead-node
       - alert: QuorateGroupWithoutLeader
         expr: count by (job, group) (quorate_group_without_leader) > on (job) group_left count by (job) (quorate_ready) / 2
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "Most nodes know no leader of group {{ $labels.group }}."
-          runbook: docs/runbook.md#lost-quorum
+          runbook: docs/operating/runbook.md#lost-quorum
       - alert: QuorateGroupWithoutSpareVoter
         expr: max by (job, group) (quorate_group_current_voters) <= max by (job, group) (floor(quorate_group_voters / 2) + 1)
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "One more failure stops group {{ $labels.group }}."
-          runbook: docs/runbook.md#dead-node
+          runbook: docs/operating/runbook.md#dead-node
       - alert: QuoratePartitionHalted
         expr: max by (job, group) (quorate_partition_halted) == 1
         labels: {severity: critical}
         annotations:
           summary: "Partition {{ $labels.group }} has halted."
-          runbook: docs/runbook.md#restore
+          runbook: docs/operating/runbook.md#restore
       - alert: QuoratePartitionNotServing
         expr: max by (job, group) (quorate_partition_serving) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "Partition {{ $labels.group }} has a leader, but admits no commands."
-          runbook: docs/runbook.md#lost-quorum
+          runbook: docs/operating/runbook.md#lost-quorum
       - alert: QuorateApplyLoopStuck
         expr: quorate_replica_apply_delay_seconds > 30
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} applies no entries of group {{ $labels.group }}."
-          runbook: docs/runbook.md#stuck-apply-loop
+          runbook: docs/operating/runbook.md#stuck-apply-loop
       - alert: QuorateModuleThrottled
         expr: sum by (job) (increase(quorate_protocol_steps_total{step="core.throttle_run"}[2m])) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A module's requests are refused because its handlers use too much fuel."
-          runbook: docs/runbook.md#throttled-module
+          runbook: docs/operating/runbook.md#throttled-module
       - alert: QuorateClockUntrusted
         expr: quorate_clock_trusted == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.instance }} is not trusted."
-          runbook: docs/runbook.md#wrong-clock
+          runbook: docs/operating/runbook.md#wrong-clock
       - alert: QuorateRequestsFailing
         expr: sum by (job) (rate(quorate_requests_total{code=~"overloaded|unavailable|outcome_unknown"}[5m])) / sum by (job) (rate(quorate_requests_total[5m])) > 0.01
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "Over 1% of attempts are refused or time out."
-          runbook: docs/runbook.md#overload
+          runbook: docs/operating/runbook.md#overload
       - alert: QuorateCommandsSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(quorate_command_duration_seconds_bucket[5m]))) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "p99 of commands is over 50 ms."
-          runbook: docs/runbook.md#overload
+          runbook: docs/operating/runbook.md#overload
       - alert: QuorateDiskSlow
         expr: quorate_log_write_delay_seconds > 0.1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "Log writes on {{ $labels.instance }} take over 100 ms."
-          runbook: docs/runbook.md#overload
+          runbook: docs/operating/runbook.md#overload
       - alert: QuorateDiskFilling
         expr: quorate_disk_free_bytes / quorate_disk_size_bytes < 0.15 or predict_linear(quorate_disk_free_bytes[6h], 86400) < 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is 85% full, or will be full within a day."
-          runbook: docs/runbook.md#full-disk
+          runbook: docs/operating/runbook.md#full-disk
       - alert: QuorateDiskAlmostFull
         expr: quorate_disk_free_bytes / quorate_disk_size_bytes < 0.05
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} is 95% full."
-          runbook: docs/runbook.md#full-disk
+          runbook: docs/operating/runbook.md#full-disk
       - alert: QuorateEffectsStalled
         expr: sum by (job, gateway) (quorate_effects_pending) > 0 unless sum by (job, gateway) (rate(quorate_effects_completed_total[5m])) > 0
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "Intents wait for gateway {{ $labels.gateway }}, and none completes."
-          runbook: docs/runbook.md#gateway-outage
+          runbook: docs/operating/runbook.md#gateway-outage
       - alert: QuorateSendsNeedOperator
         # A send leaves these gauges while its retry is in flight.
         expr: max by (job, group) (max_over_time(quorate_sends_failed[2m]) + max_over_time(quorate_sends_blocked[2m])) > 0
@@ -112,84 +112,84 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Sends on partition {{ $labels.group }} have failed or are blocked."
-          runbook: docs/runbook.md#failed-sends
+          runbook: docs/operating/runbook.md#failed-sends
       - alert: QuoratePaymentsHeld
         expr: max by (job, gateway) (quorate_effects_held) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
           summary: "No payment goes to gateway {{ $labels.gateway }} until its payments are matched."
-          runbook: docs/runbook.md#held-payments
+          runbook: docs/operating/runbook.md#held-payments
       - alert: QuorateLostPayments
         expr: max by (job, gateway) (quorate_effects_lost_payments) > 0
         labels: {severity: critical}
         annotations:
           summary: "Gateway {{ $labels.gateway }} has made payments that the history lacks."
-          runbook: docs/runbook.md#held-payments
+          runbook: docs/operating/runbook.md#held-payments
       - alert: QuorateEffectsNeedOperator
         expr: sum by (job, gateway) (quorate_effects_needing_review + quorate_effects_failed_callbacks) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "Intents of gateway {{ $labels.gateway }} wait for an operator."
-          runbook: docs/runbook.md#gateway-outage
+          runbook: docs/operating/runbook.md#gateway-outage
       - alert: QuorateArchiveLagging
         expr: max by (job, group) (quorate_archive_lag_seconds) > 300
         for: 5m
         labels: {severity: critical}
         annotations:
           summary: "The ledger of partition {{ $labels.group }} has not been archived for 5 minutes."
-          runbook: docs/runbook.md#archive-outage
+          runbook: docs/operating/runbook.md#archive-outage
       - alert: QuorateReplicaDiverged
         expr: increase(quorate_replica_divergences_total[1h]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} computed a wrong result for partition {{ $labels.group }}."
-          runbook: docs/runbook.md#diverged-replica
+          runbook: docs/operating/runbook.md#diverged-replica
       - alert: QuorateCertificateExpiring
         expr: quorate_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days."
-          runbook: docs/runbook.md#certificates-and-tokens
+          runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateCertificateReloadFailed
         expr: quorate_certificate_reload_failed == 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has invalid certificate files, and could not start with them."
-          runbook: docs/runbook.md#certificates-and-tokens
+          runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateDuplicateNode
         expr: sum by (job) (increase(quorate_peer_duplicate_refusals_total[10m])) > 0
         labels: {severity: warning}
         annotations:
           summary: "A second process has the identity of a node."
-          runbook: docs/runbook.md#certificates-and-tokens
+          runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateTokensRefused
         expr: sum by (job, code) (rate(quorate_token_refusals_total[5m])) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Requests are being refused as {{ $labels.code }}."
-          runbook: docs/runbook.md#certificates-and-tokens
+          runbook: docs/operating/runbook.md#certificates-and-tokens
       - alert: QuorateOperatorActionsPending
         expr: quorate_operator_actions_pending > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot record operator actions in partition 0 and the control group."
-          runbook: docs/runbook.md#lost-quorum
+          runbook: docs/operating/runbook.md#lost-quorum
       - alert: QuorateArchiveLagging
         expr: min by (job, group) (quorate_archive_lag_seconds) > 60
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "The ledger of partition {{ $labels.group }} does not reach the archive."
-          runbook: docs/runbook.md#archive-lag
+          runbook: docs/operating/runbook.md#archive-lag
       - alert: QuorateMixedBuilds
         expr: count by (job) (count by (job, version) (quorate_build_info)) > 1
         for: 6h
         labels: {severity: warning}
         annotations:
           summary: "Nodes have run different builds for 6 hours."
-          runbook: docs/runbook.md#upgrade
+          runbook: docs/operating/runbook.md#upgrade

@@ -49,6 +49,6 @@ func TestBinaryInstalledFromAGitURLCreatesAndBuildsModules(t *testing.T) {
 		"GOMODCACHE=" + filepath.Join(directory, "modules"), "GOBIN=" + filepath.Join(directory, "bin"),
 	}, "go", "install", "-trimpath", "github.com/nivara-health/quorate/cmd/quorate@main")
 	installed := filepath.Join(directory, "bin", "quorate")
-	followPage(t, "modules.md", installed)
+	followPage(t, "modules/writing.md", installed)
 	require.Contains(t, runTool(t, directory, nil, installed, "demo", "--commands", "500"), "All checks passed")
 }

@@ -122,5 +122,5 @@ func applyDiff(t *testing.T, path, hunk string) {
 
 func TestModuleGuideExamplesRun(t *testing.T) {
 	t.Parallel()
-	followPage(t, "modules.md", executable)
+	followPage(t, "modules/writing.md", executable)
 }

@@ -35,7 +35,7 @@ func buildReleasedCommit(t *testing.T) string {
 	return filepath.Join(directory, "released")
 }
 
-// installBinary replaces installedPath by a rename, as docs/upgrades.md describes.
+// installBinary replaces installedPath by a rename, as docs/operating/upgrades.md describes.
 func installBinary(t *testing.T, sourcePath, installedPath string) {
 	content, err := os.ReadFile(sourcePath)
 	require.NoError(t, err)

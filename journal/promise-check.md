@@ -1,6 +1,6 @@
 # Checking the guarantees on real processes
 
-The promises are listed in [docs/guarantees.md](../docs/guarantees.md), with what the check does not cover.
+The promises are listed in [docs/concepts/guarantees.md](../docs/concepts/guarantees.md), with what the check does not cover.
 
 ## Design
 
@@ -105,7 +105,7 @@ attempts as `overloaded`, so the offered rate was probably above it.
 
 ### Not checked
 
-The limits in [docs/guarantees.md](../docs/guarantees.md) apply. This check also left out the speed of refusals under overload, a rollback of a majority
+The limits in [docs/concepts/guarantees.md](../docs/concepts/guarantees.md) apply. This check also left out the speed of refusals under overload, a rollback of a majority
 under load, clock steps and restores on separate machines, the TypeScript client, and the performance figures. Most node faults ran once
 for each seed.
 
@@ -175,7 +175,7 @@ nodes during the two two-way partitions. None of 6,399 writes got a receipt, and
 
 ### Not checked
 
-The limits in [docs/guarantees.md](../docs/guarantees.md) apply. This check also left out:
+The limits in [docs/concepts/guarantees.md](../docs/concepts/guarantees.md) apply. This check also left out:
 
 - concurrent rolling restarts, since all five nodes share every group;
 - the Go client's backlog, which the checker's `DisableRetries` turns off, and the TypeScript client;

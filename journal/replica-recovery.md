@@ -4,7 +4,7 @@
 
 Raft trusts its disk. A replica that returns with an old copy, and meets two lagging peers, helps elect a leader that
 overwrites committed entries. A node cannot detect an old copy, so every start has to be treated as one.
-[docs/recovery.md](../docs/recovery.md) describes the result. The protocol is simulated, and [model-checked](model-checking.md).
+[docs/internals/recovery.md](../docs/internals/recovery.md) describes the result. The protocol is simulated, and [model-checked](model-checking.md).
 
 ## Where the starting design was wrong
 

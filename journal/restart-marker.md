@@ -3,7 +3,7 @@
 ## Problem
 
 Every start was treated as a possible old disk. With two of five machines down, one restart stopped a group. A restart of three
-processes was a cold start, whose fence ended 90% of the commands begun meanwhile as `too_old`. [docs/recovery.md](../docs/recovery.md#restarts-within-one-boot)
+processes was a cold start, whose fence ended 90% of the commands begun meanwhile as `too_old`. [docs/internals/recovery.md](../docs/internals/recovery.md#restarts-within-one-boot)
 describes the result.
 
 ## Naming the log

@@ -1,6 +1,6 @@
 /*
  * The configuration with which a member resumes (internal/replica/restart_record.go).
- * docs/models.md gives the bounds.
+ * docs/internals/models.md gives the bounds.
  *
  * One leader appends two configuration entries, each of which adds a voter, and then a command.
  * Configuration k has the first 3 + k machines. A member applies an entry once it knows that the

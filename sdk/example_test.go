@@ -9,7 +9,7 @@ import (
 	"github.com/nivara-health/quorate/sdk/sdktest"
 )
 
-// This file is the example of docs/modules.md.
+// This file is the example of docs/modules/writing.md.
 
 var (
 	accountEntity = sdk.NewEntityType("account")

@@ -1,4 +1,4 @@
-// Command quorate-sim explores seeds of the deterministic simulator, or replays one. See docs/simulator.md.
+// Command quorate-sim explores seeds of the deterministic simulator, or replays one. See docs/internals/simulator.md.
 package main
 
 import (

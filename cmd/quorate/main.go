@@ -1,5 +1,5 @@
 // Command quorate runs, operates and measures a Quorate cluster. This package
-// holds only flags and output; docs/cli.md is its manual.
+// holds only flags and output; docs/reference/cli.md is its manual.
 package main
 
 import (

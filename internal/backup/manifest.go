@@ -1,5 +1,5 @@
 // Package backup copies a running cluster to an object store, and rebuilds a
-// consistent cut of all groups from such a copy and the archive. See docs/backup.md.
+// consistent cut of all groups from such a copy and the archive. See docs/operating/backup.md.
 //
 // A backup pauses nothing and logs nothing. It takes a snapshot of every group,
 // at different moments, and only then asks each leader for its commit position.

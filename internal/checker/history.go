@@ -1,6 +1,6 @@
 // Package checker runs a cluster of real processes under load and faults,
 // records what its clients saw, and checks that history against the guarantees
-// in docs/guarantees.md.
+// in docs/concepts/guarantees.md.
 //
 // Run produces a History, and Check is a pure function of one.
 package checker

@@ -9,7 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/jsonfile"
 )
 
-// specification is the file from which an operator creates a cluster. docs/cluster.md describes it.
+// specification is the file from which an operator creates a cluster. docs/operating/cluster.md describes it.
 type specification struct {
 	FormatVersion uint `json:"format_version"`
 	Nodes         []struct {

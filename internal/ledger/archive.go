@@ -3,7 +3,7 @@
 // A segment is named by the epoch of its writer, whose committed entries are one
 // history. So a suffix that a restore or a cold start has discarded is neither
 // overwritten nor mixed with its successor. Segments of one epoch may overlap
-// after a change of leader; they then agree. See docs/ledger.md.
+// after a change of leader; they then agree. See docs/operating/ledger.md.
 package ledger
 
 import (

@@ -1,5 +1,5 @@
 // Package replica runs one Raft replica of a group: replication, elections,
-// reads, snapshots and recovery. docs/recovery.md describes the protocol.
+// reads, snapshots and recovery. docs/internals/recovery.md describes the protocol.
 //
 // A replica uses two loops. The raft loop owns the log and all protocol state.
 // The apply loop owns the state and the application (see applier).

@@ -3,7 +3,7 @@
 // A marker lies in memory that outlives the process but not the boot, outside the data directory.
 // It holds the digest of the log, and one record for each group. A record that exists is current:
 // its writer stores it before sending anything that depends on it. Any record may be lost at any time.
-// No method makes a system call, because acknowledgements wait for them. See docs/recovery.md.
+// No method makes a system call, because acknowledgements wait for them. See docs/internals/recovery.md.
 package restartmarker
 
 import (

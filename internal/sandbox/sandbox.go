@@ -1,7 +1,7 @@
 // Package sandbox runs module handlers as WebAssembly, deterministically.
 //
 // Every invocation starts from one memory image, and sees only its
-// execution.Invocation and the answers of its execution.Host. docs/sandbox.md
+// execution.Invocation and the answers of its execution.Host. docs/internals/sandbox.md
 // gives the semantics, the limits and the guest ABI.
 package sandbox
 

@@ -117,7 +117,7 @@ func (s *simulation) scheduleRepair(repair func()) {
 }
 
 // beginDamage reports whether m may be damaged within the fault model of
-// docs/recovery.md. Any one machine may be silent during a cold start, so at
+// docs/internals/recovery.md. Any one machine may be silent during a cold start, so at
 // most one has an old disk.
 func (s *simulation) beginDamage(m *machine, kind damage) bool {
 	damagedCount := 1

@@ -76,7 +76,7 @@ func (s *simulation) isIdle(status *wire.PartitionStatus) bool {
 	return status.Serving && workCount == 0
 }
 
-// resolveIntents acts as the operator of docs/effects.md, who consults the gateway's records.
+// resolveIntents acts as the operator of docs/concepts/effects.md, who consults the gateway's records.
 func (s *simulation) resolveIntents(partition group.ID) {
 	list := s.waitForResponse(drawElement(s, s.machines...), &wire.Request{
 		Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName}},

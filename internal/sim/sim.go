@@ -2,7 +2,7 @@
 // disk and gateway, injects faults, and checks the promises P1 to P7.
 //
 // One seed determines the whole execution. Nothing here may depend on
-// goroutines, real time or the order of map iteration. See docs/simulator.md.
+// goroutines, real time or the order of map iteration. See docs/internals/simulator.md.
 package sim
 
 import (

@@ -1,5 +1,5 @@
 // Package topology decides which nodes hold the replicas of each group. Its
-// functions are deterministic and do no I/O. docs/cluster.md describes the rules.
+// functions are deterministic and do no I/O. docs/operating/cluster.md describes the rules.
 package topology
 
 import (

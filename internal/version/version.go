@@ -13,7 +13,7 @@ import (
 	"strings"
 )
 
-// The protocol versions. docs/upgrades.md lists what each one changes.
+// The protocol versions. docs/operating/upgrades.md lists what each one changes.
 const (
 	// First is also the version of a cluster whose config names none.
 	First  = 1

@@ -1,4 +1,4 @@
-// Installs the packed client into an empty project, and runs the examples of docs/typescript-client.md there.
+// Installs the packed client into an empty project, and runs the examples of docs/reference/typescript-client.md there.
 import assert from "node:assert/strict";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
@@ -9,7 +9,7 @@ test("the manual's examples compile, and print what their comments say", async (
   const cluster = await Cluster.startCluster("--partitions", "8");
   context.after(() => cluster.stopCluster());
   const options = { cwd: cluster.directory };
-  const manual = await readFile(join(repositoryDirectory, "docs/typescript-client.md"), "utf8");
+  const manual = await readFile(join(repositoryDirectory, "docs/reference/typescript-client.md"), "utf8");
   const program = [...manual.matchAll(/^```ts\n(.*?)^```/gms)].map((match) => match[1]).join("\n");
   const expectedLines = [...program.matchAll(/console\.log\(.*\); \/\/ (.*)/g)].map((match) => match[1]);
   await writeFile(join(cluster.directory, "main.mts"), program);
