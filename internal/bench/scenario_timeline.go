@@ -86,13 +86,10 @@ func (s Timeline) runTrials(ctx context.Context, h *Harness) (trial *Trial, err 
 func (s Timeline) runRate(ctx context.Context, h *Harness, rate int, summary *timelineSummary) (*Trial, error) {
 	partitionCount := h.run.GetGenerator().GetPartitionCount()
 	recorders := make([]*recorder, h.options.Duration/s.Interval)
-	for index := range recorders {
-		recorders[index] = newRecorder(partitionCount, time.Time{}, time.Time{})
-	}
 	windowStart := time.Now().Add(h.options.Warmup)
-	for index, current := range recorders {
-		current.windowStart = windowStart.Add(time.Duration(index) * s.Interval)
-		current.windowEnd = current.windowStart.Add(s.Interval)
+	for index := range recorders {
+		intervalStart := windowStart.Add(time.Duration(index) * s.Interval)
+		recorders[index] = newRecorder(partitionCount, intervalStart, intervalStart.Add(s.Interval))
 	}
 	events := newTimeline(partitionCount)
 	trial, err := h.RunTrial(ctx, TrialOptions{Rate: rate, KeepsBacklog: true, Observe: func(completion workload.Completion) {
