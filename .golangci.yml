@@ -50,6 +50,8 @@ linters:
         simulated-protocols:
           files:
             - "**/internal/{backup/export,clockguard,control,executor,node,partition,replica,topology}/*.go"
+            - "**/internal/partition/{channel,checkpoint,confirm,flow}/*.go"
+            - "**/internal/replica/*/*.go"
             - "!$test"
           deny:
             - {pkg: os, desc: protocol code gets its I/O and randomness by injection}

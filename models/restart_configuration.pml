@@ -1,5 +1,5 @@
 /*
- * The configuration with which a member resumes (internal/replica/restart_record.go).
+ * The configuration with which a member resumes (internal/replica/recovery/restart_record.go).
  * docs/internals/models.md gives the bounds.
  *
  * One leader appends two configuration entries, each of which adds a voter, and then a command.

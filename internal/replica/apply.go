@@ -10,6 +10,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -64,7 +65,7 @@ func (r *Replica) Rebuild(reason string) {
 	}
 	if !r.applier.isStateWrong {
 		r.applier.isStateWrong = true
-		r.post(func() { r.scheduleRebuild(reason) })
+		r.post(func() { r.recovery.ScheduleRebuild(reason) })
 	}
 }
 
@@ -106,7 +107,7 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) {
 func (a *applier) applyEntry(entry *raftpb.Entry) error {
 	committed := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	if entry.GetType() != raftpb.EntryNormal {
-		_, record, err := decodeConfigurationEntry(entry)
+		_, record, err := membership.DecodeEntry(entry)
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 )
@@ -113,7 +114,7 @@ func (r *Replica) CompareState(onPosition func(), done func(digest uint64, err e
 			})
 		}
 		if r.hasLeader() {
-			r.sendDigestReport(c, getNodeID(r.member.leaderID), network.LaneUrgent, true)
+			r.sendDigestReport(c, membership.GetNodeID(r.member.leaderID), network.LaneUrgent, true)
 		}
 		c.onChange()
 	})
@@ -159,7 +160,7 @@ func (r *Replica) sendDigestReport(c *comparison, node group.NodeID, lane networ
 }
 
 func (r *Replica) broadcastDigestReport(c *comparison, lane network.Lane, isRequest bool) {
-	for _, node := range r.nodes {
+	for _, node := range r.recovery.GetNodes() {
 		if node != r.config.NodeID {
 			r.sendDigestReport(c, node, lane, isRequest)
 		}
@@ -168,7 +169,7 @@ func (r *Replica) broadcastDigestReport(c *comparison, lane network.Lane, isRequ
 
 // handleDigestReport needs no membership: a position has one content in every epoch.
 func (r *Replica) handleDigestReport(from uint64, message *replicapb.DigestReport) {
-	node, position := getNodeID(from), storage.Position{Index: message.Index, Term: message.Term}
+	node, position := membership.GetNodeID(from), storage.Position{Index: message.Index, Term: message.Term}
 	var c *comparison
 	if index := slices.IndexFunc(r.comparisons, func(c *comparison) bool { return c.id == message.ComparisonId }); index >= 0 {
 		c = r.comparisons[index]
@@ -209,12 +210,12 @@ func (r *Replica) setOwnReport(c *comparison, status replicapb.DigestReport_Stat
 
 // reviewComparison follows each change of c's reports.
 func (r *Replica) reviewComparison(c *comparison) {
-	for _, candidate := range r.nodes {
+	for _, candidate := range r.recovery.GetNodes() {
 		expected := c.reports[candidate]
 		if c.isOutvoted || !expected.differsFrom(c.own) {
 			continue
 		}
-		agreeingNodes := slices.DeleteFunc(slices.Sorted(slices.Values(r.nodes)), func(node group.NodeID) bool { return !c.reports[node].agreesWith(expected) })
+		agreeingNodes := slices.DeleteFunc(slices.Sorted(slices.Values(r.recovery.GetNodes())), func(node group.NodeID) bool { return !c.reports[node].agreesWith(expected) })
 		if c.isOutvoted = len(agreeingNodes) >= r.getMajority(); c.isOutvoted {
 			r.config.ApplyLoop.Post(func() { r.positionWatcher.handleDivergence(c, agreeingNodes) })
 		}
@@ -224,7 +225,7 @@ func (r *Replica) reviewComparison(c *comparison) {
 	}
 }
 
-func (r *Replica) getMajority() int { return len(r.metadata.Configuration.GetVoters())/2 + 1 }
+func (r *Replica) getMajority() int { return len(r.recovery.GetKnownConfiguration().GetVoters())/2 + 1 }
 
 func (r *Replica) tickComparisons() {
 	for _, c := range slices.Clone(r.comparisons) {
@@ -235,12 +236,12 @@ func (r *Replica) tickComparisons() {
 			r.removeComparison(c)
 			continue
 		}
-		isDisputed := slices.ContainsFunc(r.nodes, func(node group.NodeID) bool { return c.reports[node].differsFrom(c.own) })
+		isDisputed := slices.ContainsFunc(r.recovery.GetNodes(), func(node group.NodeID) bool { return c.reports[node].differsFrom(c.own) })
 		if isDisputed && !c.isDisputeLogged {
 			c.isDisputeLogged = true
 			r.logger.Error("replicas have diverged", "log_index", c.position.Index)
 		}
-		for _, node := range r.nodes {
+		for _, node := range r.recovery.GetNodes() {
 			_, hasReplied := c.reports[node]
 			isRequestDue := c.isOwned() && (!hasReplied || c.ageTicks%requestPeriodTicks == 0)
 			if node != r.config.NodeID && c.position.Index != 0 && (isRequestDue || isDisputed) {
@@ -268,7 +269,7 @@ const (
 // its other members have then lost data, and one more fault would exceed the fault model.
 func (r *Replica) evaluateComparison(c *comparison, needsSnapshot func(group.NodeID) bool) comparisonOutcome {
 	var witnessCount, agreeingCount, pendingCount, missedCount int
-	for _, node := range r.nodes {
+	for _, node := range r.recovery.GetNodes() {
 		report, isRecent := r.getReport(c, node)
 		if needsSnapshot(node) {
 			continue

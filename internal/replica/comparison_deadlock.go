@@ -3,7 +3,10 @@ package replica
 // If a quorum needs the receiver of a snapshot, nothing commits until the snapshot is
 // confirmed. A running replica may in turn need a commit before it can confirm anything.
 
-import "github.com/nivara-health/quorate/internal/group"
+import (
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/membership"
+)
 
 // deadlockTicks is how long a leader fails to commit before it looks for such a replica.
 const deadlockTicks = 30
@@ -27,7 +30,7 @@ func (r *Replica) resolveComparisonDeadlock() {
 		return
 	}
 	for _, receiver := range m.leadership.peers {
-		if u := receiver.upload; u != nil && u.comparison.isOwned() && holdsVote(m.configuration, u.raftID) && !u.isForced && r.unblockWitness(m, u.comparison) {
+		if u := receiver.upload; u != nil && u.comparison.isOwned() && membership.HoldsVote(m.configuration, u.raftID) && !u.isForced && r.unblockWitness(m, u.comparison) {
 			*stall = commitStall{}
 			return
 		}
@@ -40,12 +43,12 @@ func (r *Replica) unblockWitness(m *member, c *comparison) bool {
 	var restartedNode group.NodeID
 	var aheadPeer *peer
 	witnessCount := 0
-	for _, node := range r.nodes {
+	for _, node := range r.recovery.GetNodes() {
 		switch report, isRecent := r.getReport(c, node); {
 		case !isRecent || l.needsSnapshot(node):
-		case node == r.config.NodeID || report.status == statusHashed || report.status == statusPending && isInConfiguration(m.configuration, report.raftID):
+		case node == r.config.NodeID || report.status == statusHashed || report.status == statusPending && membership.HasRaftID(m.configuration, report.raftID):
 			witnessCount++
-		case isVoter(m.configuration, report.raftID):
+		case membership.IsVoter(m.configuration, report.raftID):
 			aheadPeer = l.getPeer(node)
 		default:
 			restartedNode = node
@@ -60,7 +63,7 @@ func (r *Replica) unblockWitness(m *member, c *comparison) bool {
 	case restartedNode != 0:
 		// Its admission cannot commit. A cold start, which follows once a majority has left, gives it a vote.
 		r.logger.Warn("leaving the epoch, so that a restarted replica can confirm a snapshot", "peer", restartedNode.String())
-		r.restartRecovery()
+		r.recovery.Restart()
 	default:
 		return false
 	}

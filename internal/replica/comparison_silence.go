@@ -22,7 +22,7 @@ func (r *Replica) isConfirmedWithAbsentWitnesses(l *leadership, c *comparison) b
 		return false
 	}
 	agreeingCount := 0
-	for _, node := range r.nodes {
+	for _, node := range r.recovery.GetNodes() {
 		report, _ := r.getReport(c, node)
 		isAbsent := report.raftID == 0 || r.tickCount-report.tick >= absentWitnessTicks
 		switch {

@@ -135,7 +135,7 @@ func TestReceiverRefusesRowsWithAnotherDigest(t *testing.T) {
 		data := envelope.SnapshotChunk.Data
 		data[len(data)-1] ^= 1
 		binary.LittleEndian.PutUint32(data, wal.ComputeChecksum(data[4:]))
-		receiver.replica.Receive(from, encodeMessage(envelope))
+		receiver.replica.Receive(from, replicapb.Encode(envelope))
 		return true
 	}
 	c.requireNoInstall(receiver)

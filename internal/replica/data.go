@@ -4,21 +4,14 @@ package replica
 // replacement of the state.
 
 import (
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/loop"
-	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/storage"
 )
-
-// formatVersion is the version of Metadata and ConfigurationRecord.
-const formatVersion = 1
-
-var stepRebuild = probe.NewStep("replica.rebuild")
 
 // genesisPosition is the position of a new group's empty state. No log holds
 // that entry, so a replica without data always needs a snapshot.
@@ -28,31 +21,21 @@ var genesisPosition = storage.Position{Index: 1, Term: 1}
 func (r *Replica) open(position storage.Position) {
 	r.dispatched, r.applied = position, position
 	r.lastTickTime = r.config.RaftLoop.GetElapsed()
-	r.discardIdentity()
-	if err := r.metadata.UnmarshalVT(r.config.Log.GetMetadata()); err != nil {
-		r.fail(fmt.Errorf("decode log metadata: %w", err))
+	isBlank, err := r.recovery.Open()
+	if err != nil {
+		r.fail(err)
 		return
 	}
-	if r.metadata.Version > formatVersion {
-		r.fail(fmt.Errorf("log metadata has version %d, expected at most %d", r.metadata.Version, formatVersion))
-		return
-	}
-	if r.metadata.Configuration == nil {
-		r.metadata.Configuration = newGenesisConfiguration(r.config.Nodes)
-	}
-	r.updateNodes()
 	loop.PostEvery(r.config.RaftLoop, tickPeriod, func() { r.runGuarded(r.handleTick) })
-	if position.Index == 0 && r.config.Create && r.metadata.Version == 0 {
+	if position.Index == 0 && r.config.Create && isBlank {
 		r.createState()
 		return
 	}
 	r.config.ApplyLoop.Post(func() { r.applier.restore(position.Index) })
-	if position.Index == 0 {
-		r.metadata.Incomplete = true
-		r.writeLog(storage.Update{Reset: &position, Metadata: r.encodeMetadata()}, nil)
+	if r.config.Create && position == r.config.Log.GetLastPosition() && position == genesisPosition {
+		r.recovery.MarkNew()
 	}
-	r.isNew = r.config.Create && position == r.config.Log.GetLastPosition() && position == genesisPosition
-	r.beginResumption()
+	r.recovery.InspectData()
 	r.finishOpen()
 }
 
@@ -62,7 +45,7 @@ func (r *Replica) createState() {
 		state.FinishEntry(genesisPosition)
 		state.Flush(done)
 	}, func() {
-		r.isNew = true
+		r.recovery.MarkNew()
 		r.finishOpen()
 	})
 }
@@ -71,28 +54,13 @@ func (r *Replica) finishOpen() {
 	if r.config.Create && r.config.OnCreated != nil {
 		r.config.OnCreated()
 	}
-	r.tickRecovery()
-}
-
-// isComplete reports whether the replica holds all that this machine ever
-// acknowledged, unless its disk is an old copy.
-func (r *Replica) isComplete() bool {
-	return r.dispatched.Index > 0 && !r.metadata.Incomplete && !r.metadata.DiscardPending
+	r.recovery.Tick()
 }
 
 // markCompleteAt clears Metadata.Incomplete if a log that matches the leader's
 // up to index reaches the replica's admission. It reports whether it did.
 func (r *Replica) markCompleteAt(index uint64) bool {
-	if !r.metadata.Incomplete || r.member == nil || index < r.member.admissionIndex {
-		return false
-	}
-	r.metadata.Incomplete = false
-	return true
-}
-
-func (r *Replica) encodeMetadata() []byte {
-	r.metadata.Version = formatVersion
-	return encodeMessage(r.metadata)
+	return r.member != nil && index >= r.member.admissionIndex && r.recovery.MarkComplete()
 }
 
 // replaceState runs replace on the apply loop, where it must switch the state to
@@ -103,7 +71,7 @@ func (r *Replica) replaceState(position storage.Position, replace func(done func
 	resetLog := func() {
 		r.dispatched, r.applied = position, position
 		r.markCompleteAt(position.Index)
-		r.writeLog(storage.Update{Reset: &position, Metadata: r.encodeMetadata()}, func() {
+		r.writeLog(storage.Update{Reset: &position, Metadata: r.recovery.EncodeMetadata()}, func() {
 			r.isReplacingState = false
 			finish()
 		})
@@ -122,21 +90,13 @@ func (r *Replica) replaceState(position storage.Position, replace func(done func
 func (r *Replica) wipeData() {
 	m := r.member
 	r.suspendNode()
-	r.metadata.DiscardPending, r.metadata.Incomplete = false, true
+	r.recovery.MarkWiped()
 	r.replaceState(storage.Position{}, r.config.State.Wipe, func() {
 		if r.member == m {
 			m.isPrefixVerified = true
 			r.startNode()
 		}
 	})
-}
-
-func (r *Replica) scheduleRebuild(reason string) {
-	stepRebuild.Record()
-	r.logger.Error("replica will be rebuilt", "reason", reason)
-	r.metadata.DiscardPending = true
-	r.writeLog(storage.Update{Metadata: r.encodeMetadata()}, nil)
-	r.restartRecovery()
 }
 
 // pendingWrite is a log write that is not yet durable.

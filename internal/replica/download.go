@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 )
@@ -150,7 +151,7 @@ func (r *Replica) installSnapshot(m *member, from uint64, position storage.Posit
 	install := d.install
 	d.install = nil
 	r.suspendNode()
-	r.learnConfiguration(d.configuration)
+	r.recovery.LearnConfiguration(d.configuration)
 	r.replaceState(position, func(done func()) { r.config.State.FinishInstall(install, position, done) }, func() {
 		r.logger.Info("installed snapshot", "index", position.Index)
 		if r.member != m {
@@ -160,8 +161,8 @@ func (r *Replica) installSnapshot(m *member, from uint64, position storage.Posit
 		if d.configuration.Index > m.configuration.Index {
 			m.setConfiguration(d.configuration)
 		}
-		if !isInConfiguration(m.configuration, r.raftID) {
-			r.leaveObsoleteEpoch()
+		if !membership.HasRaftID(m.configuration, r.recovery.GetRaftID()) {
+			r.recovery.LeaveObsoleteEpoch()
 			return
 		}
 		r.startNode()

@@ -11,6 +11,8 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
@@ -112,7 +114,7 @@ func (r *Replica) tickFollower(m *member) {
 
 func (r *Replica) forgetLeader(m *member) {
 	if m.leaderID != 0 {
-		m.election.lastLeader = getNodeID(m.leaderID)
+		m.election.lastLeader = membership.GetNodeID(m.leaderID)
 		_ = m.node.ForgetLeader() // Never fails.
 		r.queueReady()
 	}
@@ -129,7 +131,7 @@ func (r *Replica) suspectNode(node group.NodeID) {
 		m.leadership.markSilent(node)
 		return
 	}
-	if getNodeID(m.leaderID) != node {
+	if membership.GetNodeID(m.leaderID) != node {
 		return
 	}
 	stepSuspectLeader.Record()
@@ -149,16 +151,16 @@ func (r *Replica) expireLease(m *member) {
 // announceResignation spares the followers their timeout when a leader that can
 // still send has stepped down because it receives nothing.
 func (r *Replica) announceResignation(m *member) {
-	for _, voter := range listVoters(m.configuration) {
+	for _, voter := range membership.ListVoters(m.configuration) {
 		r.send(voter, network.LaneUrgent, &replicapb.Envelope{Resignation: &replicapb.Resignation{Term: m.term}})
 	}
 }
 
-// scheduleCampaign campaigns after a delay that follows the order of r.nodes.
+// scheduleCampaign campaigns after a delay that follows the order of r.recovery.GetNodes().
 func (r *Replica) scheduleCampaign(m *member) {
 	e := &m.election
-	rank := max(slices.Index(r.nodes, r.config.NodeID), 0)
-	if slices.Contains(r.nodes[:rank], e.lastLeader) {
+	rank := max(slices.Index(r.recovery.GetNodes(), r.config.NodeID), 0)
+	if slices.Contains(r.recovery.GetNodes()[:rank], e.lastLeader) {
 		rank--
 	}
 	delay := disconnectDelay + time.Duration(rank)*campaignStagger + r.getRandomDelay(campaignStagger/5)
@@ -185,6 +187,6 @@ func (r *Replica) campaign(m *member) {
 // canCampaign is false until the log holds the epoch's first entry: only that
 // entry shows that the log extends the one that the cold start chose.
 func (r *Replica) canCampaign(m *member) bool {
-	return !r.fitness.isStopping && m.node != nil && m.isPrefixVerified && holdsVote(m.configuration, r.raftID) &&
-		getEpochID(r.config.Log.GetLastPosition().Term) >= m.epoch
+	return !r.fitness.isStopping && m.node != nil && m.isPrefixVerified && membership.HoldsVote(m.configuration, r.recovery.GetRaftID()) &&
+		recovery.GetEpochID(r.config.Log.GetLastPosition().Term) >= m.epoch
 }

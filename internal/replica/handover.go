@@ -120,7 +120,7 @@ func (r *Replica) chooseSuccessor(m *member) *peer {
 		}
 		return lastResort
 	}
-	if len(r.target) == 0 || r.target[0] == r.config.NodeID {
+	if len(r.recovery.GetTarget()) == 0 || r.recovery.GetTarget()[0] == r.config.NodeID {
 		return nil
 	}
 	preferred := peers[0]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 )
 
 const (
@@ -94,7 +95,7 @@ func (l *leadership) getPeer(node group.NodeID) *peer {
 }
 
 func (l *leadership) recordResponse(from uint64, acceptsLeadership bool) {
-	if peer := l.getPeer(getNodeID(from)); peer != nil {
+	if peer := l.getPeer(membership.GetNodeID(from)); peer != nil {
 		peer.raftID, peer.acceptsLeadership, peer.silentTicks = from, acceptsLeadership, 0
 	}
 }
@@ -117,7 +118,7 @@ func getMatchIndex(node *raft.RawNode, raftID uint64) (matchIndex uint64) {
 
 // isCurrent reports whether peer is a running voter that holds what was committed at the last tick.
 func (m *member) isCurrent(peer *peer) bool {
-	return peer.silentTicks <= responsiveTicks && isVoter(m.configuration, peer.raftID) &&
+	return peer.silentTicks <= responsiveTicks && membership.IsVoter(m.configuration, peer.raftID) &&
 		getMatchIndex(m.node, peer.raftID) >= m.commitIndexAtLastTick
 }
 

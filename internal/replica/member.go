@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 )
@@ -56,37 +57,18 @@ type member struct {
 	election   election
 	leadership *leadership // Set while node is the leader.
 	download   *download
-	recorder   restartRecorder
+	recorder   recovery.Recorder
 	// catchUp is nil unless the member was resumed.
-	catchUp *catchUp
+	catchUp *recovery.CatchUp
 	// speculation is nil until an entry of this term and leader is executed on append.
 	speculation *speculation
-}
-
-// becomeMember starts Raft under the current Raft ID.
-func (r *Replica) becomeMember(epoch, term uint64, configuration *replicapb.Configuration) {
-	r.phase, r.promise, r.isNew, r.leaderlessTicks = PhaseMember, nil, false, 0
-	r.member = &member{epoch: epoch, term: term, admissionIndex: configuration.Index}
-	r.member.setConfiguration(configuration)
-	// This supersedes even a later configuration, which can only be from a history that was rolled back.
-	r.recordConfiguration(configuration)
-	r.resetPoll()
-	switch {
-	case r.metadata.DiscardPending:
-		r.wipeData()
-	case r.dispatched.Index >= configuration.Index:
-		r.discardDivergedData()
-	default:
-		r.member.isPrefixVerified = r.dispatched.Index == 0
-		r.startNode()
-	}
 }
 
 // startNode creates a RawNode over the log. Its commit index is the last dispatched entry.
 func (r *Replica) startNode() {
 	m := r.member
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        r.raftID,
+		ID:                        r.recovery.GetRaftID(),
 		ElectionTick:              quorumCheckTicks,
 		HeartbeatTick:             1,
 		Storage:                   raftStorage{Log: r.config.Log, replica: r},
@@ -114,7 +96,7 @@ func (r *Replica) startNode() {
 // equals a crash and restart with an intact disk.
 func (r *Replica) suspendNode() {
 	m := r.member
-	m.recorder.eraseRecord(r.config.Log)
+	m.recorder.EraseRecord()
 	if m.node != nil {
 		status := m.node.BasicStatus()
 		m.term, m.vote = status.GetTerm(), status.GetVote()
@@ -154,7 +136,7 @@ func (r *Replica) submitWork(m *member) {
 	l := m.leadership
 	// Raft drops proposals during a transfer and after a loss of leadership. They
 	// stay queued, in order, until the transfer fails or the term's end is reported.
-	if len(l.proposals) > 0 && m.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.raftID), Entries: l.proposals}) == nil {
+	if len(l.proposals) > 0 && m.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.recovery.GetRaftID()), Entries: l.proposals}) == nil {
 		l.proposals = nil
 	}
 	l.reads.startRound(m.node)
@@ -201,7 +183,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	r.endLeadership()
 	r.endSpeculation(m)
 	m.term, m.leaderID = term, leaderID
-	if leaderID == r.raftID {
+	if leaderID == r.recovery.GetRaftID() {
 		r.beginLeadership(m)
 	}
 	r.publishStatus()
@@ -222,7 +204,7 @@ func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
 		r.learnFromEntries(request.Entries)
 		update := storage.Update{Entries: request.Entries}
 		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
-			update.Metadata = r.encodeMetadata()
+			update.Metadata = r.recovery.EncodeMetadata()
 		}
 		write := r.writeLog(update, nil)
 		write.node, write.responses = node, request.Responses
@@ -236,7 +218,7 @@ func (r *Replica) deliverResponses(node *raft.RawNode, responses []*raftpb.Messa
 		return
 	}
 	for _, response := range responses {
-		if response.GetTo() == r.raftID {
+		if response.GetTo() == r.recovery.GetRaftID() {
 			_ = node.Step(response) // Fails only for a sender outside the configuration.
 		}
 	}
@@ -324,3 +306,35 @@ func (raftLogger) Warningf(string, ...any) {}
 func (r *Replica) getRandomDelay(limit time.Duration) time.Duration {
 	return time.Duration(r.config.RaftLoop.GetRandom().Int64N(int64(limit)))
 }
+
+// verifyPrefix checks the applied entries against the position (index, term) of
+// a leader's log. It returns false if they have diverged and are being discarded.
+//
+// Raft assumes that committed entries match. They may not if every disk was rolled
+// back while this one was away. No (index, term) pair is ever used twice, so one
+// match at or after the applied index proves the whole prefix. A leader whose log
+// holds that prefix never probes below it.
+func (r *Replica) verifyPrefix(m *member, index, term uint64) bool {
+	if m.isPrefixVerified {
+		return true
+	}
+	m.isPrefixVerified = index >= r.dispatched.Index && r.hasEntry(index, term)
+	if !m.isPrefixVerified && index <= r.dispatched.Index {
+		r.discardDivergedData()
+		return false
+	}
+	return true
+}
+
+func (r *Replica) hasEntry(index, term uint64) bool {
+	storedTerm, err := r.config.Log.Term(index)
+	return err == nil && storedTerm == term
+}
+
+func (r *Replica) discardDivergedData() {
+	r.logger.Error("applied entries are not in the group's history; rebuilding",
+		"applied_index", r.dispatched.Index, "applied_term", r.dispatched.Term, "epoch", r.member.epoch)
+	r.wipeData()
+}
+
+func (r *Replica) hasLeader() bool { return r.member != nil && r.member.leaderID != 0 }

@@ -9,55 +9,21 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
-
-// nodeIDShift is the position of the machine's ID within a Raft ID.
-const nodeIDShift = 48
 
 var (
 	stepAddLearner     = probe.NewStep("replica.add_learner")
 	stepPromoteLearner = probe.NewStep("replica.promote_learner")
-	stepRejoin         = probe.NewStep("replica.rejoin")
 )
-
-func getNodeID(raftID uint64) group.NodeID { return group.NodeID(raftID >> nodeIDShift) }
-
-// getPlaceholderID returns a Raft ID on node that no replica ever uses.
-func getPlaceholderID(node group.NodeID) uint64 { return uint64(node) << nodeIDShift }
-
-// generateRaftID returns a new ID. The cleared bit keeps it from Raft's reserved IDs.
-func (r *Replica) generateRaftID() uint64 {
-	return getPlaceholderID(r.config.NodeID) + 1 + r.config.RaftLoop.GetRandom().Uint64N(1<<(nodeIDShift-1))
-}
-
-func isVoter(c *replicapb.Configuration, raftID uint64) bool {
-	return slices.Contains(c.Voters, raftID)
-}
-
-// holdsVote also accepts the ID of a machine that is being replaced, whose log a joint quorum may need.
-func holdsVote(c *replicapb.Configuration, raftID uint64) bool {
-	return isVoter(c, raftID) || slices.Contains(c.OutgoingVoters, raftID) && findMachine(c.Voters, getNodeID(raftID)) < 0
-}
-
-// listVoters returns the IDs for which holdsVote is true.
-func listVoters(c *replicapb.Configuration) []uint64 {
-	outgoing := slices.DeleteFunc(slices.Clone(c.OutgoingVoters), func(raftID uint64) bool { return findMachine(c.Voters, getNodeID(raftID)) >= 0 })
-	return slices.Concat(c.Voters, outgoing)
-}
-
-func isInConfiguration(c *replicapb.Configuration, raftID uint64) bool {
-	return isVoter(c, raftID) || slices.Contains(c.OutgoingVoters, raftID) || slices.Contains(c.Learners, raftID)
-}
 
 func (m *member) setConfiguration(c *replicapb.Configuration) {
 	m.configuration = c
-	incoming, outgoing := listHalves(c)
+	incoming, outgoing := membership.ListHalves(c)
 	m.voterNodes, m.isReplacingVoter = incoming, !slices.Equal(incoming, outgoing)
 }
 
@@ -65,8 +31,8 @@ func (m *member) setConfiguration(c *replicapb.Configuration) {
 func (r *Replica) hasRejoined() bool {
 	m := r.member
 	c := m.configuration
-	return m.node != nil && m.isPrefixVerified && r.dispatched.Index >= c.Index && isVoter(c, r.raftID) &&
-		m.catchUp.isReachedAt(r.dispatched.Index) && (len(c.OutgoingVoters) == 0 || slices.Contains(c.OutgoingVoters, r.raftID))
+	return m.node != nil && m.isPrefixVerified && r.dispatched.Index >= c.Index && membership.IsVoter(c, r.recovery.GetRaftID()) &&
+		m.catchUp.IsReachedAt(r.dispatched.Index) && (len(c.OutgoingVoters) == 0 || slices.Contains(c.OutgoingVoters, r.recovery.GetRaftID()))
 }
 
 func (r *Replica) handleJoinRequest(from uint64) {
@@ -74,13 +40,13 @@ func (r *Replica) handleJoinRequest(from uint64) {
 	switch {
 	case m == nil:
 	case m.leadership == nil:
-		if getNodeID(from) == getNodeID(m.leaderID) && !isInConfiguration(m.configuration, from) {
-			r.suspectNode(getNodeID(from))
+		if membership.GetNodeID(from) == membership.GetNodeID(m.leaderID) && !membership.HasRaftID(m.configuration, from) {
+			r.suspectNode(membership.GetNodeID(from))
 		}
-	case isInConfiguration(m.configuration, from):
+	case membership.HasRaftID(m.configuration, from):
 		r.sendJoinAnswer(m, from)
 	default:
-		if peer := m.leadership.getPeer(getNodeID(from)); peer != nil {
+		if peer := m.leadership.getPeer(membership.GetNodeID(from)); peer != nil {
 			peer.joiningID = from
 			r.queueReady()
 		}
@@ -90,16 +56,6 @@ func (r *Replica) handleJoinRequest(from uint64) {
 // sendJoinAnswer uses the lane of appends, so that it precedes the first one.
 func (r *Replica) sendJoinAnswer(m *member, to uint64) {
 	r.send(to, network.LaneNormal, &replicapb.Envelope{JoinAnswer: &replicapb.JoinAnswer{Term: m.term, Configuration: m.configuration}})
-}
-
-// handleJoinAnswer trusts any answer for the current ID. Its learner entry was
-// committed after the log last changed, so the answer's term is not stale.
-func (r *Replica) handleJoinAnswer(epoch uint64, answer *replicapb.JoinAnswer) {
-	if r.phase == PhaseRecovering && !r.isReplacingState && slices.Contains(answer.Configuration.GetLearners(), r.raftID) {
-		stepRejoin.Record()
-		r.logger.Debug("rejoining", "epoch", epoch, "index", answer.Configuration.Index)
-		r.becomeMember(epoch, answer.Term, answer.Configuration)
-	}
 }
 
 // changeConfiguration proposes the next step toward one live voter for each
@@ -115,7 +71,7 @@ func (r *Replica) changeConfiguration(m *member) {
 		return
 	}
 	next.Index, next.Term = 0, m.term
-	change.Context = encodeMessage(&replicapb.ConfigurationRecord{Version: formatVersion, Configuration: next})
+	change.Context = replicapb.Encode(&replicapb.ConfigurationRecord{Version: membership.FormatVersion, Configuration: next})
 	if m.node.ProposeConfChange(change) == nil {
 		r.drainReady(m)
 		l.configurationChangeIndex = r.config.Log.GetLastPosition().Index
@@ -159,7 +115,7 @@ func planAddition(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
 		if peer.joiningID == 0 {
 			continue
 		}
-		if index := findMachine(next.Learners, peer.node); index >= 0 {
+		if index := membership.FindMachine(next.Learners, peer.node); index >= 0 {
 			addChange(change, raftpb.ConfChangeRemoveNode, next.Learners[index])
 			next.Learners = slices.Delete(next.Learners, index, index+1)
 		}
@@ -176,7 +132,7 @@ func (m *member) hasCaughtUp(learner uint64) bool {
 // planPromotion swaps each learner that has caught up for its machine's voter.
 func planPromotion(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
 	isPromotable := func(learner uint64) bool {
-		return slices.Contains(m.voterNodes, getNodeID(learner)) && m.hasCaughtUp(learner)
+		return slices.Contains(m.voterNodes, membership.GetNodeID(learner)) && m.hasCaughtUp(learner)
 	}
 	if !slices.ContainsFunc(m.configuration.Learners, isPromotable) {
 		return nil, nil
@@ -185,7 +141,7 @@ func planPromotion(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
 	change, next := &raftpb.ConfChangeV2{}, m.configuration.CloneVT()
 	for _, learner := range m.configuration.Learners {
 		if isPromotable(learner) {
-			swapVoter(change, next, findMachine(next.Voters, getNodeID(learner)), learner)
+			swapVoter(change, next, membership.FindMachine(next.Voters, membership.GetNodeID(learner)), learner)
 		}
 	}
 	next.Learners = slices.DeleteFunc(next.Learners, isPromotable)
@@ -210,39 +166,20 @@ func enterJointIfSeveral(change *raftpb.ConfChangeV2, next *replicapb.Configurat
 	return change
 }
 
-func findMachine(raftIDs []uint64, node group.NodeID) int {
-	return slices.IndexFunc(raftIDs, func(raftID uint64) bool { return getNodeID(raftID) == node })
-}
-
 func addChange(change *raftpb.ConfChangeV2, changeType raftpb.ConfChangeType, raftID uint64) {
 	change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: &raftID})
 }
 
-func decodeConfigurationEntry(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *replicapb.ConfigurationRecord, error) {
-	change, record := &raftpb.ConfChangeV2{}, &replicapb.ConfigurationRecord{}
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		return nil, nil, fmt.Errorf("decode configuration change: %w", err)
-	}
-	if err := record.UnmarshalVT(change.Context); err != nil {
-		return nil, nil, fmt.Errorf("decode configuration record: %w", err)
-	}
-	if record.Version != formatVersion || record.Configuration == nil {
-		return nil, nil, fmt.Errorf("configuration record has version %d or no membership, expected version %d", record.Version, formatVersion)
-	}
-	record.Configuration.Index = entry.GetIndex()
-	return change, record, nil
-}
-
 func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
-	change, record, err := decodeConfigurationEntry(entry)
+	change, record, err := membership.DecodeEntry(entry)
 	if err != nil {
 		r.fail(fmt.Errorf("entry %d: %w", entry.GetIndex(), err))
 		return
 	}
 	next := record.Configuration
-	r.learnConfiguration(next)
-	if !isInConfiguration(next, r.raftID) {
-		r.leaveObsoleteEpoch()
+	r.recovery.LearnConfiguration(next)
+	if !membership.HasRaftID(next, r.recovery.GetRaftID()) {
+		r.recovery.LeaveObsoleteEpoch()
 		return
 	}
 	if err := m.node.ApplyConfChange(change).Equivalent(getConfState(next)); err != nil {
@@ -255,7 +192,7 @@ func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
 	}
 	r.updatePeers(m)
 	for _, peer := range m.leadership.peers {
-		if isInConfiguration(next, peer.joiningID) {
+		if membership.HasRaftID(next, peer.joiningID) {
 			r.sendJoinAnswer(m, peer.joiningID)
 			peer.joiningID = 0
 		}
@@ -264,4 +201,20 @@ func (r *Replica) applyConfiguration(m *member, entry *raftpb.Entry) {
 
 func getConfState(c *replicapb.Configuration) *raftpb.ConfState {
 	return &raftpb.ConfState{Voters: c.Voters, VotersOutgoing: c.OutgoingVoters, Learners: c.Learners, AutoLeave: new(false)}
+}
+
+// learnFromEntries must precede the write of entries.
+func (r *Replica) learnFromEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal {
+			continue
+		}
+		change, record, err := membership.DecodeEntry(entry)
+		if err != nil {
+			panic(logFault{fmt.Errorf("entry %d: %w", entry.GetIndex(), err)})
+		}
+		if isLeavingJoint := len(change.Changes) == 0 && record.Epoch == nil; !isLeavingJoint {
+			r.recovery.LearnConfiguration(record.Configuration)
+		}
+	}
 }

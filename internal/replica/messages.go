@@ -7,25 +7,17 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
-// encodeMessage encodes a message of replicapb, which cannot fail.
-func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	encoded, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
-
 // sendToNode sends envelope to whichever replica runs on node.
 func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope) bool {
-	envelope.From = r.raftID
+	envelope.From = r.recovery.GetRaftID()
 	if r.member != nil {
 		envelope.Epoch = r.member.epoch
 	}
-	payload := encodeMessage(envelope)
+	payload := replicapb.Encode(envelope)
 	if node == r.config.NodeID {
 		r.post(func() { r.handlePayload(node, payload) })
 		return true
@@ -36,16 +28,16 @@ func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *rep
 // send sends envelope to the Raft ID to.
 func (r *Replica) send(to uint64, lane network.Lane, envelope *replicapb.Envelope) bool {
 	envelope.To = to
-	return r.sendToNode(getNodeID(to), lane, envelope)
+	return r.sendToNode(membership.GetNodeID(to), lane, envelope)
 }
 
 func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	envelope := &replicapb.Envelope{}
-	if r.raftID == 0 || envelope.UnmarshalVTUnsafe(payload) != nil || getNodeID(envelope.From) != from {
+	if r.recovery.GetRaftID() == 0 || envelope.UnmarshalVTUnsafe(payload) != nil || membership.GetNodeID(envelope.From) != from {
 		return
 	}
 	m := r.member
-	isForMember := m != nil && envelope.To == r.raftID && envelope.Epoch == m.epoch
+	isForMember := m != nil && envelope.To == r.recovery.GetRaftID() && envelope.Epoch == m.epoch
 	if executed := envelope.ExecutedEntry; isForMember && executed != nil && m.leadership != nil && executed.Term == m.term {
 		m.leadership.digests = append(m.leadership.digests, group.FollowerDigest{Node: from, Index: executed.Index, Digest: executed.Digest})
 		r.queueReady()
@@ -59,10 +51,12 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 		r.handleSnapshotAck(m, envelope.From, envelope.SnapshotAck)
 	case isForMember && envelope.Resignation.GetTerm() == m.term:
 		r.suspectNode(from)
-	case m == nil && envelope.Raft != nil:
-		r.contact = from
+	case envelope.DigestReport != nil:
+		r.handleDigestReport(envelope.From, envelope.DigestReport)
+	case envelope.JoinRequest != nil:
+		r.handleJoinRequest(envelope.From)
 	default:
-		r.handleRecoveryMessage(envelope)
+		r.recovery.HandleMessage(envelope)
 	}
 }
 
@@ -86,11 +80,11 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 			r.startUpload(m, message.GetTo())
 		}
 		lane, isForPeer := getLane(message.GetType())
-		if !isForPeer || message.GetTo() == r.raftID || isSuperseded(message, messages[index+1:]) || m.isRepeatedAck(message) {
+		if !isForPeer || message.GetTo() == r.recovery.GetRaftID() || isSuperseded(message, messages[index+1:]) || m.isRepeatedAck(message) {
 			continue
 		}
 		if l := m.leadership; l != nil && message.GetType() == raftpb.MsgApp && message.GetTerm() == m.term {
-			if peer := l.getPeer(getNodeID(message.GetTo())); peer != nil {
+			if peer := l.getPeer(membership.GetNodeID(message.GetTo())); peer != nil {
 				r.queueAppend(m, &peer.appends, message)
 				continue
 			}

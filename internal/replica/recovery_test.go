@@ -10,11 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 )
 
-func (m *machine) getPhase() Phase { return m.replica.phase }
+func (m *machine) getPhase() Phase { return m.replica.getPhase() }
 
 func (c *testCluster) cloneDisks() (disks []*simdisk.Disk) {
 	for _, m := range c.machines {
@@ -51,12 +52,12 @@ func TestRollingRestartKeepsEpoch(t *testing.T) {
 	for _, machineCount := range []int{3, 5} {
 		c := startCluster(t, machineCount)
 		for _, m := range slices.Backward(c.machines) {
-			oldID := m.replica.raftID
+			oldID := m.replica.recovery.GetRaftID()
 			m.killProcess()
 			m.startProcess()
 			t.Log(m.id, "rejoined after", c.waitUntil("the rejoin", func() bool { return m.getStatus().CaughtUp }))
 			c.waitUntilHealthy()
-			require.False(t, isInConfiguration(c.getLeader().replica.member.configuration, oldID))
+			require.False(t, membership.HasRaftID(c.getLeader().replica.member.configuration, oldID))
 		}
 		require.Len(t, c.history.epochs, 1)
 	}
@@ -157,8 +158,8 @@ func TestHealthyGroupIsNeverFrozen(t *testing.T) {
 	}
 	c.RunFor(10 * time.Second)
 	for _, m := range c.machines[:3] {
-		prepare := &replicapb.Prepare{Ballot: term + 1<<roundShift, Known: m.replica.metadata.Configuration}
-		m.replica.Receive(5, encodeMessage(&replicapb.Envelope{From: c.machines[4].replica.raftID, To: m.replica.raftID, Prepare: prepare}))
+		prepare := &replicapb.Prepare{Ballot: term + 1<<32, Known: m.replica.recovery.GetKnownConfiguration()}
+		m.replica.Receive(5, replicapb.Encode(&replicapb.Envelope{From: c.machines[4].replica.recovery.GetRaftID(), To: m.replica.recovery.GetRaftID(), Prepare: prepare}))
 	}
 	c.waitForCommit()
 	c.healNetwork()
@@ -200,7 +201,7 @@ func TestCompetingProposersBeginOneEpoch(t *testing.T) {
 	startMachines(c.machines...)
 	c.RunFor(50 * time.Millisecond)
 	for _, m := range c.machines[3:] {
-		m.replica.post(m.replica.beginProposal)
+		m.replica.post(m.replica.recovery.BeginProposal)
 	}
 	c.healNetwork()
 	c.waitUntilHealthy()
@@ -335,12 +336,12 @@ func TestMalformedMessagesAreIgnored(t *testing.T) {
 	term := leader.GetStatus().Term
 	heartbeat := &replicapb.RaftMessage{Type: 8, Term: term + 1}
 	for _, envelope := range []*replicapb.Envelope{
-		{From: follower.raftID, To: leader.raftID + 1, Epoch: leader.member.epoch, Raft: heartbeat},
-		{From: follower.raftID, To: leader.raftID, Epoch: leader.member.epoch + 1, Raft: heartbeat},
-		{From: getPlaceholderID(3), To: leader.raftID, Epoch: leader.member.epoch, Raft: heartbeat},
-		{From: follower.raftID, To: leader.raftID, Epoch: leader.member.epoch, Raft: &replicapb.RaftMessage{Type: 2, Term: term}},
+		{From: follower.recovery.GetRaftID(), To: leader.recovery.GetRaftID() + 1, Epoch: leader.member.epoch, Raft: heartbeat},
+		{From: follower.recovery.GetRaftID(), To: leader.recovery.GetRaftID(), Epoch: leader.member.epoch + 1, Raft: heartbeat},
+		{From: membership.GetPlaceholderID(3), To: leader.recovery.GetRaftID(), Epoch: leader.member.epoch, Raft: heartbeat},
+		{From: follower.recovery.GetRaftID(), To: leader.recovery.GetRaftID(), Epoch: leader.member.epoch, Raft: &replicapb.RaftMessage{Type: 2, Term: term}},
 	} {
-		leader.Receive(2, encodeMessage(envelope))
+		leader.Receive(2, replicapb.Encode(envelope))
 	}
 	leader.Receive(2, []byte{0xFF, 0xFF})
 	c.waitUntilHealthy()
@@ -368,7 +369,7 @@ func TestColdStartToleratesTwoOldDisks(t *testing.T) {
 	c.machines[0].replaceDisk(backups[0])
 	c.machines[1].replaceDisk(backups[1])
 	// The only holder of the last entries is late, but within the wait for all machines.
-	c.Schedule(stragglerTicks*tickPeriod/2, c.machines[2].startProcess)
+	c.Schedule(500*time.Millisecond, c.machines[2].startProcess)
 	startMachines(c.machines[0], c.machines[1], c.machines[3], c.machines[4])
 	c.waitUntilHealthy()
 }
@@ -381,7 +382,7 @@ func TestNoElectionWithoutEpochEntry(t *testing.T) {
 	var lostEpoch uint64
 	c.dropMessage = func(from, _ group.NodeID, envelope *replicapb.Envelope) bool {
 		if begin := envelope.Begin; begin != nil && winner == 0 {
-			winner, lostEpoch = getNodeID(begin.Winner), begin.Epoch.Id
+			winner, lostEpoch = membership.GetNodeID(begin.Winner), begin.Epoch.Id
 		}
 		return from == winner && envelope.Begin == nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
@@ -19,15 +20,15 @@ var stepReplaceMachine = probe.NewStep("replica.replace_machine")
 
 // mayJoin reports whether a leader admits a learner on node.
 func (r *Replica) mayJoin(m *member, node group.NodeID) bool {
-	return slices.Contains(m.voterNodes, node) || slices.Contains(r.target, node)
+	return slices.Contains(m.voterNodes, node) || slices.Contains(r.recovery.GetTarget(), node)
 }
 
 // updatePeers gives the leader a peer for each other machine of its configuration and of the target.
 func (r *Replica) updatePeers(m *member) {
 	l, c := m.leadership, m.configuration
-	nodes := listMachines(c.Voters, c.OutgoingVoters, c.Learners, newGenesisConfiguration(r.target).Voters)
+	nodes := membership.ListMachines(c.Voters, c.OutgoingVoters, c.Learners, membership.NewGenesisConfiguration(r.recovery.GetTarget()).Voters)
 	var peers []*peer
-	for _, node := range r.sortByTarget(nodes) {
+	for _, node := range r.recovery.SortByTarget(nodes) {
 		if existing := l.getPeer(node); existing != nil {
 			peers = append(peers, existing)
 		} else if node != r.config.NodeID {
@@ -44,8 +45,8 @@ func (r *Replica) updatePeers(m *member) {
 
 // inviteMachine tells a machine of the target whom to ask for admission.
 func (r *Replica) inviteMachine(m *member, node group.NodeID) {
-	if !hasMachine(m.configuration, node) {
-		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Known: r.metadata.Configuration}})
+	if !membership.HasMachine(m.configuration, node) {
+		r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: &replicapb.Poll{Known: r.recovery.GetKnownConfiguration()}})
 	}
 }
 
@@ -53,7 +54,7 @@ func (r *Replica) inviteMachine(m *member, node group.NodeID) {
 // gives one that has caught up the vote of a machine outside the target.
 func (r *Replica) planReplacement(m *member) (*raftpb.ConfChangeV2, *replicapb.Configuration) {
 	for learnerIndex, learner := range m.configuration.Learners {
-		node := getNodeID(learner)
+		node := membership.GetNodeID(learner)
 		isObsolete := !r.mayJoin(m, node)
 		if !isObsolete && (slices.Contains(m.voterNodes, node) || !m.hasCaughtUp(learner)) {
 			continue
@@ -69,11 +70,11 @@ func (r *Replica) planReplacement(m *member) (*raftpb.ConfChangeV2, *replicapb.C
 			continue
 		}
 		swapVoter(change, next, index, learner)
-		if r.voterGate != nil && !r.voterGate.MayChangeVoters(listMachines(next.Voters)) {
+		if r.voterGate != nil && !r.voterGate.MayChangeVoters(membership.ListMachines(next.Voters)) {
 			return nil, nil
 		}
 		stepReplaceMachine.Record()
-		r.logger.Info("replacing a replica", "from", getNodeID(m.configuration.Voters[index]).String(), "to", node.String())
+		r.logger.Info("replacing a replica", "from", membership.GetNodeID(m.configuration.Voters[index]).String(), "to", node.String())
 		next.OutgoingVoters = m.configuration.Voters
 		return change, next
 	}
@@ -84,8 +85,8 @@ func (r *Replica) planReplacement(m *member) (*raftpb.ConfChangeV2, *replicapb.C
 func (r *Replica) chooseReplacedVoter(m *member) int {
 	chosen := -1
 	for index, voter := range m.configuration.Voters {
-		node := getNodeID(voter)
-		if !slices.Contains(r.target, node) && (chosen < 0 || !slices.Contains(m.leadership.currentNodes, node)) {
+		node := membership.GetNodeID(voter)
+		if !slices.Contains(r.recovery.GetTarget(), node) && (chosen < 0 || !slices.Contains(m.leadership.currentNodes, node)) {
 			chosen = index
 		}
 	}
@@ -94,4 +95,19 @@ func (r *Replica) chooseReplacedVoter(m *member) int {
 
 // isOutgoing reports whether this replica leads a joint configuration that
 // replaces its machine. It hands over, and its successor leaves the joint configuration.
-func (r *Replica) isOutgoing(m *member) bool { return !isVoter(m.configuration, r.raftID) }
+func (r *Replica) isOutgoing(m *member) bool {
+	return !membership.IsVoter(m.configuration, r.recovery.GetRaftID())
+}
+
+// SetTarget names the machines on which the group should run; the first is the
+// preferred leader. A leader replaces its other voters with them, one at a time.
+// Safety does not depend on target, which may be out of date. It is safe for concurrent use.
+func (r *Replica) SetTarget(target []group.NodeID) {
+	r.post(func() {
+		r.recovery.SetTarget(target)
+		if m := r.member; m != nil && m.leadership != nil {
+			r.updatePeers(m)
+			r.queueReady()
+		}
+	})
+}

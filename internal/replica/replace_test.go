@@ -185,8 +185,8 @@ func (f *faultInjector) endDamageOfRetired() {
 		return
 	}
 	for _, m := range f.machines {
-		if m.replica != nil && m.replica.isRetired() && m.replica.metadata.Configuration.GetTerm() == leader.replica.member.term &&
-			m.replica.metadata.Configuration.Index == leader.replica.member.configuration.Index {
+		if m.replica != nil && m.replica.recovery.IsRetired() && m.replica.recovery.GetKnownConfiguration().GetTerm() == leader.replica.member.term &&
+			m.replica.recovery.GetKnownConfiguration().Index == leader.replica.member.configuration.Index {
 			m.isDamaged = false
 		}
 	}

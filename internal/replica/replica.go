@@ -19,7 +19,8 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
-	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -123,33 +124,19 @@ type Replica struct {
 	positionWatcher positionWatcher
 
 	// The remaining fields belong to the raft loop.
-	phase    Phase
-	raftID   uint64
-	metadata *replicapb.Metadata
-	target   []group.NodeID
-	// nodes are the machines that vote in metadata.Configuration, sorted by sortByTarget.
-	nodes []group.NodeID
-	// contact has addressed this machine as a member since the last poll, or is 0.
-	contact group.NodeID
-	// isNew is true from the replica's creation by this process until it enters an epoch.
-	isNew bool
+	recovery  *recovery.Recovery
+	hasFailed bool
 	// isReplacingState is true while the apply loop creates, installs or wipes the state.
 	isReplacingState bool
 	// dispatched is the last entry handed to the apply loop, and applied the last that it finished.
 	dispatched, applied storage.Position
 	publishedStatus     group.Status
 
-	tickCount       int
-	lastTickTime    time.Duration
-	wasTickLate     bool
-	leaderlessTicks int
+	tickCount    int
+	lastTickTime time.Duration
+	wasTickLate  bool
 
-	member  *member  // Set in PhaseMember.
-	promise *promise // Set in PhaseFrozen.
-	// resumable is the previous process's record, until the replica has resumed or erased it.
-	resumable   *replicapb.RestartRecord
-	poll        poll
-	proposal    *proposal
+	member      *member // Set in PhaseMember.
 	writes      []*pendingWrite
 	fitness     fitness
 	detector    detector
@@ -164,18 +151,23 @@ func New(config Config) *Replica {
 	if config.SnapshotChunkBytes == 0 {
 		config.SnapshotChunkBytes = defaultSnapshotChunkBytes
 	}
+	if config.Target == nil {
+		config.Target = config.Nodes
+	}
 	if config.RunInline == nil {
 		config.RunInline = func(post func()) { post() }
 	}
 	if config.ReadTrustedClock == nil {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
-	r := &Replica{config: config, logger: config.Logger.With("group", config.Group), metadata: &replicapb.Metadata{}}
+	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
 	r.applier.initialize(r)
 	r.positionWatcher.replica, r.applier.observer = r, &r.positionWatcher
-	if r.target = config.Target; r.target == nil {
-		r.target = config.Nodes
-	}
+	r.recovery = recovery.New(recovery.Config{
+		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target, MayResume: config.MayResume,
+		TickPeriod: tickPeriod, Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
+		ReadTrustedClock: config.ReadTrustedClock,
+	}, recoveryHost{r})
 	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})
 	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.runGuarded(r.processReady) })
 	return r
@@ -230,11 +222,13 @@ func (r *Replica) SetLeaderEligible(eligible bool) {
 // ForceRecovery lets this replica begin a cold start with a bare majority during
 // the next 30 seconds. It can lose acknowledged entries if one of those disks is
 // old. A leader instead sends its snapshots without a comparison for that time.
-func (r *Replica) ForceRecovery() {
-	r.post(func() {
-		r.logger.Warn("operator permits a cold start with a bare majority")
-		r.poll.forcedUntilTick = r.tickCount + forceTicks
-	})
+func (r *Replica) ForceRecovery() { r.post(r.recovery.Force) }
+
+var _ group.EpochLeaver = (*Replica)(nil)
+
+// LeaveEpoch implements group.EpochLeaver.
+func (r *Replica) LeaveEpoch(lostEpoch uint64) {
+	r.post(func() { r.recovery.LeaveEpochBefore(lostEpoch) })
 }
 
 // logFault is the panic value that carries a log read error through the Raft library.
@@ -242,7 +236,7 @@ type logFault struct{ err error }
 
 // runGuarded runs task unless the replica has failed, and turns a logFault into a failure.
 func (r *Replica) runGuarded(task func()) {
-	if r.phase == PhaseFailed {
+	if r.hasFailed {
 		return
 	}
 	defer func() {
@@ -272,9 +266,8 @@ func (r *Replica) postAfter(delay time.Duration, task func()) {
 
 // fail stops the replica for good.
 func (r *Replica) fail(err error) {
-	r.discardIdentity()
-	r.phase = PhaseFailed
-	r.proposal = nil
+	r.recovery.Stop()
+	r.hasFailed = true
 	r.publishDetails()
 	r.finishShutdown()
 	r.logger.Error("replica stopped", "error", err)
@@ -302,7 +295,8 @@ func (r *Replica) handleTick() {
 	}
 	r.tickComparisons()
 	r.resolveComparisonDeadlock()
-	r.tickRecovery()
+	r.tickRestartRecord()
+	r.recovery.Tick()
 	r.finishShutdown()
 	r.publishDetails()
 }
@@ -311,7 +305,7 @@ func (r *Replica) handleTick() {
 func (r *Replica) publishStatus() {
 	var status group.Status
 	if m := r.member; m != nil {
-		status = group.Status{Leader: getNodeID(m.leaderID), Term: m.term, Voters: m.voterNodes, ReplacingVoter: m.isReplacingVoter}
+		status = group.Status{Leader: membership.GetNodeID(m.leaderID), Term: m.term, Voters: m.voterNodes, ReplacingVoter: m.isReplacingVoter}
 		if l := m.leadership; l != nil {
 			status.Leading = r.dispatched.Term == m.term
 			status.HandingOver = l.handover != nil
@@ -334,17 +328,28 @@ func isStatusEqual(a, b group.Status) bool {
 		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.CurrentNodes, b.CurrentNodes)
 }
 
+func (r *Replica) getPhase() Phase {
+	switch {
+	case r.hasFailed:
+		return PhaseFailed
+	case r.member != nil:
+		return PhaseMember
+	case r.recovery.IsFrozen():
+		return PhaseFrozen
+	case r.recovery.IsRetired():
+		return PhaseRetired
+	}
+	return PhaseRecovering
+}
+
 func (r *Replica) publishDetails() {
 	details := Details{
-		Phase:        r.phase,
+		Phase:        r.getPhase(),
 		LastIndex:    r.config.Log.GetLastPosition().Index,
 		CommitIndex:  r.dispatched.Index,
 		AppliedIndex: r.applied.Index,
-		Complete:     r.isComplete(),
-		Required:     r.isRequired(),
-	}
-	if r.isRetired() {
-		details.Phase = PhaseRetired
+		Complete:     r.recovery.IsComplete(),
+		Required:     r.recovery.IsRequired(),
 	}
 	if m := r.member; m != nil {
 		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/restartmarker"
 )
@@ -78,14 +80,14 @@ func TestReplicaWithoutProofOfItsDiskDoesNotVote(t *testing.T) {
 		},
 		"ExpiredMarker": func(c *testCluster, m *machine) {
 			m.killProcess()
-			c.RunFor(recordLifetime + time.Second)
+			c.RunFor(recovery.RecordLifetime + time.Second)
 		},
 		"RevertedMachineWithRevertedClock": func(c *testCluster, m *machine) {
 			m.killProcess()
-			c.RunFor(recordLifetime + time.Second)
+			c.RunFor(recovery.RecordLifetime + time.Second)
 			m.isClockTrusted = false
 			m.startProcess()
-			m.process.WallOffset = -recordLifetime
+			m.process.WallOffset = -recovery.RecordLifetime
 		},
 		"FaultOfTheApplication": func(c *testCluster, m *machine) {
 			m.application.applyError = errors.New("test")
@@ -137,7 +139,7 @@ func TestPromiseEndsTheMember(t *testing.T) {
 		m.startProcess()
 	}
 	c.waitUntil("the promises", func() bool {
-		return survivors[0].replica.phase == PhaseFrozen && survivors[1].replica.phase == PhaseFrozen
+		return survivors[0].replica.getPhase() == PhaseFrozen && survivors[1].replica.getPhase() == PhaseFrozen
 	})
 	for _, m := range survivors {
 		require.False(t, m.hasRestartRecord())
@@ -147,8 +149,8 @@ func TestPromiseEndsTheMember(t *testing.T) {
 func TestResumedReplicaKeepsItsVote(t *testing.T) {
 	c := startClusterWithMarkers(t, 5)
 	voter := c.machines[4]
-	raftID, epoch, term := voter.replica.raftID, voter.replica.member.epoch, voter.replica.member.term+5
-	candidateIDs := []uint64{c.machines[1].replica.raftID, c.machines[2].replica.raftID}
+	raftID, epoch, term := voter.replica.recovery.GetRaftID(), voter.replica.member.epoch, voter.replica.member.term+5
+	candidateIDs := []uint64{c.machines[1].replica.recovery.GetRaftID(), c.machines[2].replica.recovery.GetRaftID()}
 	killMachines(c.machines[:4]...)
 	requestVote := func(candidateID uint64) (isGranted bool) {
 		c.RunFor(time.Second)
@@ -159,7 +161,7 @@ func TestResumedReplicaKeepsItsVote(t *testing.T) {
 			}
 			return true
 		}
-		voter.replica.Receive(getNodeID(candidateID), encodeMessage(&replicapb.Envelope{
+		voter.replica.Receive(membership.GetNodeID(candidateID), replicapb.Encode(&replicapb.Envelope{
 			From: candidateID, To: raftID, Epoch: epoch,
 			Raft: &replicapb.RaftMessage{Type: int32(raftpb.MsgVote), Term: term, LogTerm: term - 1, Index: 1 << 20},
 		}))
@@ -175,7 +177,7 @@ func TestResumedReplicaKeepsItsVote(t *testing.T) {
 func TestResumedReplicaAnswersOnlyOnceItHasCaughtUp(t *testing.T) {
 	c := startClusterWithMarkers(t, 3)
 	follower := c.machines[2]
-	raftID := follower.replica.raftID
+	raftID := follower.replica.recovery.GetRaftID()
 	follower.killProcess()
 	c.RunFor(200 * time.Millisecond)
 	c.dropMessage = func(_, to group.NodeID, envelope *replicapb.Envelope) bool {
@@ -186,13 +188,13 @@ func TestResumedReplicaAnswersOnlyOnceItHasCaughtUp(t *testing.T) {
 	require.Equal(t, c.machines[0].id, follower.getStatus().Leader)
 	c.healNetwork()
 	c.waitUntilHealthy()
-	require.Equal(t, raftID, follower.replica.raftID)
+	require.Equal(t, raftID, follower.replica.recovery.GetRaftID())
 }
 
 func TestSnapshotStartsAgainWhenItsReceiverResumes(t *testing.T) {
 	c := startClusterWithMarkers(t, 3)
 	leader, receiver := c.machines[0], c.machines[2]
-	raftID, lastIndex := receiver.replica.raftID, receiver.replica.config.Log.GetLastPosition().Index
+	raftID, lastIndex := receiver.replica.recovery.GetRaftID(), receiver.replica.config.Log.GetLastPosition().Index
 	receiver.killProcess()
 	c.waitUntil("compaction", func() bool {
 		firstIndex, _ := leader.replica.config.Log.FirstIndex()
@@ -207,7 +209,7 @@ func TestSnapshotStartsAgainWhenItsReceiverResumes(t *testing.T) {
 	c.RunFor(time.Second) // The chunks in flight are lost, so the next message is a probe.
 	receiver.startProcess()
 	c.waitUntilHealthy()
-	require.Equal(t, raftID, receiver.replica.raftID)
+	require.Equal(t, raftID, receiver.replica.recovery.GetRaftID())
 }
 
 func TestNoRecordWhileTheConfigurationIsTwoEntriesBehindTheLog(t *testing.T) {
@@ -216,8 +218,8 @@ func TestNoRecordWhileTheConfigurationIsTwoEntriesBehindTheLog(t *testing.T) {
 	r, m := follower.replica, follower.replica.member
 	for offset, expected := range []bool{true, false} {
 		index := r.dispatched.Index + 100 + uint64(offset)
-		m.recorder.noteEntries([]*raftpb.Entry{{Index: &index, Type: raftpb.EntryConfChangeV2.Enum()}})
-		r.updateRestartRecord(m, false)
+		m.recorder.NoteEntries([]*raftpb.Entry{{Index: &index, Type: raftpb.EntryConfChangeV2.Enum()}})
+		m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), false)
 		require.Equal(t, expected, follower.hasRestartRecord())
 	}
 	c.waitUntil("the record", follower.hasRestartRecord)

@@ -38,7 +38,7 @@ func TestLeaderThatExecutesAtCommitGetsDigestsAfterTheirEntry(t *testing.T) {
 		peer.postedDigestIndex = index - 1
 	}
 	executed := &replicapb.ExecutedEntry{Term: r.member.term, Index: index}
-	c.machines[1].replica.send(r.raftID, network.LaneNormal, &replicapb.Envelope{ExecutedEntry: executed})
+	c.machines[1].replica.send(r.recovery.GetRaftID(), network.LaneNormal, &replicapb.Envelope{ExecutedEntry: executed})
 	c.proposeAndRead()
 	c.RunFor(time.Millisecond)
 	require.Equal(t, map[uint64]uint64{index: index}, recorder.appliedIndexes)

@@ -34,7 +34,7 @@ func TestDelayedMessageDoesNotReviveAConfigurationThatWasRolledBack(t *testing.T
 			c.moveTo(1, 4, 5)
 			sender := c.machines[3]
 			delayed := buildMessage(sender.replica.member.configuration)
-			delayed.From = sender.replica.raftID
+			delayed.From = sender.replica.recovery.GetRaftID()
 
 			c.history.mayFork = true
 			for index, m := range c.machines {
@@ -43,7 +43,7 @@ func TestDelayedMessageDoesNotReviveAConfigurationThatWasRolledBack(t *testing.T
 			}
 			c.machines[0].startProcess()
 			c.RunFor(time.Second)
-			c.machines[0].replica.Receive(sender.id, encodeMessage(delayed))
+			c.machines[0].replica.Receive(sender.id, replicapb.Encode(delayed))
 			c.RunFor(time.Second)
 			startMachines(c.machines...)
 			c.waitForCommit()

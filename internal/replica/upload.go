@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 )
@@ -76,7 +77,7 @@ func (r *Replica) startUpload(m *member, to uint64) {
 	if l == nil {
 		return
 	}
-	peer := l.getPeer(getNodeID(to))
+	peer := l.getPeer(membership.GetNodeID(to))
 	if peer == nil || peer.upload != nil && peer.upload.raftID == to {
 		return
 	}
@@ -152,7 +153,7 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 	if u.idleTicks++; u.idleTicks > activeUploadTicks {
 		u.markInactive()
 	}
-	u.isForced = u.isForced || r.tickCount < r.poll.forcedUntilTick
+	u.isForced = u.isForced || r.recovery.IsForced()
 	switch outcome := r.evaluateComparison(u.comparison, m.leadership.needsSnapshot); {
 	case !u.comparison.isOwned() || u.isForced:
 	case outcome == outcomeMissed:
@@ -164,7 +165,7 @@ func (r *Replica) tickUpload(m *member, peer *peer, isCurrent bool) {
 	if u.snapshot == nil {
 		return
 	}
-	if u.silentTicks++; u.silentTicks > transferTimeoutTicks || !isInConfiguration(m.configuration, u.raftID) {
+	if u.silentTicks++; u.silentTicks > transferTimeoutTicks || !membership.HasRaftID(m.configuration, u.raftID) {
 		r.finishUpload(m, peer, raft.SnapshotFailure)
 		return
 	}
@@ -178,7 +179,7 @@ func (r *Replica) handleSnapshotAck(m *member, from uint64, ack *replicapb.Snaps
 	if m.leadership == nil || ack.Term != m.term {
 		return
 	}
-	peer := m.leadership.getPeer(getNodeID(from))
+	peer := m.leadership.getPeer(membership.GetNodeID(from))
 	if peer == nil || peer.upload == nil || peer.upload.id != ack.TransferId || peer.upload.snapshot == nil {
 		return
 	}
@@ -281,7 +282,7 @@ func (r *Replica) sendHeldChunk(l *leadership, u *upload) {
 	case r.isConfirmedWithAbsentWitnesses(l, u.comparison):
 		stepConfirmWithAbsentWitness.Record()
 		r.logger.Warn("snapshot is confirmed without the silent replicas",
-			"receiver", getNodeID(u.raftID).String(), "index", u.comparison.position.Index)
+			"receiver", membership.GetNodeID(u.raftID).String(), "index", u.comparison.position.Index)
 	default:
 		return
 	}

@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 // The poll decides whether a cold start is worth trying. It binds nobody, so
 // safety does not depend on anything in this file except hasQuorum and isQuorum.
@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
@@ -23,13 +23,13 @@ const (
 	electionGraceTicks = 40
 	// proposerStaggerTicks separates the attempts of consecutive machines.
 	proposerStaggerTicks = 2
-	// forceTicks is how long ForceRecovery stays in effect.
+	// forceTicks is how long Force stays in effect.
 	forceTicks = 300
 	// warningTicks is the interval between warnings about a missing quorum.
 	warningTicks = 300
 )
 
-// poll holds the latest reply of each machine, in the order of Replica.nodes.
+// poll holds the latest reply of each machine, in the order of Recovery.nodes.
 type poll struct {
 	nonce   uint64
 	replies []*replicapb.Envelope
@@ -41,16 +41,25 @@ type poll struct {
 	forcedUntilTick  int
 }
 
-func (r *Replica) resetPoll() {
+// Force permits a cold start with a bare majority for forceTicks.
+func (r *Recovery) Force() {
+	r.config.Logger.Warn("operator permits a cold start with a bare majority")
+	r.poll.forcedUntilTick = r.host.GetStatus().TickCount + forceTicks
+}
+
+// IsForced reports whether Force is in effect.
+func (r *Recovery) IsForced() bool { return r.host.GetStatus().TickCount < r.poll.forcedUntilTick }
+
+func (r *Recovery) resetPoll() {
 	p := &r.poll
-	p.nonce, p.readyTicks = r.config.RaftLoop.GetRandom().Uint64(), 0
+	p.nonce, p.readyTicks = r.config.Loop.GetRandom().Uint64(), 0
 	p.replies, p.replyTicks = make([]*replicapb.Envelope, len(r.nodes)), make([]int, len(r.nodes))
 }
 
-func (r *Replica) tickPoll() {
+func (r *Recovery) tickPoll() {
 	p := &r.poll
 	for index := range r.nodes {
-		if r.tickCount-p.replyTicks[index] > replyLifetimeTicks {
+		if r.host.GetStatus().TickCount-p.replyTicks[index] > replyLifetimeTicks {
 			p.replies[index] = nil
 		}
 	}
@@ -60,12 +69,13 @@ func (r *Replica) tickPoll() {
 		p.readyTicks = 0
 	}
 	if r.leaderlessTicks%warningTicks == 0 && !slices.ContainsFunc(p.replies, hasLeader) {
-		r.logger.Warn("group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
+		r.config.Logger.Warn(
+			"group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
 			"machine_count", len(r.nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
 	}
 }
 
-func (r *Replica) sendPolls() {
+func (r *Recovery) sendPolls() {
 	for _, node := range r.listPollTargets() {
 		r.sendPoll(node)
 	}
@@ -74,58 +84,59 @@ func (r *Replica) sendPolls() {
 func hasLeader(reply *replicapb.Envelope) bool { return reply.GetPollReply().GetHasLeader() }
 
 // handlePoll asks the sender for a later configuration instead of adopting it, because a poll can be of any age.
-func (r *Replica) handlePoll(from uint64, poll *replicapb.Poll) {
-	r.send(from, network.LaneUrgent, &replicapb.Envelope{PollReply: r.buildPollReply(poll.Nonce)})
-	if !r.hasLeader() && isLater(poll.Known, r.metadata.Configuration) {
-		r.sendPoll(getNodeID(from))
+func (r *Recovery) handlePoll(from uint64, poll *replicapb.Poll) {
+	r.send(from, &replicapb.Envelope{PollReply: r.buildPollReply(poll.Nonce)})
+	if !r.host.GetStatus().HasLeader && membership.IsLater(poll.Known, r.metadata.Configuration) {
+		r.sendPoll(membership.GetNodeID(from))
 	}
 }
 
-func (r *Replica) sendPoll(node group.NodeID) {
+func (r *Recovery) sendPoll(node group.NodeID) {
 	poll := &replicapb.Poll{Nonce: r.poll.nonce, Known: r.metadata.Configuration}
-	r.sendToNode(node, network.LaneUrgent, &replicapb.Envelope{Poll: poll})
+	r.host.Send(node, &replicapb.Envelope{Poll: poll})
 }
 
-func (r *Replica) handlePollReply(envelope *replicapb.Envelope) {
+func (r *Recovery) handlePollReply(envelope *replicapb.Envelope) {
 	p, reply := &r.poll, envelope.PollReply
-	if reply.Nonce != p.nonce || reply.Inventory == nil || r.hasLeader() {
+	if reply.Nonce != p.nonce || reply.Inventory == nil || r.host.GetStatus().HasLeader {
 		return
 	}
 	r.learnFromPeer(reply.Known)
 	if r.isObsolete(envelope) {
-		r.leaveObsoleteEpoch()
+		r.LeaveObsoleteEpoch()
 		return
 	}
 	r.retireIfReplaced(reply)
-	index, rank := slices.Index(r.nodes, getNodeID(envelope.From)), slices.Index(r.nodes, r.config.NodeID)
+	index, rank := slices.Index(r.nodes, membership.GetNodeID(envelope.From)), slices.Index(r.nodes, r.config.NodeID)
 	if index < 0 {
 		return
 	}
-	p.replies[index], p.replyTicks[index] = envelope, r.tickCount
+	p.replies[index], p.replyTicks[index] = envelope, r.host.GetStatus().TickCount
 	waitTicks := rank * proposerStaggerTicks
 	if slices.Contains(p.replies, nil) {
 		waitTicks += stragglerTicks
 	}
-	if rank >= 0 && p.readyTicks >= waitTicks && r.tickCount >= p.backoffUntilTick && r.proposal == nil && r.isColdStartDue() {
-		r.beginProposal()
+	isWaitOver := p.readyTicks >= waitTicks && r.host.GetStatus().TickCount >= p.backoffUntilTick
+	if rank >= 0 && isWaitOver && r.proposal == nil && r.isColdStartDue() {
+		r.BeginProposal()
 	}
 }
 
 // isObsolete reports whether reply shows that a leader continues without this member.
-func (r *Replica) isObsolete(reply *replicapb.Envelope) bool {
-	m, configuration := r.member, reply.PollReply.Configuration
+func (r *Recovery) isObsolete(reply *replicapb.Envelope) bool {
+	own, configuration := r.host.GetStatus(), reply.PollReply.Configuration
 	switch {
-	case m == nil || !hasLeader(reply) || configuration == nil:
+	case !own.IsMember || !hasLeader(reply) || configuration == nil:
 		return false
-	case reply.Epoch == m.epoch:
-		return configuration.Index > m.configuration.Index && !isInConfiguration(configuration, r.raftID)
+	case reply.Epoch == own.Epoch:
+		return configuration.Index > own.Configuration.Index && !membership.HasRaftID(configuration, r.raftID)
 	default:
 		// The leader of an older epoch normally steps down soon.
-		return reply.Epoch > m.epoch || r.leaderlessTicks >= electionGraceTicks
+		return reply.Epoch > own.Epoch || r.leaderlessTicks >= electionGraceTicks
 	}
 }
 
-func (r *Replica) isColdStartDue() bool {
+func (r *Recovery) isColdStartDue() bool {
 	replies := r.poll.replies
 	for _, reply := range replies {
 		if hasLeader(reply) || reply.GetPollReply().GetIsFrozen() {
@@ -155,9 +166,10 @@ func countComplete(inventories []*replicapb.Inventory) (count int) {
 }
 
 // hasQuorum reports whether inventories, one or nil for each of r.nodes, suffice for a cold start.
-func (r *Replica) hasQuorum(inventories []*replicapb.Inventory) bool {
-	incoming, outgoing := listHalves(r.metadata.Configuration)
-	return r.isQuorum(selectMachines(inventories, r.nodes, incoming)) && r.isQuorum(selectMachines(inventories, r.nodes, outgoing))
+func (r *Recovery) hasQuorum(inventories []*replicapb.Inventory) bool {
+	incoming, outgoing := membership.ListHalves(r.metadata.Configuration)
+	return r.isQuorum(selectMachines(inventories, r.nodes, incoming)) &&
+		r.isQuorum(selectMachines(inventories, r.nodes, outgoing))
 }
 
 // selectMachines returns the elements for selected of values, which has one for each of nodes.
@@ -171,12 +183,14 @@ func selectMachines[T any](values []T, nodes, selected []group.NodeID) []T {
 
 // isQuorum judges one half of a configuration. A committed entry was on a majority of its
 // machines, so it is among them if the absent, silent and old machines together are a minority.
-func (r *Replica) isQuorum(inventories []*replicapb.Inventory) bool {
+func (r *Recovery) isQuorum(inventories []*replicapb.Inventory) bool {
 	majority := len(inventories)/2 + 1
 	completeCount := countComplete(inventories)
 	hasAll := !slices.Contains(inventories, nil)
-	if r.tickCount < r.poll.forcedUntilTick {
-		hasData := slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool { return inventory.GetLastIndex() > 0 })
+	if r.IsForced() {
+		hasData := slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool {
+			return inventory.GetLastIndex() > 0
+		})
 		return completeCount >= majority || hasAll && hasData
 	}
 	return completeCount > majority || hasAll && completeCount == majority
@@ -184,7 +198,9 @@ func (r *Replica) isQuorum(inventories []*replicapb.Inventory) bool {
 
 // isGenesis reports whether no replica in inventories has ever been in an epoch.
 func isGenesis(inventories []*replicapb.Inventory) bool {
-	return !slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool { return inventory != nil && !inventory.IsNew })
+	return !slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool {
+		return inventory != nil && !inventory.IsNew
+	})
 }
 
 func getLatestClock(inventories []*replicapb.Inventory) (unixNanos int64) {
@@ -219,7 +235,8 @@ func isElectionExpected(replies []*replicapb.Envelope) bool {
 			isRecent = isRecent || reply.PollReply.LeaderlessTicks < electionGraceTicks
 		}
 	}
-	return hasCandidate && isRecent && hasMajority(configuration.Voters, liveIDs) && hasMajority(configuration.OutgoingVoters, liveIDs)
+	return hasCandidate && isRecent &&
+		hasMajority(configuration.Voters, liveIDs) && hasMajority(configuration.OutgoingVoters, liveIDs)
 }
 
 // hasMajority is true for empty voters, the second half of a configuration that is not joint.

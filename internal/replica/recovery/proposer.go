@@ -1,4 +1,4 @@
-package replica
+package recovery
 
 // This file is the proposer of a cold start: an election with one vote for each
 // machine and a larger quorum.
@@ -12,8 +12,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
@@ -45,9 +45,13 @@ var stepAbortColdStart = probe.NewStep("replica.abort_cold_start")
 
 func getRound(ballot uint64) uint64 { return ballot >> roundShift }
 
-func getEpochID(ballot uint64) uint64 { return ballot >> epochShift }
+// GetFirstTerm returns the first Raft term of an epoch.
+func GetFirstTerm(epochID uint64) uint64 { return epochID << epochShift }
 
-// proposal is one attempt at a cold start. Its slices follow the order of Replica.nodes.
+// GetEpochID returns the epoch of a ballot or of a Raft term.
+func GetEpochID(ballot uint64) uint64 { return ballot >> epochShift }
+
+// proposal is one attempt at a cold start. Its slices follow the order of Recovery.nodes.
 type proposal struct {
 	ballot uint64
 	// configuration names the machines. One that knows a later configuration with other machines refuses.
@@ -63,23 +67,28 @@ type proposal struct {
 	ticks int
 }
 
-func (r *Replica) beginProposal() {
+// BeginProposal attempts a cold start with the machines that have answered the poll. It is safe at any time.
+func (r *Recovery) BeginProposal() {
 	count := len(r.nodes)
-	p := &proposal{configuration: r.metadata.Configuration, polledIDs: make([]uint64, count), inventories: make([]*replicapb.Inventory, count)}
-	clockRound := r.config.RaftLoop.GetUnixNanos()/1e9 - roundOriginSeconds
+	p := &proposal{
+		configuration: r.metadata.Configuration,
+		polledIDs:     make([]uint64, count),
+		inventories:   make([]*replicapb.Inventory, count),
+	}
+	clockRound := r.config.Loop.GetUnixNanos()/1e9 - roundOriginSeconds
 	round := uint64(min(max(clockRound, 1), maxClockRound))
 	for index, reply := range r.poll.replies {
 		p.polledIDs[index] = reply.GetFrom()
 		round = max(round, getRound(reply.GetPollReply().GetHighestBallot())+1)
 	}
 	p.raftIDs = slices.Clone(p.polledIDs)
-	p.ballot = round<<roundShift | r.config.RaftLoop.GetRandom().Uint64N(1<<randomBits)<<epochShift
+	p.ballot = round<<roundShift | r.config.Loop.GetRandom().Uint64N(1<<randomBits)<<epochShift
 	r.proposal = p
 	r.sendProposal(p)
 }
 
 // sendProposal sends the current phase's message. Repeating it also keeps the acceptors frozen.
-func (r *Replica) sendProposal(p *proposal) {
+func (r *Recovery) sendProposal(p *proposal) {
 	if p.begin != nil {
 		r.broadcastBegin(p.begin)
 		return
@@ -88,14 +97,15 @@ func (r *Replica) sendProposal(p *proposal) {
 		switch {
 		case raftID == 0:
 		case p.isConfirmed == nil:
-			r.send(p.polledIDs[index], network.LaneUrgent, &replicapb.Envelope{Prepare: &replicapb.Prepare{Ballot: p.ballot, Known: p.configuration}})
+			prepare := &replicapb.Prepare{Ballot: p.ballot, Known: p.configuration}
+			r.send(p.polledIDs[index], &replicapb.Envelope{Prepare: prepare})
 		default:
-			r.send(raftID, network.LaneUrgent, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
+			r.send(raftID, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
 		}
 	}
 }
 
-func (r *Replica) tickProposal() {
+func (r *Recovery) tickProposal() {
 	p := r.proposal
 	if p == nil {
 		return
@@ -112,22 +122,22 @@ func (r *Replica) tickProposal() {
 	}
 }
 
-func (r *Replica) abortProposal(p *proposal) {
+func (r *Recovery) abortProposal(p *proposal) {
 	stepAbortColdStart.Record()
 	r.proposal = nil
-	r.poll.backoffUntilTick = r.tickCount + 1 + r.config.RaftLoop.GetRandom().IntN(maxProposalBackoffTicks)
+	r.poll.backoffUntilTick = r.host.GetStatus().TickCount + 1 + r.config.Loop.GetRandom().IntN(maxProposalBackoffTicks)
 	for _, raftID := range p.polledIDs {
 		if raftID != 0 {
-			r.send(raftID, network.LaneUrgent, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
+			r.send(raftID, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
 		}
 	}
 }
 
-func (r *Replica) handleReport(from uint64, report *replicapb.Report) {
+func (r *Recovery) handleReport(from uint64, report *replicapb.Report) {
 	if r.proposal != nil && r.proposal.ballot == report.Ballot {
 		r.learnFromPeer(report.Known)
 	}
-	p, index := r.proposal, slices.Index(r.nodes, getNodeID(from))
+	p, index := r.proposal, slices.Index(r.nodes, membership.GetNodeID(from))
 	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil || index < 0 {
 		return
 	}
@@ -139,7 +149,7 @@ func (r *Replica) handleReport(from uint64, report *replicapb.Report) {
 }
 
 // finishPhaseOne begins phase 2 once a quorum has reported and the others have refused or are late.
-func (r *Replica) finishPhaseOne(p *proposal) {
+func (r *Recovery) finishPhaseOne(p *proposal) {
 	if p.isConfirmed != nil {
 		return
 	}
@@ -162,7 +172,7 @@ func (r *Replica) finishPhaseOne(p *proposal) {
 	}
 }
 
-func (r *Replica) handleConfirmation(from, ballot uint64) {
+func (r *Recovery) handleConfirmation(from, ballot uint64) {
 	p := r.proposal
 	if p == nil || p.ballot != ballot || p.isConfirmed == nil || p.begin != nil || !slices.Contains(p.raftIDs, from) {
 		return
@@ -170,25 +180,27 @@ func (r *Replica) handleConfirmation(from, ballot uint64) {
 	p.isConfirmed[slices.Index(p.raftIDs, from)] = true
 	if !slices.Contains(p.isConfirmed, false) {
 		p.begin, p.ticks = r.decideEpoch(p), 0
-		p.begin.Epoch.Forced = r.tickCount < r.poll.forcedUntilTick
+		p.begin.Epoch.Forced = r.IsForced()
 		r.poll.forcedUntilTick = 0
 		r.sendProposal(p)
 	}
 }
 
 // decideEpoch chooses the most advanced log; among equals, the first of r.nodes. A replacement in progress continues.
-func (r *Replica) decideEpoch(p *proposal) *replicapb.Begin {
+func (r *Recovery) decideEpoch(p *proposal) *replicapb.Begin {
 	best := slices.MaxFunc(p.inventories, func(a, b *replicapb.Inventory) int {
 		return cmp.Or(cmp.Compare(a.GetLastTerm(), b.GetLastTerm()), cmp.Compare(a.GetLastIndex(), b.GetLastIndex()))
 	})
 	voters := slices.Clone(p.raftIDs)
 	for index, node := range r.nodes {
 		if voters[index] == 0 {
-			voters[index] = getPlaceholderID(node)
+			voters[index] = membership.GetPlaceholderID(node)
 		}
 	}
-	incoming, outgoing := listHalves(p.configuration)
-	configuration := &replicapb.Configuration{Term: p.ballot, Index: best.LastIndex + 1, Voters: selectMachines(voters, r.nodes, incoming)}
+	incoming, outgoing := membership.ListHalves(p.configuration)
+	configuration := &replicapb.Configuration{
+		Term: p.ballot, Index: best.LastIndex + 1, Voters: selectMachines(voters, r.nodes, incoming),
+	}
 	if !slices.Equal(incoming, outgoing) {
 		configuration.OutgoingVoters = selectMachines(voters, r.nodes, outgoing)
 	}
@@ -196,6 +208,8 @@ func (r *Replica) decideEpoch(p *proposal) *replicapb.Begin {
 		Ballot:        p.ballot,
 		Winner:        p.raftIDs[slices.Index(p.inventories, best)],
 		Configuration: configuration,
-		Epoch:         &replicapb.EpochRecord{Id: getEpochID(p.ballot), UnixNanos: getLatestClock(p.inventories), Genesis: isGenesis(p.inventories)},
+		Epoch: &replicapb.EpochRecord{
+			Id: GetEpochID(p.ballot), UnixNanos: getLatestClock(p.inventories), Genesis: isGenesis(p.inventories),
+		},
 	}
 }
