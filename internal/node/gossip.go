@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/node/nodepb"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -56,7 +57,7 @@ type gossiper struct {
 	beat          uint64
 	nextPeerIndex int
 	processID     uint64
-	stalls        stallMeter
+	stalls        health.StallDetector
 	liveness      livenessTracker
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
@@ -73,7 +74,7 @@ func (g *gossiper) start() {
 	g.processID = g.loop.GetRandom().Uint64()
 	g.sendHeartbeats(len(g.peers))
 	g.updateLiveness()
-	g.stalls.startProbes(g.loop, g.onStalling)
+	g.startStallProbes()
 	loop.PostEvery(g.loop, gossipInterval, func() {
 		g.guard.Evaluate()
 		g.beat++
@@ -96,7 +97,7 @@ func (g *gossiper) start() {
 func (g *gossiper) sendHeartbeats(peerCount int) {
 	heartbeat := &nodepb.Heartbeat{
 		ProcessId: g.processID, UptimeNanos: int64(g.getUptime()), ClockTrusted: g.guard.IsTrusted(), Catalog: g.catalogs.getPosition(),
-		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.isStallFree(g.loop.GetElapsed()),
+		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.IsStallFree(g.loop.GetElapsed()),
 	}
 	for _, entry := range g.directory {
 		if status := entry.status.Load(); status.Leading {

@@ -86,7 +86,7 @@ func (c *comparison) releaseOwnership() { c.onChange = nil }
 // with an error, possibly without onPosition. Both run on the apply loop, unless the replica stops.
 func (r *Replica) CompareState(onPosition func(), done func(digest uint64, err error)) {
 	r.post(func() {
-		c, lastPendingTick := r.addOwnComparison(), r.tickCount
+		c, lastPendingTick := r.addOwnComparison(), r.health.GetTickCount()
 		isDone := false // Belongs to the apply loop.
 		c.onPosition = func() {
 			if !isDone {
@@ -100,9 +100,9 @@ func (r *Replica) CompareState(onPosition func(), done func(digest uint64, err e
 			case c.position.Index == 0 && (!r.hasLeader() || c.ageTicks > reportTicks):
 				err = errors.New("no leader has begun the comparison of the state")
 			case outcome == outcomePending:
-				lastPendingTick = r.tickCount
+				lastPendingTick = r.health.GetTickCount()
 				return
-			case outcome == outcomeBlocked && r.tickCount-lastPendingTick <= comparisonTimeoutTicks:
+			case outcome == outcomeBlocked && r.health.GetTickCount()-lastPendingTick <= comparisonTimeoutTicks:
 				return
 			case outcome != outcomeConfirmed:
 				err = fmt.Errorf("no majority has confirmed the replica's state at index %d", c.position.Index)
@@ -197,7 +197,7 @@ func (r *Replica) handleDigestReport(from uint64, message *replicapb.DigestRepor
 	}
 	// A digest stays valid after its sender has restarted or forgotten it.
 	if c.reports[node].status != statusHashed {
-		c.reports[node] = digestReport{status: message.Status, digest: message.Digest, raftID: from, tick: r.tickCount}
+		c.reports[node] = digestReport{status: message.Status, digest: message.Digest, raftID: from, tick: r.health.GetTickCount()}
 		r.reviewComparison(c)
 	}
 }
@@ -302,5 +302,5 @@ func (r *Replica) getReport(c *comparison, node group.NodeID) (report digestRepo
 		return c.own, true
 	}
 	report, hasReplied := c.reports[node]
-	return report, hasReplied && (report.status == statusHashed || r.tickCount-report.tick <= reportTicks)
+	return report, hasReplied && (report.status == statusHashed || r.health.GetTickCount()-report.tick <= reportTicks)
 }

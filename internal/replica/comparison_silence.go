@@ -24,7 +24,7 @@ func (r *Replica) isConfirmedWithAbsentWitnesses(l *leadership, c *comparison) b
 	agreeingCount := 0
 	for _, node := range r.recovery.GetNodes() {
 		report, _ := r.getReport(c, node)
-		isAbsent := report.raftID == 0 || r.tickCount-report.tick >= absentWitnessTicks
+		isAbsent := report.raftID == 0 || r.health.GetTickCount()-report.tick >= absentWitnessTicks
 		switch {
 		case report.differsFrom(c.own):
 			return false

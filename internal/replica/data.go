@@ -4,12 +4,13 @@ package replica
 // replacement of the state.
 
 import (
-	"time"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -20,7 +21,7 @@ var genesisPosition = storage.Position{Index: 1, Term: 1}
 // open begins recovery from a state that holds the entries up to position.
 func (r *Replica) open(position storage.Position) {
 	r.dispatched, r.applied = position, position
-	r.lastTickTime = r.config.RaftLoop.GetElapsed()
+	r.health.Start(r.config.RaftLoop.GetElapsed())
 	isBlank, err := r.recovery.Open()
 	if err != nil {
 		r.fail(err)
@@ -101,9 +102,7 @@ func (r *Replica) wipeData() {
 
 // pendingWrite is a log write that is not yet durable.
 type pendingWrite struct {
-	startTime time.Duration
-	// commitTime is when a quorum of other disks committed the write's entries, or 0.
-	commitTime time.Duration
+	health.Write
 	// lastIndex is the index of the write's last entry, or 0.
 	lastIndex uint64
 	// responses are released to node when the write is durable.
@@ -113,7 +112,7 @@ type pendingWrite struct {
 
 // writeLog appends update. When it and every earlier write are durable, it calls done, which may be nil.
 func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
-	write := &pendingWrite{startTime: r.config.RaftLoop.GetElapsed()}
+	write := &pendingWrite{Write: health.Write{StartTime: r.config.RaftLoop.GetElapsed()}}
 	if count := len(update.Entries); count > 0 {
 		write.lastIndex = update.Entries[count-1].GetIndex()
 	}
@@ -129,4 +128,16 @@ func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
 		})
 	})
 	return write
+}
+
+// markCommittedWrites records the time at which unfinished writes were overtaken by commitIndex.
+func (r *Replica) markCommittedWrites(commitIndex uint64) {
+	for _, write := range slices.Backward(r.writes) {
+		if write.CommitTime != 0 {
+			return
+		}
+		if write.lastIndex != 0 && write.lastIndex <= commitIndex {
+			write.CommitTime = r.config.RaftLoop.GetElapsed()
+		}
+	}
 }

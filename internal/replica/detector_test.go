@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/replica/health"
 )
 
 func TestPunctualLeaderIsReplacedBeforeItsLeaseEnds(t *testing.T) {
 	c := startCluster(t, 5)
-	c.RunFor(punctualPeriod + time.Second)
+	c.RunFor(health.DistrustPeriod + time.Second)
 	c.getLeader().process.Pause()
 	elapsed := c.waitForCommit()
 	t.Log("committed after", elapsed)
@@ -22,7 +24,7 @@ func TestLeaderWithFrequentStallsCausesNoElection(t *testing.T) {
 	term := leader.getStatus().Term
 	for range 20 {
 		leader.process.Pause()
-		c.RunFor(fastTimeout + 50*time.Millisecond)
+		c.RunFor(health.FastTimeout + 50*time.Millisecond)
 		leader.process.Resume()
 		c.RunFor(time.Second)
 	}
@@ -34,7 +36,7 @@ func TestStallOfAllPunctualMachinesCausesNoElection(t *testing.T) {
 	c := startCluster(t, 5)
 	term := c.getLeader().getStatus().Term
 	for stall := tickPeriod; stall < time.Second; stall += 30 * time.Millisecond {
-		c.RunFor(punctualPeriod + time.Second)
+		c.RunFor(health.DistrustPeriod + time.Second)
 		for _, m := range c.machines {
 			m.process.Pause()
 		}
@@ -54,7 +56,7 @@ func TestShortStallOfAnIdleLeaderCausesNoElection(t *testing.T) {
 	term := leader.getStatus().Term
 	// Each stall begins at another phase of the leader's tick.
 	for range 10 {
-		c.RunFor(punctualPeriod + time.Second)
+		c.RunFor(health.DistrustPeriod + time.Second)
 		leader.process.Pause()
 		c.RunFor(130 * time.Millisecond)
 		leader.process.Resume()

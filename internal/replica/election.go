@@ -24,8 +24,8 @@ const (
 	// suspectedLeaseTicks replaces leaderLeaseTicks for suspicionTicks after a disconnect.
 	suspectedLeaseTicks = 2
 	suspicionTicks      = 4
-	// unfitDelayTicks postpones the campaign of a replica that should lead only if no other can.
-	unfitDelayTicks = 10
+	// unhealthyDelayTicks postpones the campaign of a replica that should lead only if no other can.
+	unhealthyDelayTicks = 10
 	// stalePreVoteDelayTicks ends that delay after the pre-vote of a shorter log: the others have then failed to win.
 	stalePreVoteDelayTicks = 3
 	// campaignRetryTicks is the least interval between campaigns; it grows to maxCampaignRetryTicks.
@@ -33,11 +33,16 @@ const (
 	maxCampaignRetryTicks = 10
 	// campaignStagger separates the campaigns of consecutive machines.
 	campaignStagger = 25 * time.Millisecond
+	// leaseExpiryDelay lets the other followers reach health.FastTimeout before the first campaign.
+	leaseExpiryDelay = 15 * time.Millisecond
 	// disconnectDelay lets the last messages of a dead process arrive before the hint is used.
 	disconnectDelay = 5 * time.Millisecond
 )
 
-var stepSuspectLeader = probe.NewStep("replica.suspect_leader")
+var (
+	stepSuspectLeader = probe.NewStep("replica.suspect_leader")
+	stepFastTimeout   = probe.NewStep("replica.fast_timeout")
+)
 
 // election is a follower's failure detector.
 type election struct {
@@ -46,8 +51,8 @@ type election struct {
 	// retryTicks counts down to the next permitted campaign.
 	retryTicks    int
 	campaignCount int
-	// unfitDeadlineTick ends unfitDelayTicks early. It is 0 until a pre-vote has a shorter log than this replica.
-	unfitDeadlineTick int
+	// unhealthyDeadlineTick ends unhealthyDelayTicks early. It is 0 until a pre-vote has a shorter log than this replica.
+	unhealthyDeadlineTick int
 	// generation changes with each event that cancels a scheduled campaign.
 	generation uint64
 	// lastLeader is left out when campaigns are staggered.
@@ -57,7 +62,7 @@ type election struct {
 // recordContact notes a message from a leader, which counts only if its term is current.
 func (e *election) recordContact(isCurrent bool) {
 	if isCurrent {
-		e.silentTicks, e.retryTicks, e.campaignCount, e.unfitDeadlineTick = 0, 0, 0, 0
+		e.silentTicks, e.retryTicks, e.campaignCount, e.unhealthyDeadlineTick = 0, 0, 0, 0
 		e.generation++
 	}
 }
@@ -73,8 +78,8 @@ func (e *election) recordVoteRequest(isNewTerm bool) {
 // recordPreVote notes a candidate and the end of its log. Without a spare voter, only the longest log can win.
 func (r *Replica) recordPreVote(m *member, lastTerm, lastIndex uint64) {
 	own := r.config.Log.GetLastPosition()
-	if m.leaderID == 0 && m.election.unfitDeadlineTick == 0 && cmp.Or(cmp.Compare(lastTerm, own.Term), cmp.Compare(lastIndex, own.Index)) < 0 {
-		m.election.unfitDeadlineTick = r.tickCount + stalePreVoteDelayTicks
+	if m.leaderID == 0 && m.election.unhealthyDeadlineTick == 0 && cmp.Or(cmp.Compare(lastTerm, own.Term), cmp.Compare(lastIndex, own.Index)) < 0 {
+		m.election.unhealthyDeadlineTick = r.health.GetTickCount() + stalePreVoteDelayTicks
 	}
 }
 
@@ -104,8 +109,8 @@ func (r *Replica) tickFollower(m *member) {
 	if e.silentTicks >= leaseTicks {
 		r.forgetLeader(m)
 	}
-	if !r.isFitToLead() && (e.unfitDeadlineTick == 0 || r.tickCount < e.unfitDeadlineTick) {
-		leaseTicks += unfitDelayTicks
+	if !r.isWillingToLead() && (e.unhealthyDeadlineTick == 0 || r.health.GetTickCount() < e.unhealthyDeadlineTick) {
+		leaseTicks += unhealthyDelayTicks
 	}
 	if e.silentTicks > leaseTicks && e.retryTicks <= 0 {
 		r.scheduleCampaign(m)
@@ -136,7 +141,7 @@ func (r *Replica) suspectNode(node group.NodeID) {
 	}
 	stepSuspectLeader.Record()
 	r.expireLease(m)
-	if r.isFitToLead() {
+	if r.isWillingToLead() {
 		r.scheduleCampaign(m)
 	}
 }
@@ -187,6 +192,36 @@ func (r *Replica) campaign(m *member) {
 // canCampaign is false until the log holds the epoch's first entry: only that
 // entry shows that the log extends the one that the cold start chose.
 func (r *Replica) canCampaign(m *member) bool {
-	return !r.fitness.isStopping && m.node != nil && m.isPrefixVerified && membership.HoldsVote(m.configuration, r.recovery.GetRaftID()) &&
+	return !r.shutdown.isRequested && m.node != nil && m.isPrefixVerified && membership.HoldsVote(m.configuration, r.recovery.GetRaftID()) &&
 		recovery.GetEpochID(r.config.Log.GetLastPosition().Term) >= m.epoch
+}
+
+// recordLeaderContact notes a message from a leader, which counts only if its term is current.
+func (r *Replica) recordLeaderContact(m *member, isCurrent bool) {
+	m.election.recordContact(isCurrent)
+	if isCurrent {
+		r.health.ObserveLeaderContact(r.config.RaftLoop.GetElapsed())
+	}
+}
+
+// armFastTimeout runs at each tick of a follower, and sets a timer at the last one before health.FastTimeout.
+func (r *Replica) armFastTimeout(m *member) {
+	deadline, now := r.health.GetFastDeadline(), r.config.RaftLoop.GetElapsed()
+	if m.leaderID == 0 || deadline <= now || deadline > now+tickPeriod {
+		return
+	}
+	node, generation := m.node, m.election.generation
+	isSilent := func() bool { return m.node == node && m.election.generation == generation }
+	r.postAfter(deadline-now, func() {
+		if !isSilent() || !r.health.IsSilenceConclusive(deadline, r.config.RaftLoop.GetElapsed()) {
+			return
+		}
+		stepFastTimeout.Record()
+		r.expireLease(m)
+		r.postAfter(leaseExpiryDelay, func() {
+			if isSilent() && r.isWillingToLead() && m.election.retryTicks <= 0 {
+				r.scheduleCampaign(m)
+			}
+		})
+	})
 }

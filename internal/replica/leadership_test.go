@@ -143,7 +143,7 @@ func TestUnfitReplicaWithTheLongestLogCampaignsEarly(t *testing.T) {
 	c.waitForCommit()
 	c.dropMessage = nil
 	c.isolateMachines(leader, other)
-	require.Less(t, c.waitForCommit(), (leaderLeaseTicks+unfitDelayTicks)*tickPeriod)
+	require.Less(t, c.waitForCommit(), (leaderLeaseTicks+unhealthyDelayTicks)*tickPeriod)
 	c.waitUntil("a fit leader", func() bool { return c.getLeader() != nil && c.getLeader().id > unfit.id })
 }
 

@@ -187,7 +187,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 		r.beginLeadership(m)
 	}
 	r.publishStatus()
-	r.finishShutdown()
+	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
 }
 
 // persistEntries writes the entries of request. Its responses wait for every earlier write too.

@@ -16,7 +16,7 @@ type recoveryHost struct{ replica *Replica }
 func (h recoveryHost) GetStatus() recovery.Status {
 	r := h.replica
 	status := recovery.Status{
-		TickCount: r.tickCount, DispatchedIndex: r.dispatched.Index, IsReplacingState: r.isReplacingState,
+		TickCount: r.health.GetTickCount(), DispatchedIndex: r.dispatched.Index, IsReplacingState: r.isReplacingState,
 	}
 	if m := r.member; m != nil {
 		status.IsMember, status.HasLeader, status.CanCampaign = true, m.leaderID != 0, r.canCampaign(m)
@@ -92,15 +92,15 @@ func (r *Replica) observeRestartState(m *member, ready *raft.Ready) {
 	}
 	m.recorder.NoteEntries(ready.Entries)
 	m.catchUp.ObserveReadStates(ready.ReadStates)
-	m.requestReadIndex(r.tickCount)
+	m.requestReadIndex(r.health.GetTickCount())
 	m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), false)
 }
 
 func (r *Replica) tickRestartRecord() {
 	if m := r.member; m != nil && m.node != nil {
-		isRefreshDue := r.tickCount%recovery.RecordRefreshTicks == 0
+		isRefreshDue := r.health.GetTickCount()%recovery.RecordRefreshTicks == 0
 		m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), isRefreshDue)
-		if m.requestReadIndex(r.tickCount) {
+		if m.requestReadIndex(r.health.GetTickCount()) {
 			r.queueReady()
 		}
 	}

@@ -19,15 +19,14 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
 const (
-	// tickPeriod is the heartbeat interval and the unit of every timeout. Timeouts
-	// count ticks, not time, so a stall of this process is not blamed on a peer.
-	tickPeriod = 100 * time.Millisecond
+	tickPeriod = health.TickPeriod
 	// maxQueuedTasks is the raft loop's queue length above which messages are dropped.
 	maxQueuedTasks = 8192
 )
@@ -132,15 +131,10 @@ type Replica struct {
 	dispatched, applied storage.Position
 	publishedStatus     group.Status
 
-	tickCount    int
-	lastTickTime time.Duration
-	wasTickLate  bool
-
 	member      *member // Set in PhaseMember.
 	writes      []*pendingWrite
-	fitness     fitness
-	detector    detector
-	applyProbe  applyProbe
+	health      health.Monitor
+	shutdown    shutdown
 	comparisons []*comparison
 	commitStall commitStall
 	queueReady  func()
@@ -200,23 +194,22 @@ func (r *Replica) GetStatus() group.Status { return *r.applier.status.Load() }
 // GetDetails returns the replica's phase and indexes.
 func (r *Replica) GetDetails() Details { return *r.details.Load() }
 
+// GetApplyDelay returns how long the apply loop has run no new task, within half a second.
+func (r *Replica) GetApplyDelay() time.Duration { return r.health.GetApplyDelay() }
+
 // HandOver prepares a shutdown: the replica transfers leadership and never
 // campaigns again. It calls done on the raft loop once another replica leads or
 // none can, within two seconds.
 func (r *Replica) HandOver(done func()) {
 	r.config.RaftLoop.Post(func() {
-		r.fitness.isStopping = true
-		r.fitness.stopTick = r.tickCount
-		r.fitness.wasLeading = r.member != nil && r.member.leadership != nil
-		r.fitness.stopCallbacks = append(r.fitness.stopCallbacks, done)
-		r.finishShutdown()
+		r.shutdown.addRequest(r.member, r.health.GetTickCount(), done)
 		r.queueReady()
 	})
 }
 
 // SetLeaderEligible with false makes the replica lead only if no other can.
 func (r *Replica) SetLeaderEligible(eligible bool) {
-	r.config.RaftLoop.Post(func() { r.fitness.isIneligible = !eligible })
+	r.config.RaftLoop.Post(func() { r.health.SetEligible(eligible) })
 }
 
 // ForceRecovery lets this replica begin a cold start with a bare majority during
@@ -269,7 +262,7 @@ func (r *Replica) fail(err error) {
 	r.recovery.Stop()
 	r.hasFailed = true
 	r.publishDetails()
-	r.finishShutdown()
+	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
 	r.logger.Error("replica stopped", "error", err)
 	if r.config.OnFault != nil {
 		r.config.OnFault(fmt.Errorf("group %d: %w", r.config.Group, err))
@@ -278,17 +271,10 @@ func (r *Replica) fail(err error) {
 
 func (r *Replica) handleTick() {
 	now := r.config.RaftLoop.GetElapsed()
-	r.detector.recordInterval(r.lastTickTime, now)
-	isLate := now-r.lastTickTime > fastTimeout // Until then, a leader's heartbeat still prevents an election.
-	// After a stall, the peers' messages may still be in the socket buffers.
-	skip := isLate && !r.wasTickLate
-	r.lastTickTime, r.wasTickLate = now, isLate
-	if skip {
+	if !r.health.ObserveTick(now) {
 		return
 	}
-	r.tickCount++
-	r.checkDisk()
-	r.checkApplyLoop()
+	r.checkHealth(now)
 	if r.member != nil && r.member.node != nil {
 		r.tickMember()
 		r.processReady()
@@ -297,8 +283,31 @@ func (r *Replica) handleTick() {
 	r.resolveComparisonDeadlock()
 	r.tickRestartRecord()
 	r.recovery.Tick()
-	r.finishShutdown()
+	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
 	r.publishDetails()
+}
+
+func (r *Replica) checkHealth(now time.Duration) {
+	var oldest health.Write
+	if len(r.writes) > 0 {
+		oldest = r.writes[0].Write
+	}
+	r.health.CheckDisk(oldest, now)
+	switch isProbeDue, hasStalled := r.health.CheckApplyLoop(); {
+	case isProbeDue:
+		r.config.ApplyLoop.Post(func() { r.post(r.health.ObserveApplyProbe) })
+	case hasStalled:
+		r.logger.Warn("the apply loop is stalled; this replica declines leadership until it continues")
+	}
+}
+
+// reportStalledStatus lets the node route requests to the new leader while status waits
+// for the apply loop. Call it before posting status, whose own report then follows this one.
+func (r *Replica) reportStalledStatus(status group.Status) {
+	if r.health.IsApplyStalled() && !status.Leading && r.config.OnStatus != nil {
+		status.CaughtUp = false
+		r.config.OnStatus(status)
+	}
 }
 
 // publishStatus posts a changed status to the apply loop, behind the entries dispatched so far.
