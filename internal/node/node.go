@@ -25,6 +25,7 @@ import (
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/partition/flow"
 	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -92,7 +93,7 @@ type Node struct {
 	matcher     *matching.Matcher
 	exports     *export.Service
 	digestLoop  loop.Loop
-	uploadLimit replica.UploadLimit
+	uploadLimit snapshot.UploadLimit
 	// throttle is nil without Config.ReadIdleShare.
 	throttle *replica.Throttle
 	// topology is the catalog's, or else that of the config.

@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -21,6 +22,7 @@ type applier struct {
 	// speculator is application, or nil. executed are its uncommitted entries, each with a layer in the overlay.
 	speculator group.Speculator
 	executed   []group.Entry
+	watcher    *snapshot.Watcher
 	observer   Observer // May be nil.
 	status     atomic.Pointer[group.Status]
 	// isStateWrong is true from Rebuild until the state is replaced. Entries are skipped meanwhile.
@@ -31,7 +33,7 @@ type applier struct {
 }
 
 func (a *applier) initialize(r *Replica) {
-	a.replica = r
+	a.replica, a.watcher = r, r.comparer.GetWatcher()
 	a.status.Store(&group.Status{})
 	a.queueReads = loop.NewTrigger(r.config.ApplyLoop, func() {
 		reads := a.reads
@@ -69,7 +71,26 @@ func (r *Replica) Rebuild(reason string) {
 	}
 }
 
-func (a *applier) isUsable() bool { return !a.isStateWrong && !a.hasFailed }
+// IsStateUsable implements snapshot.Applier.
+func (a *applier) IsStateUsable() bool { return !a.isStateWrong && !a.hasFailed }
+
+// OpenSnapshot implements snapshot.Applier.
+func (a *applier) OpenSnapshot() *storage.Snapshot {
+	opened, err := a.replica.config.State.NewSnapshot()
+	if err != nil {
+		a.fail(fmt.Errorf("open snapshot: %w", err))
+	}
+	return opened
+}
+
+// HandleDivergence implements snapshot.Applier.
+func (a *applier) HandleDivergence(index uint64, agreeingNodes []group.NodeID) {
+	if handler, isHandler := a.application.(group.DivergenceHandler); isHandler {
+		handler.HandleDivergence(index, agreeingNodes)
+	} else {
+		a.replica.Rebuild(fmt.Sprintf("the state diverged from nodes %v at log index %d", agreeingNodes, index))
+	}
+}
 
 func (a *applier) fail(err error) {
 	if !a.hasFailed {
@@ -85,6 +106,7 @@ func (a *applier) restore(appliedIndex uint64) {
 	}
 	a.isStateWrong = false
 	a.dropExecuted()
+	a.watcher.ObserveRestore()
 	if a.observer != nil {
 		a.observer.ObserveRestore()
 	}
@@ -95,7 +117,7 @@ func (a *applier) restore(appliedIndex uint64) {
 
 func (a *applier) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		if !a.isUsable() {
+		if !a.IsStateUsable() {
 			return
 		}
 		if err := a.applyEntry(entry); err != nil {
@@ -135,6 +157,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 	if a.observer != nil {
 		a.observer.ObserveEntry(committed)
 	}
+	a.watcher.CheckPositions()
 	return nil
 }
 
@@ -142,7 +165,7 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 func (a *applier) executeEntries(entries []*raftpb.Entry) (digest uint64, isExecuted bool) {
 	state := a.replica.config.State
 	for _, entry := range entries {
-		if !a.isUsable() {
+		if !a.IsStateUsable() {
 			return 0, false
 		}
 		appended := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
@@ -157,12 +180,12 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (digest uint64, isExec
 			a.fail(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
 		}
 	}
-	return digest, a.isUsable()
+	return digest, a.IsStateUsable()
 }
 
 // rollBack discards the uncommitted entries.
 func (a *applier) rollBack() {
-	if len(a.executed) == 0 || !a.isUsable() {
+	if len(a.executed) == 0 || !a.IsStateUsable() {
 		return
 	}
 	stepRollBack.Record()
@@ -179,7 +202,7 @@ func (a *applier) dropExecuted() {
 }
 
 func (a *applier) updateStatus(status group.Status) {
-	if !a.isUsable() {
+	if !a.IsStateUsable() {
 		status.Leading, status.CaughtUp = false, false
 	}
 	a.application.UpdateStatus(status)
@@ -191,6 +214,6 @@ func (a *applier) updateStatus(status group.Status) {
 
 func (a *applier) finishReads(reads []func(confirmed bool), confirmed bool) {
 	for _, done := range reads {
-		done(confirmed && a.isUsable())
+		done(confirmed && a.IsStateUsable())
 	}
 }

@@ -148,7 +148,7 @@ func TestCompareStateConfirmsOnlyTheStateOfAMajority(t *testing.T) {
 	compareState := func(m *machine) (err error) {
 		var snapshot *storage.Snapshot
 		isDone := false
-		m.replica.CompareState(func() { snapshot = m.replica.applier.openSnapshot() }, func(digest uint64, comparisonErr error) {
+		m.replica.CompareState(func() { snapshot = m.replica.applier.OpenSnapshot() }, func(digest uint64, comparisonErr error) {
 			if isDone, err = true, comparisonErr; err == nil {
 				_, err = snapshot.SkipChunk(1 << 20)
 				require.Equal(t, snapshot.GetDigest(), digest)

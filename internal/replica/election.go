@@ -97,7 +97,7 @@ func (r *Replica) tickMember() {
 
 func (r *Replica) tickFollower(m *member) {
 	e := &m.election
-	r.tickDownload(m)
+	m.receiver.Tick(m.term)
 	r.armFastTimeout(m)
 	e.silentTicks++
 	e.retryTicks--

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 )
 
 const (
@@ -31,7 +32,7 @@ type leadership struct {
 	currentNodes []group.NodeID
 	// configurationChangeIndex must be applied before the next change is proposed.
 	configurationChangeIndex uint64
-	lastTransferID           uint64
+	sender                   *snapshot.Sender
 	handover                 *handover
 	// selectedNodes is the last argument of SelectFollowers.
 	selectedNodes      []group.NodeID
@@ -55,10 +56,7 @@ type peer struct {
 	readyTicks int
 	// joiningID has asked to be added as a learner.
 	joiningID uint64
-	upload    *upload
-	// retainedIndex is the position of a snapshot after which the peer still needs the log, or 0.
-	retainedIndex uint64
-	appends       appendQueue
+	appends   appendQueue
 	// postedDigestIndex is the index of its last digest that the application has been posted.
 	postedDigestIndex uint64
 }
@@ -66,9 +64,12 @@ type peer struct {
 func (r *Replica) beginLeadership(m *member) {
 	stepBecomeLeader.Record()
 	r.logger.Debug("became leader", "term", m.term)
-	m.leadership = &leadership{currentNodes: []group.NodeID{r.config.NodeID}}
+	m.leadership = &leadership{
+		currentNodes: []group.NodeID{r.config.NodeID},
+		sender:       snapshot.NewSender(r.comparer, transferHost{r, m}),
+	}
 	m.election = election{generation: m.election.generation + 1}
-	r.abortDownload(m)
+	m.receiver.Abort()
 	r.updatePeers(m)
 }
 
@@ -79,9 +80,7 @@ func (r *Replica) endLeadership() {
 	}
 	r.member.leadership = nil
 	r.refuseReads(&l.reads)
-	for _, peer := range l.peers {
-		peer.closeUpload()
-	}
+	l.sender.SetPeers(nil)
 }
 
 // getPeer returns nil for the leader's own machine.
@@ -141,7 +140,7 @@ func (r *Replica) tickLeader(m *member) {
 		if peer.laggingTicks < currentTicks {
 			currentNodes = append(currentNodes, peer.node)
 		}
-		r.tickUpload(m, peer, isCurrent)
+		l.sender.TickPeer(peer.node, isCurrent, peer.silentTicks)
 		r.inviteMachine(m, peer.node)
 	}
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -56,7 +57,7 @@ type member struct {
 
 	election   election
 	leadership *leadership // Set while node is the leader.
-	download   *download
+	receiver   *snapshot.Receiver
 	recorder   recovery.Recorder
 	// catchUp is nil unless the member was resumed.
 	catchUp *recovery.CatchUp
@@ -256,11 +257,7 @@ func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 func (r *Replica) allowCompaction() {
 	index := r.applied.Index
 	if r.member != nil && r.member.leadership != nil {
-		for _, peer := range r.member.leadership.peers {
-			if peer.retainedIndex != 0 {
-				index = min(index, peer.retainedIndex)
-			}
-		}
+		index = r.member.leadership.sender.LimitCompaction(index)
 	}
 	r.config.Log.AllowCompaction(index)
 }
@@ -279,7 +276,7 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a position. The resulting MsgSnap starts an upload.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	if !s.replica.canStartUpload(s.replica.member.leadership) {
+	if l := s.replica.member.leadership; l != nil && !l.sender.CanStartUpload(len(l.currentNodes)) {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	position := s.replica.dispatched
@@ -336,5 +333,3 @@ func (r *Replica) discardDivergedData() {
 		"applied_index", r.dispatched.Index, "applied_term", r.dispatched.Term, "epoch", r.member.epoch)
 	r.wipeData()
 }
-
-func (r *Replica) hasLeader() bool { return r.member != nil && r.member.leaderID != 0 }

@@ -46,13 +46,15 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	case isForMember && envelope.Raft != nil:
 		r.handleRaftMessage(m, envelope)
 	case isForMember && envelope.SnapshotChunk != nil:
-		r.handleSnapshotChunk(m, envelope.From, envelope.SnapshotChunk)
+		m.receiver.HandleChunk(envelope.From, envelope.SnapshotChunk)
 	case isForMember && envelope.SnapshotAck != nil:
-		r.handleSnapshotAck(m, envelope.From, envelope.SnapshotAck)
+		if l := m.leadership; l != nil && l.sender.HandleAck(from, envelope.SnapshotAck) {
+			l.getPeer(from).silentTicks = 0
+		}
 	case isForMember && envelope.Resignation.GetTerm() == m.term:
 		r.suspectNode(from)
 	case envelope.DigestReport != nil:
-		r.handleDigestReport(envelope.From, envelope.DigestReport)
+		r.comparer.HandleReport(envelope.From, envelope.DigestReport)
 	case envelope.JoinRequest != nil:
 		r.handleJoinRequest(envelope.From)
 	default:
@@ -76,8 +78,8 @@ func getLane(messageType raftpb.MessageType) (network.Lane, bool) {
 // sendRaftMessages sends those of messages that are for peers and tell them something new.
 func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 	for index, message := range messages {
-		if message.GetType() == raftpb.MsgSnap {
-			r.startUpload(m, message.GetTo())
+		if message.GetType() == raftpb.MsgSnap && m.leadership != nil {
+			m.leadership.sender.StartUpload(message.GetTo())
 		}
 		lane, isForPeer := getLane(message.GetType())
 		if !isForPeer || message.GetTo() == r.recovery.GetRaftID() || isSuperseded(message, messages[index+1:]) || m.isRepeatedAck(message) {

@@ -11,4 +11,4 @@ type Observer interface {
 }
 
 // SetObserver must be called before Start.
-func (r *Replica) SetObserver(observer Observer) { r.positionWatcher.next = observer }
+func (r *Replica) SetObserver(observer Observer) { r.applier.observer = observer }

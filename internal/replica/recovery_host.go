@@ -7,6 +7,7 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -41,6 +42,7 @@ func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replica
 		epoch: epoch, term: term, admissionIndex: configuration.Index,
 		recorder: recovery.NewRecorder(r.config.Log, r.config.RaftLoop, nil),
 	}
+	r.member.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, r.member})
 	r.member.setConfiguration(configuration)
 	switch {
 	case r.recovery.IsRebuildPending():
@@ -60,6 +62,7 @@ func (h recoveryHost) ResumeMembership(record *replicapb.RestartRecord, catchUp 
 		isPrefixVerified: true, catchUp: catchUp,
 		recorder: recovery.NewRecorder(r.config.Log, r.config.RaftLoop, record),
 	}
+	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
 	m.setConfiguration(record.Configuration)
 	r.member = m
 	r.startNode()
@@ -79,7 +82,7 @@ func (h recoveryHost) EndMembership() {
 	r := h.replica
 	if m := r.member; m != nil {
 		r.suspendNode()
-		r.abortDownload(m)
+		m.receiver.Abort()
 	}
 	r.member = nil
 	r.publishStatus()

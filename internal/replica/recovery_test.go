@@ -293,12 +293,13 @@ func TestApplyErrorStopsReplica(t *testing.T) {
 func TestInterruptedSnapshotLeavesNoPartialState(t *testing.T) {
 	interruptions := map[string]func(c *testCluster, receiver *machine){
 		"network": func(c *testCluster, receiver *machine) {
-			transferID := receiver.replica.member.download.transferID
+			transferID, _ := receiver.replica.member.receiver.GetProgress()
 			c.isolateMachines(receiver)
 			c.RunFor(2 * time.Second)
 			c.healNetwork()
 			c.waitUntil("the last chunk", func() bool { return receiver.replica.isReplacingState })
-			require.Equal(c.t, transferID, receiver.replica.member.download.transferID, "expected the transfer to resume")
+			lastTransferID, _ := receiver.replica.member.receiver.GetProgress()
+			require.Equal(c.t, transferID, lastTransferID, "expected the transfer to resume")
 		},
 		"sender": func(c *testCluster, _ *machine) { c.getLeader().killProcess() },
 		"receiver": func(_ *testCluster, receiver *machine) {
@@ -322,7 +323,11 @@ func TestInterruptedSnapshotLeavesNoPartialState(t *testing.T) {
 			receiver.startProcess()
 			c.waitUntil("some chunks", func() bool {
 				m := receiver.replica.member
-				return m != nil && m.download != nil && m.download.receivedCount > 2
+				if m == nil {
+					return false
+				}
+				_, receivedCount := m.receiver.GetProgress()
+				return receivedCount > 2
 			})
 			interrupt(c, receiver)
 			c.waitUntilHealthy()

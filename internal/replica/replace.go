@@ -5,6 +5,7 @@ package replica
 // current voters therefore never falls.
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -27,20 +28,13 @@ func (r *Replica) mayJoin(m *member, node group.NodeID) bool {
 func (r *Replica) updatePeers(m *member) {
 	l, c := m.leadership, m.configuration
 	nodes := membership.ListMachines(c.Voters, c.OutgoingVoters, c.Learners, membership.NewGenesisConfiguration(r.recovery.GetTarget()).Voters)
-	var peers []*peer
-	for _, node := range r.recovery.SortByTarget(nodes) {
-		if existing := l.getPeer(node); existing != nil {
-			peers = append(peers, existing)
-		} else if node != r.config.NodeID {
-			peers = append(peers, &peer{node: node, silentTicks: currentTicks, laggingTicks: currentTicks})
-		}
-	}
-	for _, previous := range l.peers {
-		if !slices.Contains(peers, previous) {
-			previous.closeUpload()
-		}
+	nodes = slices.DeleteFunc(r.recovery.SortByTarget(nodes), func(n group.NodeID) bool { return n == r.config.NodeID })
+	peers := make([]*peer, len(nodes))
+	for index, node := range nodes {
+		peers[index] = cmp.Or(l.getPeer(node), &peer{node: node, silentTicks: currentTicks, laggingTicks: currentTicks})
 	}
 	l.peers = peers
+	l.sender.SetPeers(nodes)
 }
 
 // inviteMachine tells a machine of the target whom to ask for admission.

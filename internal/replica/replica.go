@@ -22,6 +22,7 @@ import (
 	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -62,7 +63,7 @@ type Config struct {
 	// SnapshotChunkBytes is the size of a snapshot message; 0 selects the default.
 	SnapshotChunkBytes int
 	// UploadLimit is shared by the replicas of a node; nil is no limit.
-	UploadLimit *UploadLimit
+	UploadLimit *snapshot.UploadLimit
 	// Throttle is also shared; nil is no limit.
 	Throttle *Throttle
 
@@ -118,9 +119,8 @@ type Replica struct {
 	applier applier
 	details atomic.Pointer[Details]
 	// voterGate and speculator are nil unless the application is one.
-	voterGate       group.VoterGate
-	speculator      group.Speculator
-	positionWatcher positionWatcher
+	voterGate  group.VoterGate
+	speculator group.Speculator
 
 	// The remaining fields belong to the raft loop.
 	recovery  *recovery.Recovery
@@ -131,19 +131,19 @@ type Replica struct {
 	dispatched, applied storage.Position
 	publishedStatus     group.Status
 
-	member      *member // Set in PhaseMember.
-	writes      []*pendingWrite
-	health      health.Monitor
-	shutdown    shutdown
-	comparisons []*comparison
-	commitStall commitStall
-	queueReady  func()
+	member         *member // Set in PhaseMember.
+	writes         []*pendingWrite
+	health         health.Monitor
+	shutdown       shutdown
+	snapshotConfig snapshot.Config
+	comparer       *snapshot.Comparer
+	queueReady     func()
 }
 
 // New returns a replica that does nothing until Start.
 func New(config Config) *Replica {
 	if config.SnapshotChunkBytes == 0 {
-		config.SnapshotChunkBytes = defaultSnapshotChunkBytes
+		config.SnapshotChunkBytes = snapshot.DefaultChunkBytes
 	}
 	if config.Target == nil {
 		config.Target = config.Nodes
@@ -155,8 +155,14 @@ func New(config Config) *Replica {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
+	r.snapshotConfig = snapshot.Config{
+		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
+		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
+		ChunkBytes: config.SnapshotChunkBytes, UploadLimit: config.UploadLimit,
+		Host: snapshotHost{r}, Applier: &r.applier,
+	}
+	r.comparer = snapshot.NewComparer(&r.snapshotConfig)
 	r.applier.initialize(r)
-	r.positionWatcher.replica, r.applier.observer = r, &r.positionWatcher
 	r.recovery = recovery.New(recovery.Config{
 		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target, MayResume: config.MayResume,
 		TickPeriod: tickPeriod, Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
@@ -279,7 +285,7 @@ func (r *Replica) handleTick() {
 		r.tickMember()
 		r.processReady()
 	}
-	r.tickComparisons()
+	r.comparer.Tick()
 	r.resolveComparisonDeadlock()
 	r.tickRestartRecord()
 	r.recovery.Tick()

@@ -202,8 +202,8 @@ func TestSnapshotStartsAgainWhenItsReceiverResumes(t *testing.T) {
 	})
 	receiver.startProcess()
 	c.waitUntil("acknowledged chunks", func() bool {
-		u := leader.replica.member.leadership.getPeer(receiver.id).upload
-		return u != nil && u.ackedCount > 1
+		ackedCount, _ := leader.replica.member.leadership.sender.GetProgress(receiver.id)
+		return ackedCount > 1
 	})
 	receiver.killProcess()
 	c.RunFor(time.Second) // The chunks in flight are lost, so the next message is a probe.

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	uploadBytesPerSecond = 16 << 20
 	hashBytesPerSecond   = 48 << 20
 	// maxThrottledEntries after a snapshot's position end its throttling, well before the log that it needs is released.
-	maxThrottledEntries = maxRetainedEntries / 4
+	maxThrottledEntries = snapshot.MaxRetainedEntries / 4
 )
 
 // Throttle is shared by the replicas of a node, and is safe for concurrent use.
@@ -98,7 +99,7 @@ func (r *Replica) scheduleChunk(logIndex uint64, isUpload bool, start func()) {
 	if isUpload {
 		schedule, rate = &r.config.Throttle.uploads, uploadBytesPerSecond
 	}
-	spacing := time.Second * time.Duration(r.config.SnapshotChunkBytes) / time.Duration(rate*speed)
+	spacing := time.Second * time.Duration(r.snapshotConfig.ChunkBytes) / time.Duration(rate*speed)
 	r.config.RaftLoop.PostAfter(schedule.reserveDelay(r.config.RaftLoop.GetElapsed(), spacing), start)
 }
 

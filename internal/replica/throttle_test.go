@@ -53,7 +53,7 @@ func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
 	c, _ := startThrottledCluster(t)
 	leader, receiver := c.machines[0], c.machines[3]
 	// A chunk is then due once in a tick.
-	leader.replica.config.SnapshotChunkBytes = int(uploadBytesPerSecond * tickPeriod / time.Second)
+	leader.replica.snapshotConfig.ChunkBytes = int(uploadBytesPerSecond * tickPeriod / time.Second)
 	var startTimes []time.Duration
 	recordStart := func() { startTimes = append(startTimes, c.GetElapsed()) }
 	for range 3 {
@@ -63,7 +63,7 @@ func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
 	require.InDelta(t, 2*tickPeriod, startTimes[2]-startTimes[0], float64(5*time.Millisecond))
 
 	chunkCount := 0
-	leader.replica.config.SnapshotChunkBytes = 512
+	leader.replica.snapshotConfig.ChunkBytes = 512
 	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {
 		chunkCount += min(len(envelope.SnapshotChunk.GetData()), 1)
 		return false

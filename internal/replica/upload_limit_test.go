@@ -8,27 +8,28 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/replica/snapshot"
 )
 
 // startLaggingReplica returns a cluster whose last machine needs a snapshot, and its leader's limit.
-func startLaggingReplica(t *testing.T) (*testCluster, *machine, *UploadLimit) {
-	c, limit := startCluster(t, 5), &UploadLimit{}
+func startLaggingReplica(t *testing.T) (*testCluster, *machine, *snapshot.UploadLimit) {
+	c, limit := startCluster(t, 5), &snapshot.UploadLimit{}
 	receiver := c.machines[4]
 	receiver.killProcess()
 	c.RunFor(20 * time.Second)
-	c.getLeader().replica.config.UploadLimit = limit
+	c.getLeader().replica.snapshotConfig.UploadLimit = limit
 	receiver.startProcess()
 	return c, receiver, limit
 }
 
 func TestUploadWaitsForThoseOfOtherGroups(t *testing.T) {
 	c, receiver, limit := startLaggingReplica(t)
-	limit.activeCount.Add(maxActiveUploads)
+	limit.AddActive(snapshot.MaxActiveUploads)
 	c.RunFor(10 * time.Second)
 	require.False(t, receiver.getStatus().CaughtUp)
-	limit.activeCount.Add(-maxActiveUploads)
+	limit.AddActive(-snapshot.MaxActiveUploads)
 	c.waitUntilHealthy()
-	require.Zero(t, limit.activeCount.Load())
+	require.Zero(t, limit.AddActive(0))
 }
 
 func TestUploadWithoutProgressBecomesInactive(t *testing.T) {
@@ -36,8 +37,9 @@ func TestUploadWithoutProgressBecomesInactive(t *testing.T) {
 	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {
 		return envelope.SnapshotChunk.GetSequence() > 0
 	}
-	c.waitUntil("the upload", func() bool { return limit.activeCount.Load() == 1 })
-	c.RunFor((activeUploadTicks + 2) * tickPeriod)
-	require.False(t, c.getLeader().replica.member.leadership.getPeer(receiver.id).upload.hasReadAll)
-	require.Zero(t, limit.activeCount.Load())
+	c.waitUntil("the upload", func() bool { return limit.AddActive(0) == 1 })
+	c.RunFor((snapshot.ActiveUploadTicks + 2) * tickPeriod)
+	_, isReading := c.getLeader().replica.member.leadership.sender.GetProgress(receiver.id)
+	require.True(t, isReading)
+	require.Zero(t, limit.AddActive(0))
 }

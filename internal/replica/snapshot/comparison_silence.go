@@ -1,10 +1,13 @@
-package replica
+package snapshot
 
 // A snapshot's comparison does not wait for silent voters indefinitely, because the group's quorum may
 // need the receiver. Such a voter counts as absent, as in a cold start. A wrong state then passes
 // only if every other witness has diverged to it, and those and the absent machines are a majority.
 
-import "github.com/nivara-health/quorate/internal/probe"
+import (
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+)
 
 const (
 	// absentWitnessTicks is the silence after which a snapshot no longer waits for a voter.
@@ -17,18 +20,18 @@ var stepConfirmWithAbsentWitness = probe.NewStep("replica.confirm_snapshot_with_
 
 // isConfirmedWithAbsentWitnesses reports whether no replica contradicts this one's digest, at least
 // minAgreeingCount have it, and each other voter needs a snapshot or has been silent for absentWitnessTicks.
-func (r *Replica) isConfirmedWithAbsentWitnesses(l *leadership, c *comparison) bool {
+func (r *Comparer) isConfirmedWithAbsentWitnesses(c *comparison, needsSnapshot func(group.NodeID) bool) bool {
 	if c.ageTicks < absentWitnessTicks || c.isOutvoted {
 		return false
 	}
 	agreeingCount := 0
-	for _, node := range r.recovery.GetNodes() {
+	for _, node := range r.config.Host.GetVoters() {
 		report, _ := r.getReport(c, node)
-		isAbsent := report.raftID == 0 || r.health.GetTickCount()-report.tick >= absentWitnessTicks
+		isAbsent := report.raftID == 0 || r.config.Host.GetTickCount()-report.tick >= absentWitnessTicks
 		switch {
 		case report.differsFrom(c.own):
 			return false
-		case l.needsSnapshot(node):
+		case needsSnapshot(node):
 		case report.agreesWith(c.own):
 			agreeingCount++
 		case !isAbsent:

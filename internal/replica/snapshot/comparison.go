@@ -1,4 +1,4 @@
-package replica
+package snapshot
 
 // This file compares the replicas' whole states, for a snapshot or a backup.
 //
@@ -41,6 +41,24 @@ const (
 
 var stepHashState = probe.NewStep("replica.hash_state")
 
+// Comparer holds the comparisons in which a replica takes part.
+type Comparer struct {
+	config      *Config
+	comparisons []*comparison
+	// watcher belongs to the apply loop.
+	watcher Watcher
+}
+
+// NewComparer returns a Comparer whose Watcher the caller must inform.
+func NewComparer(config *Config) *Comparer {
+	r := &Comparer{config: config}
+	r.watcher = Watcher{config: config, comparer: r}
+	return r
+}
+
+// GetWatcher returns the part that belongs to the apply loop.
+func (r *Comparer) GetWatcher() *Watcher { return &r.watcher }
+
 // comparison belongs to the raft loop, except where a field says otherwise.
 type comparison struct {
 	id uint64
@@ -55,7 +73,7 @@ type comparison struct {
 
 	// onPosition runs on the apply loop while the state is at position. It leads to a call of setOwnReport.
 	onPosition func()
-	// restoreCount is positionWatcher.restoreCount at that time. It belongs to the apply loop.
+	// restoreCount is Watcher.restoreCount at that time. It belongs to the apply loop.
 	restoreCount int
 	isRemoved    atomic.Bool
 }
@@ -84,50 +102,50 @@ func (c *comparison) releaseOwnership() { c.onChange = nil }
 // CompareState calls onPosition while the state is at a position that the leader chooses.
 // It then calls done with that state's storage.StateDigest once a majority has it too, or
 // with an error, possibly without onPosition. Both run on the apply loop, unless the replica stops.
-func (r *Replica) CompareState(onPosition func(), done func(digest uint64, err error)) {
-	r.post(func() {
-		c, lastPendingTick := r.addOwnComparison(), r.health.GetTickCount()
-		isDone := false // Belongs to the apply loop.
-		c.onPosition = func() {
-			if !isDone {
-				r.hashState(c)
-				onPosition()
-			}
+func (r *Comparer) CompareState(onPosition func(), done func(digest uint64, err error)) {
+	c, lastPendingTick := r.addOwnComparison(), r.config.Host.GetTickCount()
+	isDone := false // Belongs to the apply loop.
+	c.onPosition = func() {
+		if !isDone {
+			r.hashState(c)
+			onPosition()
 		}
-		c.onChange = func() {
-			digest, err := c.own.digest, error(nil)
-			switch outcome := r.evaluateComparison(c, func(group.NodeID) bool { return false }); {
-			case c.position.Index == 0 && (!r.hasLeader() || c.ageTicks > reportTicks):
-				err = errors.New("no leader has begun the comparison of the state")
-			case outcome == outcomePending:
-				lastPendingTick = r.health.GetTickCount()
-				return
-			case outcome == outcomeBlocked && r.health.GetTickCount()-lastPendingTick <= comparisonTimeoutTicks:
-				return
-			case outcome != outcomeConfirmed:
-				err = fmt.Errorf("no majority has confirmed the replica's state at index %d", c.position.Index)
-			}
-			c.releaseOwnership()
-			r.config.ApplyLoop.Post(func() {
-				isDone = true
-				done(digest, err)
-			})
+	}
+	c.onChange = func() {
+		digest, err := c.own.digest, error(nil)
+		leader, _ := r.config.Host.GetLeader()
+		switch outcome := r.evaluateComparison(c, func(group.NodeID) bool { return false }); {
+		case c.position.Index == 0 && (leader == 0 || c.ageTicks > reportTicks):
+			err = errors.New("no leader has begun the comparison of the state")
+		case outcome == outcomePending:
+			lastPendingTick = r.config.Host.GetTickCount()
+			return
+		case outcome == outcomeBlocked && r.config.Host.GetTickCount()-lastPendingTick <= comparisonTimeoutTicks:
+			return
+		case outcome != outcomeConfirmed:
+			err = fmt.Errorf("no majority has confirmed the replica's state at index %d", c.position.Index)
 		}
-		if r.hasLeader() {
-			r.sendDigestReport(c, membership.GetNodeID(r.member.leaderID), network.LaneUrgent, true)
-		}
-		c.onChange()
-	})
+		c.releaseOwnership()
+		r.config.ApplyLoop.Post(func() {
+			isDone = true
+			done(digest, err)
+		})
+	}
+	if leader, _ := r.config.Host.GetLeader(); leader != 0 {
+		r.sendDigestReport(c, leader, network.LaneUrgent, true)
+	}
+	c.onChange()
 }
 
 // addOwnComparison returns a comparison whose onChange the caller must set.
-func (r *Replica) addOwnComparison() *comparison {
+func (r *Comparer) addOwnComparison() *comparison {
 	return r.addComparison(r.config.RaftLoop.GetRandom().Uint64())
 }
 
-func (r *Replica) addComparison(id uint64) *comparison {
+func (r *Comparer) addComparison(id uint64) *comparison {
 	if len(r.comparisons) >= maxComparisonCount {
-		if idlest := slices.MaxFunc(r.comparisons, func(a, b *comparison) int { return a.silentTicks - b.silentTicks }); !idlest.isOwned() {
+		idlest := slices.MaxFunc(r.comparisons, func(a, b *comparison) int { return a.silentTicks - b.silentTicks })
+		if !idlest.isOwned() {
 			r.removeComparison(idlest)
 		}
 	}
@@ -137,46 +155,45 @@ func (r *Replica) addComparison(id uint64) *comparison {
 	return c
 }
 
-func (r *Replica) removeComparison(removed *comparison) {
+func (r *Comparer) removeComparison(removed *comparison) {
 	removed.isRemoved.Store(true)
 	r.comparisons = slices.DeleteFunc(r.comparisons, func(c *comparison) bool { return c == removed })
 }
 
-// announcePosition runs on the leader. It uses both lanes that carry commit indexes, so that no later one arrives first.
-func (r *Replica) announcePosition(m *member, c *comparison) {
-	position := r.dispatched
-	if term, err := r.config.Log.Term(m.commitIndex); err == nil && m.commitIndex > position.Index {
-		position = storage.Position{Index: m.commitIndex, Term: term}
-	}
-	r.awaitPosition(c, position)
+// announcePosition runs on the leader. It uses both lanes that carry
+// commit indexes, so that no later one arrives first.
+func (r *Comparer) announcePosition(c *comparison) {
+	r.awaitPosition(c, r.config.Host.GetCommitPosition())
 	r.broadcastDigestReport(c, network.LaneUrgent, true)
 	r.broadcastDigestReport(c, network.LaneNormal, true)
 }
 
-func (r *Replica) sendDigestReport(c *comparison, node group.NodeID, lane network.Lane, isRequest bool) {
-	r.sendToNode(node, lane, &replicapb.Envelope{DigestReport: &replicapb.DigestReport{
-		ComparisonId: c.id, Index: c.position.Index, Term: c.position.Term, Status: c.own.status, Digest: c.own.digest, IsRequest: isRequest,
+func (r *Comparer) sendDigestReport(c *comparison, node group.NodeID, lane network.Lane, isRequest bool) {
+	r.config.Host.Send(node, lane, &replicapb.Envelope{DigestReport: &replicapb.DigestReport{
+		ComparisonId: c.id, Index: c.position.Index, Term: c.position.Term,
+		Status: c.own.status, Digest: c.own.digest, IsRequest: isRequest,
 	}})
 }
 
-func (r *Replica) broadcastDigestReport(c *comparison, lane network.Lane, isRequest bool) {
-	for _, node := range r.recovery.GetNodes() {
+func (r *Comparer) broadcastDigestReport(c *comparison, lane network.Lane, isRequest bool) {
+	for _, node := range r.config.Host.GetVoters() {
 		if node != r.config.NodeID {
 			r.sendDigestReport(c, node, lane, isRequest)
 		}
 	}
 }
 
-// handleDigestReport needs no membership: a position has one content in every epoch.
-func (r *Replica) handleDigestReport(from uint64, message *replicapb.DigestReport) {
+// HandleReport needs no membership: a position has one content in every epoch.
+func (r *Comparer) HandleReport(from uint64, message *replicapb.DigestReport) {
 	node, position := membership.GetNodeID(from), storage.Position{Index: message.Index, Term: message.Term}
 	var c *comparison
-	if index := slices.IndexFunc(r.comparisons, func(c *comparison) bool { return c.id == message.ComparisonId }); index >= 0 {
+	index := slices.IndexFunc(r.comparisons, func(c *comparison) bool { return c.id == message.ComparisonId })
+	if index >= 0 {
 		c = r.comparisons[index]
 	}
-	m := r.member
+	_, isLeader := r.config.Host.GetLeader()
 	switch {
-	case position.Index == 0 && (m == nil || m.leadership == nil), c == nil && !message.IsRequest:
+	case position.Index == 0 && !isLeader, c == nil && !message.IsRequest:
 		return
 	case c == nil:
 		c = r.addComparison(message.ComparisonId)
@@ -184,7 +201,7 @@ func (r *Replica) handleDigestReport(from uint64, message *replicapb.DigestRepor
 	switch {
 	case c.position.Index != 0:
 	case position.Index == 0:
-		r.announcePosition(m, c)
+		r.announcePosition(c)
 	default:
 		r.awaitPosition(c, position)
 	}
@@ -197,27 +214,32 @@ func (r *Replica) handleDigestReport(from uint64, message *replicapb.DigestRepor
 	}
 	// A digest stays valid after its sender has restarted or forgotten it.
 	if c.reports[node].status != statusHashed {
-		c.reports[node] = digestReport{status: message.Status, digest: message.Digest, raftID: from, tick: r.health.GetTickCount()}
+		c.reports[node] = digestReport{
+			status: message.Status, digest: message.Digest, raftID: from, tick: r.config.Host.GetTickCount(),
+		}
 		r.reviewComparison(c)
 	}
 }
 
-func (r *Replica) setOwnReport(c *comparison, status replicapb.DigestReport_Status, digest uint64) {
+func (r *Comparer) setOwnReport(c *comparison, status replicapb.DigestReport_Status, digest uint64) {
 	c.own = digestReport{status: status, digest: digest}
 	r.broadcastDigestReport(c, network.LaneUrgent, false)
 	r.reviewComparison(c)
 }
 
 // reviewComparison follows each change of c's reports.
-func (r *Replica) reviewComparison(c *comparison) {
-	for _, candidate := range r.recovery.GetNodes() {
+func (r *Comparer) reviewComparison(c *comparison) {
+	for _, candidate := range r.config.Host.GetVoters() {
 		expected := c.reports[candidate]
 		if c.isOutvoted || !expected.differsFrom(c.own) {
 			continue
 		}
-		agreeingNodes := slices.DeleteFunc(slices.Sorted(slices.Values(r.recovery.GetNodes())), func(node group.NodeID) bool { return !c.reports[node].agreesWith(expected) })
-		if c.isOutvoted = len(agreeingNodes) >= r.getMajority(); c.isOutvoted {
-			r.config.ApplyLoop.Post(func() { r.positionWatcher.handleDivergence(c, agreeingNodes) })
+		voters := slices.Sorted(slices.Values(r.config.Host.GetVoters()))
+		agreeingNodes := slices.DeleteFunc(voters, func(node group.NodeID) bool {
+			return !c.reports[node].agreesWith(expected)
+		})
+		if c.isOutvoted = len(agreeingNodes) >= r.config.Host.GetMajority(); c.isOutvoted {
+			r.config.ApplyLoop.Post(func() { r.watcher.handleDivergence(c, agreeingNodes) })
 		}
 	}
 	if c.isOwned() {
@@ -225,9 +247,8 @@ func (r *Replica) reviewComparison(c *comparison) {
 	}
 }
 
-func (r *Replica) getMajority() int { return len(r.recovery.GetKnownConfiguration().GetVoters())/2 + 1 }
-
-func (r *Replica) tickComparisons() {
+// Tick repeats the requests, and removes the comparisons that nobody needs.
+func (r *Comparer) Tick() {
 	for _, c := range slices.Clone(r.comparisons) {
 		c.ageTicks++
 		if c.silentTicks++; c.isOwned() {
@@ -236,12 +257,14 @@ func (r *Replica) tickComparisons() {
 			r.removeComparison(c)
 			continue
 		}
-		isDisputed := slices.ContainsFunc(r.recovery.GetNodes(), func(node group.NodeID) bool { return c.reports[node].differsFrom(c.own) })
+		isDisputed := slices.ContainsFunc(r.config.Host.GetVoters(), func(node group.NodeID) bool {
+			return c.reports[node].differsFrom(c.own)
+		})
 		if isDisputed && !c.isDisputeLogged {
 			c.isDisputeLogged = true
-			r.logger.Error("replicas have diverged", "log_index", c.position.Index)
+			r.config.Logger.Error("replicas have diverged", "log_index", c.position.Index)
 		}
-		for _, node := range r.recovery.GetNodes() {
+		for _, node := range r.config.Host.GetVoters() {
 			_, hasReplied := c.reports[node]
 			isRequestDue := c.isOwned() && (!hasReplied || c.ageTicks%requestPeriodTicks == 0)
 			if node != r.config.NodeID && c.position.Index != 0 && (isRequestDue || isDisputed) {
@@ -267,9 +290,9 @@ const (
 // evaluateComparison confirms this replica's digest if a majority has it, or else all
 // voters but those that need a snapshot. A majority has held every compacted entry, so
 // its other members have then lost data, and one more fault would exceed the fault model.
-func (r *Replica) evaluateComparison(c *comparison, needsSnapshot func(group.NodeID) bool) comparisonOutcome {
+func (r *Comparer) evaluateComparison(c *comparison, needsSnapshot func(group.NodeID) bool) comparisonOutcome {
 	var witnessCount, agreeingCount, pendingCount, missedCount int
-	for _, node := range r.recovery.GetNodes() {
+	for _, node := range r.config.Host.GetVoters() {
 		report, isRecent := r.getReport(c, node)
 		if needsSnapshot(node) {
 			continue
@@ -283,7 +306,7 @@ func (r *Replica) evaluateComparison(c *comparison, needsSnapshot func(group.Nod
 			pendingCount++
 		}
 	}
-	switch requiredCount := min(r.getMajority(), witnessCount); {
+	switch requiredCount := min(r.config.Host.GetMajority(), witnessCount); {
 	case c.own.status == statusMissed || c.isOutvoted:
 		return outcomeMissed
 	case c.own.status == statusHashed && agreeingCount >= requiredCount:
@@ -297,10 +320,11 @@ func (r *Replica) evaluateComparison(c *comparison, needsSnapshot func(group.Nod
 }
 
 // getReport also says whether the report is a digest, or node has been heard within reportTicks.
-func (r *Replica) getReport(c *comparison, node group.NodeID) (report digestReport, isRecent bool) {
+func (r *Comparer) getReport(c *comparison, node group.NodeID) (report digestReport, isRecent bool) {
 	if node == r.config.NodeID {
 		return c.own, true
 	}
 	report, hasReplied := c.reports[node]
-	return report, hasReplied && (report.status == statusHashed || r.health.GetTickCount()-report.tick <= reportTicks)
+	age := r.config.Host.GetTickCount() - report.tick
+	return report, hasReplied && (report.status == statusHashed || age <= reportTicks)
 }

@@ -1,0 +1,76 @@
+package snapshot
+
+// If a quorum needs the receiver of a snapshot, nothing commits until the snapshot is
+// confirmed. A running replica may in turn need a commit before it can confirm anything.
+
+import (
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+// deadlockTicks is how long a leader fails to commit before it looks for such a replica.
+const deadlockTicks = 30
+
+// commitStall counts the consecutive ticks at which a leader had uncommitted entries and the commit index index.
+type commitStall struct {
+	index     uint64
+	tickCount int
+}
+
+// Remedy is what a leader must do so that a snapshot can be confirmed. At most one field is set.
+type Remedy struct {
+	// Successor has applied entries that the leader does not know to be committed.
+	// As leader it announces a later position.
+	Successor group.NodeID
+	// RestartedNode has an admission that cannot commit. The leader leaves the epoch.
+	// A cold start, which follows once a majority has left, gives that node a vote.
+	RestartedNode group.NodeID
+}
+
+// CheckDeadlock runs at each tick, and returns the zero Remedy unless there is a deadlock.
+func (s *Sender) CheckDeadlock() Remedy {
+	status, stall := s.leader.GetLeaderStatus(), &s.commitStall
+	if stall.tickCount++; status.CommitIndex != stall.index || status.CommitIndex == status.LastIndex {
+		*stall = commitStall{index: status.CommitIndex}
+	}
+	if stall.tickCount < deadlockTicks || status.IsHandingOver {
+		return Remedy{}
+	}
+	for _, receiver := range s.peers {
+		u := receiver.upload
+		if u == nil || !u.comparison.isOwned() || !membership.HoldsVote(status.Configuration, u.raftID) || u.isForced {
+			continue
+		}
+		if remedy := s.findRemedy(status.Configuration, u.comparison); remedy != (Remedy{}) {
+			*stall = commitStall{}
+			return remedy
+		}
+	}
+	return Remedy{}
+}
+
+// findRemedy looks for a replica that c needs and that cannot reach c.position.
+func (s *Sender) findRemedy(configuration *replicapb.Configuration, c *comparison) Remedy {
+	var aheadNode, restartedNode group.NodeID
+	witnessCount := 0
+	for _, node := range s.config.Host.GetVoters() {
+		switch report, isRecent := s.comparer.getReport(c, node); {
+		case !isRecent || s.needsSnapshot(node):
+		case node == s.config.NodeID, report.status == statusHashed,
+			report.status == statusPending && membership.HasRaftID(configuration, report.raftID):
+			witnessCount++
+		case membership.IsVoter(configuration, report.raftID):
+			aheadNode = node
+		default:
+			restartedNode = node
+		}
+	}
+	switch {
+	case witnessCount >= s.config.Host.GetMajority():
+		return Remedy{}
+	case aheadNode != 0:
+		return Remedy{Successor: aheadNode}
+	}
+	return Remedy{RestartedNode: restartedNode}
+}
