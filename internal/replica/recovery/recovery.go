@@ -1,5 +1,5 @@
 // Package recovery gives a replica its Raft ID and its epoch: by resumption, by a rejoin or by a cold start.
-// docs/recovery.md describes the protocol. It owns the log's Metadata, and all of it runs on the raft loop.
+// docs/internals/recovery.md describes the protocol. It owns the log's Metadata, and all of it runs on the raft loop.
 package recovery
 
 import (

@@ -1,6 +1,6 @@
 // Package snapshot transfers a replica's state to another replica, and compares the replicas' states.
 // A replica has one Comparer, each of its members a Receiver, and each of its leaderships a Sender.
-// They belong to the raft loop. docs/divergence.md describes the comparison.
+// They belong to the raft loop. docs/internals/divergence.md describes the comparison.
 package snapshot
 
 import (
