@@ -120,7 +120,7 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 		return nil, err
 	}
 	p := &partitionReplay{loadedGroup: g, machine: machine, channels: make([]channelProgress, placement.PartitionCount)}
-	p.epoch.Store(machine.GetEpoch())
+	p.epoch.Store(machine.GetLineage().GetEpoch())
 	for peer := range p.channels {
 		p.publishChannel(group.ID(peer))
 	}
@@ -138,7 +138,7 @@ func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutO
 		restore.Entries = append(restore.Entries, convertEntry(entry))
 	}
 	for _, p := range partitions {
-		restore.Partitions = append(restore.Partitions, p.machine)
+		restore.Partitions = append(restore.Partitions, p.machine.GetModules())
 	}
 	if err := control.RestoreState(restore); err != nil {
 		return err

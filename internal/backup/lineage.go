@@ -15,7 +15,7 @@ import (
 // backup's entries that an earlier restore has discarded from that history.
 func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) error {
 	lineage, err := archive.ReadLineage(ctx, p.id, 0)
-	if errors.Is(err, ledger.ErrEmpty) && p.machine.GetArchiveState().GetArchivedIndex() == 0 {
+	if errors.Is(err, ledger.ErrEmpty) && p.machine.GetLedger().GetArchiveState().GetArchivedIndex() == 0 {
 		p.isArchiveEmpty = true
 		return nil // The partition had not written its first segment.
 	} else if err != nil {
@@ -30,7 +30,7 @@ func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) er
 		return epochID
 	}
 	newestID := lineage.Epochs[len(lineage.Epochs)-1].Id
-	backupEpochs := slices.Clone(p.machine.ListEpochs())
+	backupEpochs := slices.Clone(p.machine.GetLineage().ListEpochs())
 	for _, entry := range p.entries {
 		if entry.Epoch != nil {
 			backupEpochs = append(backupEpochs, &corepb.Epoch{Id: entry.Epoch.Id})
@@ -39,7 +39,7 @@ func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) er
 	if index := slices.IndexFunc(backupEpochs, func(epoch *corepb.Epoch) bool { return epoch.Id == newestID }); index >= 0 && index < len(backupEpochs)-1 {
 		return nil // The backup is ahead of the archive.
 	}
-	epochID := p.machine.GetEpoch()
+	epochID := p.machine.GetLineage().GetEpoch()
 	if archivedID := getEpochAt(p.manifest.Snapshot.Index); archivedID != epochID {
 		return fmt.Errorf("index %d belongs to epoch %d in the backup and to epoch %d in the archive; the backup is of another cluster, or of history that a restore has discarded",
 			p.manifest.Snapshot.Index, epochID, archivedID)

@@ -172,7 +172,7 @@ func (p *partitionReplay) applyEntry(entry *pendingEntry) (err error) {
 	for _, peer := range applied.ChangedChannels {
 		p.publishChannel(peer)
 	}
-	p.epoch.Store(p.machine.GetEpoch())
+	p.epoch.Store(p.machine.GetLineage().GetEpoch())
 	return nil
 }
 
@@ -209,9 +209,9 @@ func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNa
 func checkArchiveEnds(ctx context.Context, partitions []*partitionReplay, archive Archive) ([]ledger.End, error) {
 	ends := make([]ledger.End, len(partitions))
 	for index, p := range partitions {
-		state := p.machine.GetArchiveState()
+		state := p.machine.GetLedger().GetArchiveState()
 		position := ledger.Position{Index: state.ArchivedIndex, TreeSize: state.ArchivedTreeSize}
-		ends[index] = ledger.End{Partition: p.id, Epochs: p.machine.ListEpochs(), Position: position}
+		ends[index] = ledger.End{Partition: p.id, Epochs: p.machine.GetLineage().ListEpochs(), Position: position}
 		if position.Index == 0 {
 			continue
 		}

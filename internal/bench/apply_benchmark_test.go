@@ -126,7 +126,7 @@ func (n *applyNode) applyEntry(entry partitionEntry) (*core.Applied, error) {
 	n.counts.entryBytes += len(entry.Data)
 	state.GetOverlay().AddLayer()
 	applied, err := machine.Apply(entry.Entry)
-	machine.ReleaseRecords()
+	machine.GetDedup().ReleaseRecords()
 	state.GetOverlay().MergeOldestLayer()
 	state.FinishEntry(storage.Position{Index: entry.Index, Term: entry.Term})
 	return applied, err

@@ -67,7 +67,7 @@ var callbackRuns = sync.Pool{New: func() any { return &callbackRun{} }}
 // describeResult returns the leaf of a result without a callback run.
 func (r *callbackRun) describeResult(m *Machine, intent *wire.Intent) *leafInput {
 	r.id = audit.MakeEffectResultID(intent)
-	digester := m.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
+	digester := m.scratch.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
 	if len(intent.ResponseBody) > 0 {
 		digester = digester.AddBytes(intent.ResponseBody)
 	}
@@ -76,7 +76,7 @@ func (r *callbackRun) describeResult(m *Machine, intent *wire.Intent) *leafInput
 		commandID:   r.id[:],
 		codeHash:    intent.CodeHash,
 		requestHash: digester.Sum(),
-		seed:        m.deriveSeed(),
+		seed:        m.entry.deriveSeed(),
 		unixNanos:   m.metadata.LogUnixNanos,
 	}
 	return &r.leaf
@@ -93,7 +93,7 @@ func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 	leaf, callback := run.describeResult(m, intent), run.resolveCallback(m, intent)
 	switch {
 	case callback == nil:
-	case m.IsLocked(intent.Entity):
+	case m.holds.IsLocked(intent.Entity):
 		stepDeferCallback.Record()
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
 		m.insertIntent(intent)
@@ -114,13 +114,13 @@ func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 
 // resolveCallback returns nil if the effect has no callback.
 func (r *callbackRun) resolveCallback(m *Machine, intent *wire.Intent) *call {
-	version := m.getVersion(intent.CodeHash)
+	version := m.modules.getVersion(intent.CodeHash)
 	if version == nil {
 		return nil
 	}
 	// The emitting version serves where the active one lacks the effect: after a
 	// rollback, or on a partition that a deployment has not reached yet.
-	if active := m.getActiveVersion(version.Manifest.Module); active != nil && active != version &&
+	if active := m.modules.getActiveVersion(version.Manifest.Module); active != nil && active != version &&
 		active.GetEffect(intent.Effect).GetCallback() != "" {
 		version = active
 	}
@@ -152,7 +152,7 @@ func makeCallbackPrefix(entity string) []byte {
 
 // runPendingCallbacks runs the callbacks that waited for a lock on entity.
 func (m *Machine) runPendingCallbacks(entity string) {
-	if m.IsLocked(entity) || !slices.ContainsFunc(m.outboxes, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
+	if m.holds.IsLocked(entity) || !slices.ContainsFunc(m.outboxes, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
 		return
 	}
 	prefix := makeCallbackPrefix(entity)
@@ -163,7 +163,7 @@ func (m *Machine) runPendingCallbacks(entity string) {
 	})
 	for _, intentKey := range intentKeys {
 		m.store.Delete(slices.Concat(prefix, intentKey))
-		if intent := (&wire.Intent{}); m.readRecord(intentKey, intent) {
+		if intent := (&wire.Intent{}); m.store.readRecord(intentKey, intent) {
 			m.removeIntent(intent)
 			m.runCallback(intent)
 		}

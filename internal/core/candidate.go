@@ -54,7 +54,7 @@ func (m *Machine) executeWithCandidate(recorded call, fetched []*corepb.Read, un
 	if recorded.isQuery() || recorded.version.Manifest.Module != c.version.Manifest.Module {
 		return m.execute(&recorded, fetched, unixNanos, seed)
 	}
-	comparison := &Comparison{Command: recorded.command, LogIndex: m.appliedIndex}
+	comparison := &Comparison{Command: recorded.command, LogIndex: m.entry.index}
 	if handler := c.version.GetHandler(recorded.handler.Name); handler != nil && handler.Kind == recorded.handler.Kind {
 		repeated := recorded
 		repeated.version, repeated.handler, repeated.fuelLimit = c.version, handler, 0

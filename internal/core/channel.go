@@ -25,7 +25,7 @@ var (
 )
 
 func (m *Machine) loadChannels() {
-	for _, channel := range readAll[corepb.Channel](m, channelPrefix) {
+	for _, channel := range readAll[corepb.Channel](&m.store, channelPrefix) {
 		m.channels[group.ID(channel.Peer)] = channel
 		if channel.Mismatch {
 			m.mismatchedPeers = append(m.mismatchedPeers, group.ID(channel.Peer))
@@ -69,24 +69,24 @@ func (m *Machine) advanceCursor(cursor *corepb.ChannelCursor, message []byte) *c
 		corepb.ChannelCursor
 		hash [channelHashBytes]byte
 	}{}
-	hash := m.digester.AddBytes(cursor.GetHash()).AddBytes(message).Sum()
+	hash := m.scratch.digester.AddBytes(cursor.GetHash()).AddBytes(message).Sum()
 	copy(next.hash[:], hash[:])
 	next.Sequence, next.Hash = cursor.GetSequence()+1, next.hash[:]
 	return &next.ChannelCursor
 }
 
 func (m *Machine) sendMessage(peer group.ID, message *corepb.ChannelMessage) {
-	m.messageBuffer = wire.MarshalInto(resetBuffer(m.messageBuffer), message)
-	channel, encoded := m.changeChannel(peer), m.messageBuffer
+	m.scratch.messageBuffer = wire.MarshalInto(resetBuffer(m.scratch.messageBuffer), message)
+	channel, encoded := m.changeChannel(peer), m.scratch.messageBuffer
 	channel.Sent = m.advanceCursor(channel.Sent, encoded)
-	m.writeRecord(m.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
+	m.store.writeRecord(m.scratch.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
 }
 
 func (m *Machine) readMessage(peer group.ID, sequence uint64) *corepb.StoredMessage {
 	stored := &corepb.StoredMessage{}
-	value := m.store.Get(m.buildSequenceKey(messagePrefix, peer, sequence))
+	value := m.store.Get(m.scratch.buildSequenceKey(messagePrefix, peer, sequence))
 	if value == nil || stored.UnmarshalVTUnsafe(value) != nil {
-		m.recordFault(fmt.Errorf("message %d to partition %d is missing or malformed", sequence, peer))
+		m.store.recordFault(fmt.Errorf("message %d to partition %d is missing or malformed", sequence, peer))
 	}
 	return stored
 }
@@ -205,7 +205,7 @@ func (m *Machine) applyChannelBatch(batch *corepb.ChannelBatch) {
 
 func (m *Machine) deleteAcknowledgedMessages(channel *corepb.Channel, peerReceived *corepb.ChannelCursor) {
 	for sequence := channel.Acknowledged.GetSequence(); sequence < peerReceived.GetSequence(); sequence++ {
-		m.store.Delete(m.buildSequenceKey(messagePrefix, group.ID(channel.Peer), sequence+1))
+		m.store.Delete(m.scratch.buildSequenceKey(messagePrefix, group.ID(channel.Peer), sequence+1))
 	}
 	if peerReceived.GetSequence() > channel.Acknowledged.GetSequence() {
 		channel.Acknowledged = peerReceived.CloneVT()
@@ -223,7 +223,7 @@ func (m *Machine) applyMessage(encoded []byte) {
 	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
 		m.queueSend(message.GetSend())
 	default:
-		m.recordFault(fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.appliedIndex))
+		m.store.recordFault(fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))
 	}
 }
 
@@ -236,7 +236,7 @@ func (m *Machine) HasPositionBefore(peer group.ID, epoch uint64) bool {
 func (m *Machine) mergePositions(encoded []byte) {
 	hasPositions, err := m.positions.MergeToken(encoded)
 	if err != nil {
-		m.recordFault(fmt.Errorf("entry %d: %w", m.appliedIndex, err))
+		m.store.recordFault(fmt.Errorf("entry %d: %w", m.entry.index, err))
 	}
 	m.entry.positionsChanged = m.entry.positionsChanged || hasPositions
 }

@@ -102,7 +102,7 @@ func (s *checksumStore) listUncheckedKeys(read func()) [][]byte {
 // addChecksumsAfter gives a checksum to each value of protocol 1 that read reads. The values
 // enter the output digest, so a replica whose copy is already corrupt is outvoted.
 func (m *Machine) addChecksumsAfter(read func()) {
-	for _, key := range m.checksums.listUncheckedKeys(read) {
+	for _, key := range m.store.checksums.listUncheckedKeys(read) {
 		if value := m.store.Get(key); value != nil {
 			stepAddChecksum.Record()
 			m.mixIntoDigest(value)
@@ -113,7 +113,7 @@ func (m *Machine) addChecksumsAfter(read func()) {
 
 // digestCorruptReads makes the output digest differ from that of the replicas that read no corrupt value.
 func (m *Machine) digestCorruptReads() {
-	if s := &m.checksums; s.digestedCount != s.corruptCount {
+	if s := &m.store.checksums; s.digestedCount != s.corruptCount {
 		s.digestedCount = s.corruptCount
 		m.mixIntoDigest(binary.AppendUvarint(nil, s.corruptCount))
 	}

@@ -1,12 +1,8 @@
 package core
 
 import (
-	"bytes"
-	"unsafe"
-
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -37,7 +33,7 @@ func (c *call) getLastEntity() string { return c.declared[len(c.declared)-1].Ent
 // findHandler returns a call without its declared entities. If it fails, the Result is the refusal.
 func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
 	if version == nil {
-		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "module is not deployed")
+		return call{}, newRefusal(wire.Code_CODE_NOT_FOUND, "module is not deployed")
 	}
 	expectedKind, kindName := wire.HandlerKind_HANDLER_KIND_COMMAND, "command"
 	if len(command.Id) == 0 {
@@ -45,7 +41,7 @@ func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
 	}
 	handler := version.GetHandler(command.Handler)
 	if handler == nil || handler.Kind != expectedKind {
-		return call{}, refuse(wire.Code_CODE_NOT_FOUND, "the active version of module %s has no such %s", version.Manifest.Module, kindName)
+		return call{}, newRefusal(wire.Code_CODE_NOT_FOUND, "the active version of module %s has no such %s", version.Manifest.Module, kindName)
 	}
 	return call{command: command, version: version, handler: handler}, Result{}
 }
@@ -58,57 +54,36 @@ func resolveCall(resolver *schema.Resolver, command *wire.Command, version *modu
 	}
 	declared, err := resolver.Resolve(resolved.handler, command.Payload)
 	if err != nil {
-		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if declared[0].Entity != command.Home {
-		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
+		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
 	}
 	resolved.declared = declared
 	return resolved, Result{}
 }
 
 // resolveActiveCall is resolveCall on the home partition, with the active version.
-func (m *Machine) resolveActiveCall(resolver *schema.Resolver, command *wire.Command) (call, Result) {
-	if !m.isLocal(command.Home) {
-		return call{}, refuse(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", m.config.Partition)
+func (t *ModuleTable) resolveActiveCall(resolver *schema.Resolver, command *wire.Command) (call, Result) {
+	if !t.locator.isLocal(command.Home) {
+		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not on partition %d", t.partition)
 	}
-	version := m.getActiveVersion(command.Module)
+	version := t.getActiveVersion(command.Module)
 	if version != nil {
 		if handler := version.GetHandler(command.Handler); handler != nil {
-			if refusal := m.checkActiveHandler(command, handler); refusal.Code != wire.Code_CODE_OK {
+			if refusal := t.checkActiveHandler(command, handler); refusal.Code != wire.Code_CODE_OK {
 				return call{}, refusal
 			}
 		}
 	}
 	resolved, refusal := resolveCall(resolver, command, version)
-	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && m.areAllLocal(resolved.declared[1:])
+	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && t.locator.areAllLocal(resolved.declared[1:])
 	return resolved, refusal
-}
-
-func (m *Machine) getPartition(entity string) group.ID {
-	return m.config.Placement.GetPartition(entity)
-}
-
-// getRowPartition is getPartition of the entity in a row's key.
-func (m *Machine) getRowPartition(key []byte) group.ID {
-	// GetPartition does not keep its argument.
-	return m.getPartition(unsafe.String(&key[1], bytes.IndexByte(key, 0)-1))
-}
-
-func (m *Machine) isLocal(entity string) bool { return m.getPartition(entity) == m.config.Partition }
-
-func (m *Machine) areAllLocal(accesses []schema.Access) bool {
-	for _, access := range accesses {
-		if !m.isLocal(access.Entity) {
-			return false
-		}
-	}
-	return true
 }
 
 func (m *Machine) applyCommand(planned *plannedCommand) Result {
 	// Dedup precedes validation, so that a retry works across a deployment.
-	if result, found := m.findEarlierResult(planned.identity); found {
+	if result, found := m.dedup.findEarlierResult(planned.identity); found {
 		return result
 	}
 	if planned.refusal.Code != wire.Code_CODE_OK {
@@ -117,13 +92,13 @@ func (m *Machine) applyCommand(planned *plannedCommand) Result {
 	return m.runCall(&planned.call, planned.identity)
 }
 
-func (m *Machine) resolveQuery(query *wire.Query) (call, Result) {
+func (t *ModuleTable) resolveQuery(query *wire.Query) (call, Result) {
 	command := &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home, FieldPresence: query.FieldPresence}
-	return m.resolveActiveCall(&schema.Resolver{}, command)
+	return t.resolveActiveCall(&schema.Resolver{}, command)
 }
 
 func (m *Machine) applyQuery(query *wire.Query) (result Result) {
-	resolved, refusal := m.resolveQuery(query)
+	resolved, refusal := m.modules.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
@@ -136,7 +111,7 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 	if !resolved.isAllLocal {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
-	seed := m.deriveSeed()
+	seed := m.entry.deriveSeed()
 	outcome := m.getEntryThrottle(resolved).executeThrottled(m, resolved, false, func() *corepb.Outcome {
 		if speculated := m.takeSpeculation(resolved, seed); speculated != nil {
 			return speculated
@@ -144,7 +119,7 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
 	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		return m.finishCall(resolved, identity, m.limitSends(resolved, outcome, nil), seed, m.workspace.lockedEntity)
+		return m.finishCall(resolved, identity, m.limitSends(resolved, outcome, nil), seed, m.scratch.workspace.lockedEntity)
 	}
 	return m.beginAttempt(resolved, identity, &corepb.Attempt{Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun})
 }
@@ -154,10 +129,10 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 	switch {
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD:
 		// Without a record, a retry could run after a deployment had changed its decider.
-		m.addDedupRecord(identity)
+		m.dedup.addDedupRecord(identity)
 		return refuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
-		return refuse(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
+		return newRefusal(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
 		return Result{SendFailure: outcome.Rejection}
 	case isAborted(outcome) && !isSent(c.command.Id):
@@ -177,17 +152,17 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 // Result's receipt, only the code hash is set. It returns false if the query
 // must be proposed: it needs another partition, or only a majority can verify its rows. Check Err afterwards.
 func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) (Result, bool) {
-	resolved, refusal := m.resolveQuery(query)
+	resolved, refusal := m.modules.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal, true
 	}
 	// A command may have computed other rows from a corrupt one.
-	if !resolved.isAllLocal || m.checksums.corruptCount > 0 {
+	if !resolved.isAllLocal || m.store.checksums.corruptCount > 0 {
 		return Result{}, false
 	}
 	var outcome *corepb.Outcome
 	unixNanos = max(unixNanos, m.metadata.LogUnixNanos)
-	uncheckedKeys := m.checksums.listUncheckedKeys(func() {
+	uncheckedKeys := m.store.checksums.listUncheckedKeys(func() {
 		outcome = m.getQueryThrottle(unixNanos).executeThrottled(m, &resolved, false, func() *corepb.Outcome {
 			return m.execute(&resolved, nil, unixNanos, seed)
 		})
@@ -195,5 +170,5 @@ func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) 
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ || len(uncheckedKeys) > 0 {
 		return Result{}, false
 	}
-	return m.finishCall(&resolved, requestIdentity{}, outcome, seed, m.workspace.lockedEntity), true
+	return m.finishCall(&resolved, requestIdentity{}, outcome, seed, m.scratch.workspace.lockedEntity), true
 }

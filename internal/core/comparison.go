@@ -36,11 +36,11 @@ type comparisonSummary struct {
 // GetComparisonStage returns StageConfirmed unless the current epoch began with a cold start.
 func (m *Machine) GetComparisonStage(peer group.ID) ComparisonStage {
 	switch channel := m.channels[peer]; {
-	case len(m.epochs) == 0 || m.epochs[len(m.epochs)-1].Genesis || peer == m.config.Partition:
+	case len(m.lineage.epochs) == 0 || m.lineage.epochs[len(m.lineage.epochs)-1].Genesis || peer == m.config.Partition:
 		return StageConfirmed
-	case channel.GetConfirmedEpoch() == m.GetEpoch():
+	case channel.GetConfirmedEpoch() == m.lineage.GetEpoch():
 		return StageConfirmed
-	case channel.GetComparedEpoch() == m.GetEpoch():
+	case channel.GetComparedEpoch() == m.lineage.GetEpoch():
 		return StageCompared
 	}
 	return StageUncompared
@@ -49,7 +49,7 @@ func (m *Machine) GetComparisonStage(peer group.ID) ComparisonStage {
 // GetBatchStage returns the stage to which batch takes its sender's comparison, unless it is a mismatch.
 func (m *Machine) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage {
 	switch {
-	case batch.LoggedReceiverEpoch != m.GetEpoch():
+	case batch.LoggedReceiverEpoch != m.lineage.GetEpoch():
 		return StageUncompared
 	case !batch.AllChannelsAgree:
 		return StageCompared
@@ -63,7 +63,7 @@ func (m *Machine) ListUnconfirmedPeers() []group.ID { return m.comparison.unconf
 
 func (m *Machine) summarizeComparisons() {
 	summary := comparisonSummary{}
-	for peer := range group.ID(m.config.Placement.PartitionCount) {
+	for peer := range group.ID(m.locator.placement.PartitionCount) {
 		if stage := m.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
 			summary.hasUncomparedPeer = summary.hasUncomparedPeer || stage == StageUncompared
@@ -78,9 +78,9 @@ func (m *Machine) recordComparison(channel *corepb.Channel, batch *corepb.Channe
 	if stage <= m.GetComparisonStage(group.ID(channel.Peer)) {
 		return
 	}
-	if channel.ComparedEpoch = m.GetEpoch(); stage == StageConfirmed {
+	if channel.ComparedEpoch = m.lineage.GetEpoch(); stage == StageConfirmed {
 		stepChannelConfirmed.Record()
-		channel.ConfirmedEpoch = m.GetEpoch()
+		channel.ConfirmedEpoch = m.lineage.GetEpoch()
 	}
 	m.summarizeComparisons()
 }

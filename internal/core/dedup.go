@@ -51,8 +51,8 @@ func (k *dedupKey) appendTo(buffer []byte) []byte {
 	return append(append(append(buffer, dedupPrefix), k.id[:]...), k.home...)
 }
 
-func (m *Machine) identifyCommand(command *wire.Command) requestIdentity {
-	requestHash := m.digester.HashCommand(command.Module, command.Handler, command.Payload)
+func (s *scratch) identifyCommand(command *wire.Command) requestIdentity {
+	requestHash := s.digester.HashCommand(command.Module, command.Handler, command.Payload)
 	return requestIdentity{command.Id, makeDedupKey(command.Id, command.Home), requestHash}
 }
 
@@ -63,25 +63,37 @@ func isStampedBefore(id []byte, unixNanos int64) bool {
 	return getIDMillis(id) < unixNanos/nanosPerMillisecond
 }
 
+// DedupTable stores the answer to each request, and refuses the IDs below the floor or before the fence.
+type DedupTable struct {
+	// records await the root of the current entry before they are stored.
+	records []*newRecord
+
+	metadata *corepb.Metadata
+	scratch  *scratchSlot
+	store    *recordStore
+	ledger   *Ledger
+	holds    *HoldTable
+}
+
 // findEarlierResult returns the answer to a request that must not run, and whether there is one.
-func (m *Machine) findEarlierResult(identity requestIdentity) (Result, bool) {
+func (d *DedupTable) findEarlierResult(identity requestIdentity) (Result, bool) {
 	id := identity.id
 	if len(id) != commandIDBytes || id[6]>>4 != 7 {
-		return refuse(wire.Code_CODE_INVALID_REQUEST, "command ID is not a UUIDv7"), true
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "command ID is not a UUIDv7"), true
 	}
 	// Pending attempts come first: the floor may have passed them.
-	if pending := m.holds.byDedupKey[identity.dedupKey]; pending != nil {
+	if pending := d.holds.byDedupKey[identity.dedupKey]; pending != nil {
 		if pending.identity.requestHash != identity.requestHash {
 			return refuseIDConflict(), true
 		}
 		stepJoinAttempt.Record()
 		return Result{PendingAttempt: pending.Attempt.Number, Replayed: true}, true
 	}
-	if isStampedBefore(id, m.metadata.FloorUnixNanos) {
+	if isStampedBefore(id, d.metadata.FloorUnixNanos) {
 		stepBelowFloor.Record()
-		return refuse(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
+		return newRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention"), true
 	}
-	if record := m.readDedupRecord(identity.dedupKey); record != nil {
+	if record := d.readDedupRecord(identity.dedupKey); record != nil {
 		switch {
 		case !bytes.Equal(record.RequestHash, identity.requestHash[:]):
 			return refuseIDConflict(), true
@@ -91,41 +103,41 @@ func (m *Machine) findEarlierResult(identity requestIdentity) (Result, bool) {
 		stepReplay.Record()
 		return Result{Record: record, RequestID: [commandIDBytes]byte(id), Replayed: true}, true
 	}
-	if m.isBeforeFence(id) {
+	if d.isBeforeFence(id) {
 		return refuseBeforeFence(), true
 	}
-	if aheadMillis := getIDMillis(id) - m.metadata.LogUnixNanos/nanosPerMillisecond; aheadMillis > idToleranceNanos/nanosPerMillisecond {
-		return refuse(wire.Code_CODE_CLOCK_SKEW, "command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
+	if aheadMillis := getIDMillis(id) - d.metadata.LogUnixNanos/nanosPerMillisecond; aheadMillis > idToleranceNanos/nanosPerMillisecond {
+		return newRefusal(wire.Code_CODE_CLOCK_SKEW, "command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
 	}
 	return Result{}, false
 }
 
 // isBeforeFence reports whether a command with id may have run in history that this partition has lost.
 // A sent command must run in the history that remains.
-func (m *Machine) isBeforeFence(id []byte) bool {
-	return isStampedBefore(id, m.metadata.FenceUnixNanos) && !isSent(id)
+func (d *DedupTable) isBeforeFence(id []byte) bool {
+	return isStampedBefore(id, d.metadata.FenceUnixNanos) && !isSent(id)
 }
 
 func refuseIDConflict() Result {
-	return refuse(wire.Code_CODE_ID_CONFLICT, "command ID was used with a different request")
+	return newRefusal(wire.Code_CODE_ID_CONFLICT, "command ID was used with a different request")
 }
 
 func refuseBeforeFence() Result {
 	stepBeforeFence.Record()
-	return refuse(wire.Code_CODE_TOO_OLD, "command ID is older than the last cold start of a partition that it needs")
+	return newRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the last cold start of a partition that it needs")
 }
 
-func (m *Machine) readDedupRecord(key dedupKey) *corepb.DedupRecord {
-	if record := m.recordsByKey[key]; record != nil {
+func (d *DedupTable) readDedupRecord(key dedupKey) *corepb.DedupRecord {
+	if record := d.scratch.recordsByKey[key]; record != nil {
 		return record
 	}
-	storeKey := m.buildDedupKey(key)
-	value := m.store.Get(storeKey)
+	storeKey := d.scratch.buildDedupKey(key)
+	value := d.store.Get(storeKey)
 	if value == nil {
 		return nil
 	}
 	record := &corepb.DedupRecord{}
-	m.decodeRecord(storeKey, value, record)
+	d.store.decodeRecord(storeKey, value, record)
 	return record
 }
 
@@ -139,47 +151,53 @@ type newRecord struct {
 var recordPool = sync.Pool{New: func() any { return &newRecord{} }}
 
 // addDedupRecord returns the record, still without a receipt, that answers identity from now on.
-func (m *Machine) addDedupRecord(identity requestIdentity) *newRecord {
+func (d *DedupTable) addDedupRecord(identity requestIdentity) *newRecord {
 	record := recordPool.Get().(*newRecord)
 	*record = newRecord{identity: identity}
 	record.RequestHash = record.identity.requestHash[:]
-	m.recordsByKey[identity.dedupKey] = &record.DedupRecord
-	m.entry.records = append(m.entry.records, record)
+	d.scratch.recordsByKey[identity.dedupKey] = &record.DedupRecord
+	d.records = append(d.records, record)
 	return record
 }
 
 // ReleaseRecords lets later entries reuse the records in the last Applied. It is optional.
-func (m *Machine) ReleaseRecords() {
-	for _, record := range m.entry.records {
+func (d *DedupTable) ReleaseRecords() {
+	for _, record := range d.records {
 		recordPool.Put(record)
 	}
-	m.entry.records = slices.Delete(m.entry.records, 0, len(m.entry.records))
+	d.discardRecords()
 }
 
+// discardRecords drops the records of the last entry without reusing them.
+func (d *DedupTable) discardRecords() { d.records = slices.Delete(d.records, 0, len(d.records)) }
+
 // storeDedupRecords completes the entry's receipts with its root, and stores them.
-func (m *Machine) storeDedupRecords() {
-	clear(m.recordsByKey)
-	for _, record := range m.entry.records {
+func (d *DedupTable) storeDedupRecords() {
+	clear(d.scratch.recordsByKey)
+	for _, record := range d.records {
 		if record.Receipt != nil {
-			record.Receipt.TreeSize, record.Receipt.AuditRoot = m.tree.GetSize(), m.tree.GetRoot()
+			record.Receipt.TreeSize, record.Receipt.AuditRoot = d.ledger.tree.GetSize(), d.ledger.tree.GetRoot()
 		}
 		// A record below the floor would never be read or collected.
-		if key := &record.identity.dedupKey; !isStampedBefore(key.id[:], m.metadata.FloorUnixNanos) {
-			m.writeRecord(m.buildDedupKey(*key), &record.DedupRecord)
-			m.metadata.DedupRecordCount++
+		if key := &record.identity.dedupKey; !isStampedBefore(key.id[:], d.metadata.FloorUnixNanos) {
+			d.store.writeRecord(d.scratch.buildDedupKey(*key), &record.DedupRecord)
+			d.metadata.DedupRecordCount++
 		}
 	}
 }
 
 // advanceFloor lets the floor follow log time, but by no more than
 // elapsedNanos, so that a clock that jumps ahead cannot expire live IDs.
-func (m *Machine) advanceFloor(elapsedNanos, retentionNanos int64) {
-	metadata := m.metadata
+func (d *DedupTable) advanceFloor(elapsedNanos, retentionNanos int64) {
+	metadata := d.metadata
 	target := metadata.LogUnixNanos - retentionNanos
 	if metadata.FloorUnixNanos == 0 {
 		metadata.FloorUnixNanos = max(target, 1)
 		metadata.CollectedUnixNanos = metadata.FloorUnixNanos
 	}
 	metadata.FloorUnixNanos = max(metadata.FloorUnixNanos, min(target, metadata.FloorUnixNanos+elapsedNanos))
-	m.collectDedupRecords(retentionNanos)
+	d.collectDedupRecords(retentionNanos)
 }
+
+// GetFenceUnixNanos returns the time before which new command IDs are too old.
+func (d *DedupTable) GetFenceUnixNanos() int64 { return d.metadata.FenceUnixNanos }

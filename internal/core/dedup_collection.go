@@ -31,18 +31,18 @@ func GetCollectionIntervalNanos(retentionNanos int64) int64 {
 }
 
 // HasDedupRecords reports whether a rise of the floor could free storage.
-func (m *Machine) HasDedupRecords() bool { return m.metadata.DedupRecordCount > 0 }
+func (d *DedupTable) HasDedupRecords() bool { return d.metadata.DedupRecordCount > 0 }
 
 // IsCollectingDedupRecords reports whether a collection has begun that needs further entries.
-func (m *Machine) IsCollectingDedupRecords() bool { return m.metadata.DedupCollection != nil }
+func (d *DedupTable) IsCollectingDedupRecords() bool { return d.metadata.DedupCollection != nil }
 
 func makeDedupBound(unixNanos int64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{dedupPrefix}, uint64(unixNanos/nanosPerMillisecond)<<16)
 }
 
 // collectDedupRecords continues the current collection, or begins one that is due.
-func (m *Machine) collectDedupRecords(retentionNanos int64) {
-	metadata := m.metadata
+func (d *DedupTable) collectDedupRecords(retentionNanos int64) {
+	metadata := d.metadata
 	collection := metadata.DedupCollection
 	if collection == nil {
 		if metadata.FloorUnixNanos-metadata.CollectedUnixNanos < GetCollectionIntervalNanos(retentionNanos) {
@@ -54,21 +54,21 @@ func (m *Machine) collectDedupRecords(retentionNanos int64) {
 		metadata.CollectedUnixNanos = metadata.FloorUnixNanos
 	}
 	end := makeDedupBound(metadata.CollectedUnixNanos)
-	recordCount, nextKey := m.countDedupRecords(collection.Cursor, end)
+	recordCount, nextKey := d.countDedupRecords(collection.Cursor, end)
 	metadata.DedupRecordCount -= recordCount
 	if collection.Cursor, metadata.DedupCollection = nextKey, collection; nextKey != nil {
 		return
 	}
 	if metadata.DedupCollection = nil; recordCount > 0 {
 		stepCollect.Record()
-		m.store.DeleteRange(makeDedupBound(collection.StartUnixNanos), end)
+		d.store.DeleteRange(makeDedupBound(collection.StartUnixNanos), end)
 	}
 }
 
 // countDedupRecords counts one entry's share of [start, end). nextKey is that of the first uncounted record, or nil.
-func (m *Machine) countDedupRecords(start, end []byte) (recordCount uint64, nextKey []byte) {
-	isBounded, byteCount := m.metadata.Version >= version.Second, 0
-	m.store.Scan(start, end, func(key, value []byte) bool {
+func (d *DedupTable) countDedupRecords(start, end []byte) (recordCount uint64, nextKey []byte) {
+	isBounded, byteCount := d.metadata.Version >= version.Second, 0
+	d.store.Scan(start, end, func(key, value []byte) bool {
 		if isBounded && (recordCount == maxCountedRecordsPerEntry || byteCount >= maxCountedBytesPerEntry) {
 			nextKey = bytes.Clone(key)
 			return false

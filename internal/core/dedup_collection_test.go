@@ -38,15 +38,15 @@ func TestEntryReadsABoundedPartOfTheExpiredRecords(t *testing.T) {
 		c.applyItems(0, items...)
 		c.advanceTime(retention + time.Minute)
 		var keyCounts []int
-		for isCollecting := true; isCollecting; isCollecting = partition.IsCollectingDedupRecords() {
+		for isCollecting := true; isCollecting; isCollecting = partition.dedup.IsCollectingDedupRecords() {
 			c.reopen(0)
 			counter := &scanCounter{Store: partition.store}
-			partition.checksums.Store = counter
+			partition.Machine.store.checksums.Store = counter
 			require.Equal(t, wire.Code_CODE_TOO_OLD, c.applyItems(0, items[recordCount-1])[0].Code)
 			keyCounts = append(keyCounts, counter.keyCount)
 		}
 		require.Equal(t, expectedKeyCounts, keyCounts)
-		require.False(t, partition.HasDedupRecords())
+		require.False(t, partition.dedup.HasDedupRecords())
 		require.Empty(t, readPairs(partition.store, dedupPrefix, dedupPrefix+1))
 	}
 }

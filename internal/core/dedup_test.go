@@ -74,7 +74,7 @@ func TestInvalidCommandsAreRefused(t *testing.T) {
 		testCase.change(command)
 		require.Equal(t, testCase.expectedCode, c.applyItems(0, makeCommandItem(command))[0].Code, name)
 	}
-	require.False(t, c.partitions[0].HasDedupRecords())
+	require.False(t, c.partitions[0].dedup.HasDedupRecords())
 }
 
 func TestCollectedIDIsTooOld(t *testing.T) {
@@ -86,7 +86,7 @@ func TestCollectedIDIsTooOld(t *testing.T) {
 	c.advanceTime(time.Minute)
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.submit(command).Code)
 	require.Empty(t, readPairs(c.partitions[0].store, dedupPrefix, dedupPrefix+1))
-	require.False(t, c.partitions[0].HasDedupRecords())
+	require.False(t, c.partitions[0].dedup.HasDedupRecords())
 
 	c.unixNanos -= int64(retention)
 	c.reopen(0)
@@ -112,7 +112,7 @@ func TestUndecidedAttemptOutlivesTheFloor(t *testing.T) {
 	c.deliverAll()
 	require.Equal(t, "1 1", c.formatResult(c.getFinalResult(command.Home, first)))
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.submit(command).Code)
-	require.False(t, c.partitions[0].HasDedupRecords())
+	require.False(t, c.partitions[0].dedup.HasDedupRecords())
 }
 
 func TestIDAheadOfTheClockIsRetryable(t *testing.T) {

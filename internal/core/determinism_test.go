@@ -158,10 +158,10 @@ func TestFormatIsPinned(t *testing.T) {
 	for _, partition := range c.partitions {
 		// The ledger is left out of the state: its artifact depends on the compressor's version.
 		partition.store.Scan([]byte{activePrefix}, []byte{0xFF}, func(key, value []byte) bool {
-			partition.digester.AddBytes(key).AddBytes(value)
+			partition.scratch.digester.AddBytes(key).AddBytes(value)
 			return true
 		})
-		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.digester.Sum()))
+		digests = append(digests, fmt.Sprintf("root %.12x state %.12x", partition.GetTree().GetRoot(), partition.scratch.digester.Sum()))
 	}
 	require.Equal(t, []string{
 		"root 79a19104b94129694ed6570c state c52f9e087b5aa3007ccba1ed",

@@ -25,10 +25,9 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	record.Forced = record.Forced && m.metadata.Version >= version.Second
 	m.recordMatchedTime()
 	encoded := wire.Marshal(record)
-	m.recordEntry(ledgerEpochSuffix, encoded)
+	m.ledger.recordEntry(ledgerEpochSuffix, encoded)
 	record.ArchivedIndex, record.ArchivedTreeSize = m.metadata.Archive.ArchivedIndex, m.metadata.Archive.ArchivedTreeSize
-	m.epochs = append(m.epochs, record)
-	m.writeRecord(binary.BigEndian.AppendUint64([]byte{epochPrefix}, epoch.ID), record)
+	m.lineage.addEpoch(record)
 	if !epoch.Genesis {
 		metadata := m.metadata
 		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, max(epoch.UnixNanos, metadata.LogUnixNanos)+fenceMarginNanos)
@@ -38,20 +37,37 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 		m.summarizeComparisons()
 	}
 	m.entry.seed, m.entry.seedNumber = encoded, 0
-	requestHash := m.digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()
-	m.appendLeaf(&leafInput{kind: audit.KindEpoch, requestHash: requestHash, seed: m.deriveSeed(), unixNanos: epoch.UnixNanos})
+	requestHash := m.scratch.digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()
+	m.ledger.appendLeaf(&leafInput{kind: audit.KindEpoch, requestHash: requestHash, seed: m.entry.deriveSeed(), unixNanos: epoch.UnixNanos})
+}
+
+// Lineage holds the epochs of the partition.
+type Lineage struct {
+	// epochs is in ascending order.
+	epochs []*corepb.Epoch
+
+	partition group.ID
+	store     *recordStore
+	entry     *entryState
+}
+
+func (l *Lineage) loadEpochs() { l.epochs = readAll[corepb.Epoch](l.store, epochPrefix) }
+
+func (l *Lineage) addEpoch(epoch *corepb.Epoch) {
+	l.epochs = append(l.epochs, epoch)
+	l.store.writeRecord(binary.BigEndian.AppendUint64([]byte{epochPrefix}, epoch.Id), epoch)
 }
 
 // GetEpoch returns the ID of the current epoch, or 0 before the first.
-func (m *Machine) GetEpoch() uint64 {
-	if len(m.epochs) == 0 {
+func (l *Lineage) GetEpoch() uint64 {
+	if len(l.epochs) == 0 {
 		return 0
 	}
-	return m.epochs[len(m.epochs)-1].Id
+	return l.epochs[len(l.epochs)-1].Id
 }
 
-// GetFenceUnixNanos returns the time before which new command IDs are too old.
-func (m *Machine) GetFenceUnixNanos() int64 { return m.metadata.FenceUnixNanos }
+// ListEpochs returns the lineage, oldest first. The caller must not modify it.
+func (l *Lineage) ListEpochs() []*corepb.Epoch { return slices.Clip(l.epochs) }
 
 // SessionState relates a session's positions to this replica's history.
 type SessionState int
@@ -66,16 +82,16 @@ const (
 )
 
 // CheckSession compares the positions that vector has for this partition.
-func (m *Machine) CheckSession(vector session.Vector) SessionState {
-	for _, position := range vector.GetPositions(m.config.Partition) {
-		if position.Epoch >= m.GetEpoch() {
-			if position.Epoch > m.GetEpoch() || position.Index > m.appliedIndex {
+func (l *Lineage) CheckSession(vector session.Vector) SessionState {
+	for _, position := range vector.GetPositions(l.partition) {
+		if position.Epoch >= l.GetEpoch() {
+			if position.Epoch > l.GetEpoch() || position.Index > l.entry.index {
 				return SessionAhead
 			}
 			continue
 		}
-		index := slices.IndexFunc(m.epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == position.Epoch })
-		if index < 0 || position.Index >= m.epochs[index+1].FirstIndex {
+		index := slices.IndexFunc(l.epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == position.Epoch })
+		if index < 0 || position.Index >= l.epochs[index+1].FirstIndex {
 			return SessionLost
 		}
 	}

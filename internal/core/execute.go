@@ -39,7 +39,7 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 	if m.candidate != nil {
 		return m.executeWithCandidate(*c, fetched, unixNanos, seed)
 	}
-	space := &m.workspace
+	space := &m.scratch.workspace
 	space.reset(m, c, fetched)
 	space.invocation = execution.Invocation{
 		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed, FuelLimit: c.fuelLimit,
@@ -82,7 +82,7 @@ func (c *call) reachesFuelLimit(consumedFuel uint64) bool {
 // loadProgram remembers the last program, since most runs use the same one.
 func (m *Machine) loadProgram(version *moduleVersion) (execution.Program, error) {
 	if m.lastVersion != version {
-		program, err := m.config.Loader.Load(version.codeHash, func() (*wire.Artifact, error) { return m.readArtifact(version) })
+		program, err := m.config.Loader.Load(version.codeHash, func() (*wire.Artifact, error) { return m.modules.readArtifact(version) })
 		if err != nil {
 			return nil, err
 		}
@@ -103,27 +103,8 @@ func (m *Machine) describeInterruption(outcome *corepb.Outcome, err error) {
 		stepLockConflict.Record()
 	case errors.Is(err, errMissingRead):
 		stepMissingRead.Record()
-		outcome.Status, outcome.MissingRead = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, m.workspace.missingRead
+		outcome.Status, outcome.MissingRead = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, m.scratch.workspace.missingRead
 	default:
-		m.recordFault(fmt.Errorf("run a handler at log index %d: %w", m.appliedIndex, err))
+		m.store.recordFault(fmt.Errorf("run a handler at log index %d: %w", m.entry.index, err))
 	}
-}
-
-// performRead returns the local rows that read selects. A range read stops
-// early once it has passed the handler's limit on bytes read.
-func (m *Machine) performRead(read *corepb.Read) []*corepb.Row {
-	if read.Limit == 0 {
-		if value := m.store.Get(read.Key); value != nil {
-			return []*corepb.Row{{Value: value}}
-		}
-		return nil
-	}
-	var rows []*corepb.Row
-	byteCount := 0
-	m.store.Scan(read.Key, read.End, func(key, value []byte) bool {
-		rows = append(rows, &corepb.Row{Key: append([]byte(nil), key...), Value: append([]byte(nil), value...)})
-		byteCount += len(key) + len(value)
-		return len(rows) < int(read.Limit) && byteCount <= maxReadBytes
-	})
-	return rows
 }

@@ -18,14 +18,14 @@ const (
 // No leader proposes its item any more, but stored logs and archives contain it.
 func (m *Machine) advanceFullScrub() {
 	key, pass := []byte{signedNotePrefix, fullScrubSuffix}, &corepb.FullScrub{}
-	m.readRecord(key, pass)
+	m.store.readRecord(key, pass)
 	if pass.FirstIndex == 0 || pass.LastIndex != 0 {
-		pass = &corepb.FullScrub{FirstIndex: m.appliedIndex, Cursor: []byte{kv.LedgerPrefix + 1}}
+		pass = &corepb.FullScrub{FirstIndex: m.entry.index, Cursor: []byte{kv.LedgerPrefix + 1}}
 	}
 	digest := xxhash.NewWithSeed(m.metadata.OutputDigest)
 	if pass.Cursor = m.hashRange(digest, pass.Cursor, []byte{0xFF}, maxFullScrubKeys, maxFullScrubBytes); pass.Cursor == nil {
-		pass.LastIndex = m.appliedIndex
+		pass.LastIndex = m.entry.index
 	}
 	m.metadata.OutputDigest = digest.Sum64()
-	m.writeRecord(key, pass)
+	m.store.writeRecord(key, pass)
 }

@@ -40,15 +40,20 @@ type hold struct {
 	identity requestIdentity
 }
 
-// holdTable indexes the stored holds.
-type holdTable struct {
+// HoldTable indexes the stored holds.
+type HoldTable struct {
 	byAttempt      map[attemptID]*hold
 	lockedEntities map[string]struct{}
-	// The remaining fields cover the attempts whose home is this partition.
+	// byDedupKey, byRoute and homeCount cover the attempts whose home is this partition.
 	byDedupKey map[dedupKey]*hold
 	// byRoute lists attempts in the order of their numbers.
 	byRoute   map[string][]*hold
 	homeCount int
+
+	partition group.ID
+	metadata  *corepb.Metadata
+	scratch   *scratchSlot
+	store     *recordStore
 }
 
 func formatRoute(route []uint32) string {
@@ -59,84 +64,80 @@ func formatRoute(route []uint32) string {
 	return string(encoded)
 }
 
-func (m *Machine) loadHolds() {
-	m.holds = holdTable{
-		byAttempt:      map[attemptID]*hold{},
-		lockedEntities: map[string]struct{}{},
-		byDedupKey:     map[dedupKey]*hold{},
-		byRoute:        map[string][]*hold{},
-	}
-	for _, stored := range readAll[corepb.Hold](m, holdPrefix) {
+func (t *HoldTable) loadHolds() {
+	t.byAttempt, t.lockedEntities = map[attemptID]*hold{}, map[string]struct{}{}
+	t.byDedupKey, t.byRoute = map[dedupKey]*hold{}, map[string][]*hold{}
+	for _, stored := range readAll[corepb.Hold](t.store, holdPrefix) {
 		if len(stored.GetAttempt().GetRoute()) == 0 {
-			m.recordFault(fmt.Errorf("a stored hold of partition %d has no route", m.config.Partition))
+			t.store.recordFault(fmt.Errorf("a stored hold of partition %d has no route", t.partition))
 			return
 		}
-		m.indexHold(&hold{stored, m.identifyCommand(stored.Attempt.Command)})
+		t.indexHold(&hold{stored, t.scratch.identifyCommand(stored.Attempt.Command)})
 	}
 }
 
 // IsLocked reports whether an undecided attempt holds entity.
-func (m *Machine) IsLocked(entity string) bool {
-	_, locked := m.holds.lockedEntities[entity]
+func (t *HoldTable) IsLocked(entity string) bool {
+	_, locked := t.lockedEntities[entity]
 	return locked
 }
 
-func (m *Machine) addHold(added *hold) {
+func (t *HoldTable) addHold(added *hold) {
 	id := getAttemptID(added.Attempt)
-	m.writeRecord(m.buildSequenceKey(holdPrefix, id.home, id.number), added.Hold)
-	m.indexHold(added)
+	t.store.writeRecord(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number), added.Hold)
+	t.indexHold(added)
 }
 
-func (m *Machine) indexHold(added *hold) {
-	table, id := &m.holds, getAttemptID(added.Attempt)
-	table.byAttempt[id] = added
+func (t *HoldTable) indexHold(added *hold) {
+	id := getAttemptID(added.Attempt)
+	t.byAttempt[id] = added
 	for _, entity := range added.LockedEntities {
-		table.lockedEntities[entity] = struct{}{}
+		t.lockedEntities[entity] = struct{}{}
 	}
-	if id.home != m.config.Partition {
+	if id.home != t.partition {
 		return
 	}
 	route := formatRoute(added.Attempt.Route)
-	table.byRoute[route] = append(table.byRoute[route], added)
-	table.homeCount++
+	t.byRoute[route] = append(t.byRoute[route], added)
+	t.homeCount++
 	if len(added.Attempt.Command.Id) > 0 {
-		table.byDedupKey[added.identity.dedupKey] = added
+		t.byDedupKey[added.identity.dedupKey] = added
 	}
 }
 
-func (m *Machine) removeHold(removed *hold) {
-	table, id := &m.holds, getAttemptID(removed.Attempt)
-	m.store.Delete(m.buildSequenceKey(holdPrefix, id.home, id.number))
-	delete(table.byAttempt, id)
+func (t *HoldTable) removeHold(removed *hold) {
+	id := getAttemptID(removed.Attempt)
+	t.store.Delete(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number))
+	delete(t.byAttempt, id)
 	for _, entity := range removed.LockedEntities {
-		delete(table.lockedEntities, entity)
+		delete(t.lockedEntities, entity)
 	}
-	if id.home != m.config.Partition {
+	if id.home != t.partition {
 		return
 	}
 	route := formatRoute(removed.Attempt.Route)
-	table.byRoute[route] = slices.DeleteFunc(table.byRoute[route], func(other *hold) bool { return other == removed })
-	if len(table.byRoute[route]) == 0 {
-		delete(table.byRoute, route)
+	t.byRoute[route] = slices.DeleteFunc(t.byRoute[route], func(other *hold) bool { return other == removed })
+	if len(t.byRoute[route]) == 0 {
+		delete(t.byRoute, route)
 	}
-	table.homeCount--
+	t.homeCount--
 	if len(removed.Attempt.Command.Id) > 0 {
-		delete(table.byDedupKey, removed.identity.dedupKey)
+		delete(t.byDedupKey, removed.identity.dedupKey)
 	}
 }
 
 // admitAttempt returns a refusal if route may not take another attempt now.
-func (m *Machine) admitAttempt(route []uint32) Result {
-	undecided := m.holds.byRoute[formatRoute(route)]
-	if !m.isStalled(undecided) && len(undecided) < maxAttemptsPerRoute && m.holds.homeCount < maxAttemptsPerHome {
+func (t *HoldTable) admitAttempt(route []uint32) Result {
+	undecided := t.byRoute[formatRoute(route)]
+	if !t.isStalled(undecided) && len(undecided) < maxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
 		return Result{}
 	}
 	stepRouteRefused.Record()
-	return refuse(wire.Code_CODE_OVERLOADED, "%d transactions over partitions %v are undecided", len(undecided), route)
+	return newRefusal(wire.Code_CODE_OVERLOADED, "%d transactions over partitions %v are undecided", len(undecided), route)
 }
 
-func (m *Machine) listLockedEntityTypes() []string {
-	entities := slices.Sorted(maps.Keys(m.holds.lockedEntities))
+func (t *HoldTable) listLockedEntityTypes() []string {
+	entities := slices.Sorted(maps.Keys(t.lockedEntities))
 	entityTypes := entities[:min(len(entities), maxListedLocks)]
 	for index, entity := range entityTypes {
 		entityTypes[index], _ = placement.ParseEntity(entity)

@@ -12,9 +12,9 @@ import (
 const maxListedLockHolders = 20
 
 // ListLockHolders returns the oldest undecided attempts that lock an entity, and the count of all that do.
-func (m *Machine) ListLockHolders() (holders []*wire.LockHolder, holderCount int) {
+func (t *HoldTable) ListLockHolders() (holders []*wire.LockHolder, holderCount int) {
 	var locking []*hold
-	for _, held := range m.holds.byAttempt {
+	for _, held := range t.byAttempt {
 		if len(held.LockedEntities) > 0 {
 			locking = append(locking, held)
 		}

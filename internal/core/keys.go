@@ -3,11 +3,9 @@ package core
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // The first byte of each key, followed by: the rest of the key -> the value.
@@ -96,54 +94,4 @@ func (s *scratch) buildDedupKey(key dedupKey) []byte {
 
 func makeIntentKey(prefix byte, gateway string, sequence uint64) []byte {
 	return appendIntentKey(make([]byte, 0, 10+len(gateway)), prefix, gateway, sequence)
-}
-
-type decodable interface {
-	UnmarshalVT(encoded []byte) error
-}
-
-func (m *Machine) decodeRecord(key, value []byte, record decodable) {
-	m.checkDecoded(key, record, record.UnmarshalVT(value))
-}
-
-func (m *Machine) checkDecoded(key []byte, record any, err error) {
-	if err != nil {
-		m.recordFault(fmt.Errorf("decode %T under key prefix %q: %w", record, key[0], err))
-	}
-}
-
-// readRecord decodes the value of key into record, and reports whether key exists.
-func (m *Machine) readRecord(key []byte, record decodable) bool {
-	value := m.store.Get(key)
-	if value != nil {
-		m.decodeRecord(key, value, record)
-	}
-	return value != nil
-}
-
-// readAliasedRecord is readRecord for a short-lived record, whose fields may alias the stored value.
-func (m *Machine) readAliasedRecord(key []byte, record interface{ UnmarshalVTUnsafe(encoded []byte) error }) bool {
-	value := m.store.Get(key)
-	m.checkDecoded(key, record, record.UnmarshalVTUnsafe(value))
-	return value != nil
-}
-
-func (m *Machine) writeRecord(key []byte, record wire.Message) {
-	m.valueBuffer = wire.MarshalInto(resetBuffer(m.valueBuffer), record)
-	m.store.Set(key, m.valueBuffer)
-}
-
-// readAll decodes every value under prefix, in key order.
-func readAll[T any, P interface {
-	*T
-	decodable
-}](m *Machine, prefix byte) []P {
-	var records []P
-	m.store.Scan([]byte{prefix}, []byte{prefix + 1}, func(key, value []byte) bool {
-		record := P(new(T))
-		m.decodeRecord(key, value, record)
-		records = append(records, record)
-		return true
-	})
-	return records
 }

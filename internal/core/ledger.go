@@ -35,70 +35,79 @@ type Segment struct {
 	Leaves []byte
 }
 
-// GetArchiveState returns how far the archive holds the ledger. The caller must not modify it.
-func (m *Machine) GetArchiveState() *wire.ArchiveState { return m.metadata.Archive }
+// Ledger holds the audit tree, and the entries that the archive does not have yet. It writes Metadata.archive.
+type Ledger struct {
+	tree *audit.Tree
 
-// ListEpochs returns the lineage, oldest first. The caller must not modify it.
-func (m *Machine) ListEpochs() []*corepb.Epoch { return slices.Clip(m.epochs) }
+	partition group.ID
+	metadata  *corepb.Metadata
+	scratch   *scratchSlot
+	store     *recordStore
+	entry     *entryState
+	lineage   *Lineage
+}
+
+// GetArchiveState returns how far the archive holds the ledger. The caller must not modify it.
+func (l *Ledger) GetArchiveState() *wire.ArchiveState { return l.metadata.Archive }
 
 // recordEntry adds the current entry to the ledger.
-func (m *Machine) recordEntry(suffix byte, encoded []byte) {
-	m.store.Set(makeLedgerKey(m.appliedIndex, suffix), encoded)
-	m.metadata.Archive.BacklogBytes += uint64(len(encoded))
+func (l *Ledger) recordEntry(suffix byte, encoded []byte) {
+	l.store.Set(makeLedgerKey(l.entry.index, suffix), encoded)
+	l.metadata.Archive.BacklogBytes += uint64(len(encoded))
 }
 
 // requireArchiving makes the current entry a reason to write a Segment. An entry with
 // nothing but marks is none, or an idle partition would archive its own marks forever.
-func (m *Machine) requireArchiving() {
-	archive := m.metadata.Archive
+func (l *Ledger) requireArchiving() {
+	archive := l.metadata.Archive
 	if !archive.HasBacklog() {
-		archive.BacklogSinceUnixNanos = m.metadata.LogUnixNanos
+		archive.BacklogSinceUnixNanos = l.metadata.LogUnixNanos
 	}
-	archive.RequiredIndex = m.appliedIndex
+	archive.RequiredIndex = l.entry.index
 }
 
 // commitLeaves stores the leaves of the current entry.
-func (m *Machine) commitLeaves() {
-	if m.tree.Commit(); m.tree.GetSize() > m.metadata.TreeSize {
-		m.metadata.Archive.BacklogBytes += uint64(len(m.tree.GetLastRun()))
-		m.requireArchiving()
+func (l *Ledger) commitLeaves() {
+	if l.tree.Commit(); l.tree.GetSize() > l.metadata.TreeSize {
+		l.metadata.Archive.BacklogBytes += uint64(len(l.tree.GetLastRun()))
+		l.requireArchiving()
 	}
 }
 
 // applyArchiveMark deletes what the archive now has. A replica whose own tree
 // differs from the archived one keeps its copy.
-func (m *Machine) applyArchiveMark(mark *corepb.ArchiveMark) {
-	archive := m.metadata.Archive
+func (l *Ledger) applyArchiveMark(mark *corepb.ArchiveMark) {
+	archive := l.metadata.Archive
 	// An earlier item of this entry may have appended leaves, which are not stored yet.
-	committedSize := m.metadata.TreeSize
-	if mark.AfterIndex != archive.ArchivedIndex || mark.LastIndex >= m.appliedIndex || mark.TreeSize > committedSize {
+	committedSize := l.metadata.TreeSize
+	if mark.AfterIndex != archive.ArchivedIndex || mark.LastIndex >= l.entry.index || mark.TreeSize > committedSize {
 		return
 	}
-	root, err := m.tree.ReadRoot(mark.TreeSize)
+	root, err := l.tree.ReadRoot(mark.TreeSize)
 	if err == nil && bytes.Equal(root, mark.AuditRoot) {
-		m.store.DeleteRange(makeLedgerKey(mark.AfterIndex+1, 0), makeLedgerKey(mark.LastIndex+1, 0))
+		l.store.DeleteRange(makeLedgerKey(mark.AfterIndex+1, 0), makeLedgerKey(mark.LastIndex+1, 0))
 		archive.ArchivedIndex, archive.ArchivedTreeSize = mark.LastIndex, mark.TreeSize
 		archive.BacklogBytes -= mark.ByteCount
 		archive.BacklogSinceUnixNanos = max(archive.BacklogSinceUnixNanos, mark.LastUnixNanos)
-		err = m.tree.Prune(min(mark.TreeSize, committedSize-min(committedSize, mark.LocalLeafCount)))
+		err = l.tree.Prune(min(mark.TreeSize, committedSize-min(committedSize, mark.LocalLeafCount)))
 	}
 	if err != nil {
-		m.recordFault(err)
+		l.store.recordFault(err)
 	}
 }
 
 // ReadSegment returns a copy of the oldest part of the ledger that is not
 // archived. It requires GetArchiveState().HasBacklog(). Check Err afterwards.
-func (m *Machine) ReadSegment() (*Segment, error) {
-	archive := m.metadata.Archive
+func (l *Ledger) ReadSegment() (*Segment, error) {
+	archive := l.metadata.Archive
 	segment := &Segment{
-		Partition: m.config.Partition, Epochs: m.ListEpochs(), FirstLeafIndex: archive.ArchivedTreeSize,
+		Partition: l.partition, Epochs: l.lineage.ListEpochs(), FirstLeafIndex: archive.ArchivedTreeSize,
 		Mark: &corepb.ArchiveMark{AfterIndex: archive.ArchivedIndex, TreeSize: archive.ArchivedTreeSize},
 	}
-	if m.readSegmentEntries(segment); len(segment.Entries) == 0 {
+	if l.readSegmentEntries(segment); len(segment.Entries) == 0 {
 		return nil, fmt.Errorf("the ledger has no entry after index %d", archive.ArchivedIndex)
 	}
-	m.readSegmentLeaves(segment)
+	l.readSegmentLeaves(segment)
 	mark, last := segment.Mark, segment.Entries[len(segment.Entries)-1]
 	mark.LastIndex, mark.ByteCount = last.Index, uint64(len(segment.Leaves))
 	for _, entry := range segment.Entries {
@@ -110,21 +119,21 @@ func (m *Machine) ReadSegment() (*Segment, error) {
 	}
 	mark.LastUnixNanos = lastItems.UnixNanos
 	var err error
-	if segment.Frontier, err = m.tree.ReadFrontier(segment.FirstLeafIndex); err == nil {
-		mark.AuditRoot, err = m.tree.ReadRoot(mark.TreeSize)
+	if segment.Frontier, err = l.tree.ReadFrontier(segment.FirstLeafIndex); err == nil {
+		mark.AuditRoot, err = l.tree.ReadRoot(mark.TreeSize)
 	}
 	return segment, err
 }
 
-func (m *Machine) readSegmentEntries(segment *Segment) {
+func (l *Ledger) readSegmentEntries(segment *Segment) {
 	byteCount := 0
-	m.store.Scan(makeLedgerKey(segment.Mark.AfterIndex+1, 0), []byte{kv.LedgerPrefix, ledgerEntryPrefix + 1}, func(key, value []byte) bool {
+	l.store.Scan(makeLedgerKey(segment.Mark.AfterIndex+1, 0), []byte{kv.LedgerPrefix, ledgerEntryPrefix + 1}, func(key, value []byte) bool {
 		entry := group.Entry{Index: binary.BigEndian.Uint64(key[2:])}
 		if key[len(key)-1] == ledgerItemsSuffix {
 			entry.Data = bytes.Clone(value)
 		} else {
 			epoch := &corepb.Epoch{}
-			m.decodeRecord(key, value, epoch)
+			l.store.decodeRecord(key, value, epoch)
 			entry.Epoch = DecodeEpoch(epoch)
 		}
 		segment.Entries = append(segment.Entries, entry)
@@ -134,10 +143,10 @@ func (m *Machine) readSegmentEntries(segment *Segment) {
 }
 
 // readSegmentLeaves drops the entries whose leaves do not fit.
-func (m *Machine) readSegmentLeaves(segment *Segment) {
+func (l *Ledger) readSegmentLeaves(segment *Segment) {
 	lastIndex := segment.Entries[len(segment.Entries)-1].Index
-	segment.Leaves = make([]byte, 0, min(m.metadata.Archive.BacklogBytes, maxSegmentEntryBytes)/2)
-	m.tree.ScanRuns(segment.FirstLeafIndex, func(run []byte, treeSize uint64) bool {
+	segment.Leaves = make([]byte, 0, min(l.metadata.Archive.BacklogBytes, maxSegmentEntryBytes)/2)
+	l.tree.ScanRuns(segment.FirstLeafIndex, func(run []byte, treeSize uint64) bool {
 		logIndex := audit.GetLogIndex(run[1:])
 		if logIndex > lastIndex {
 			return false

@@ -9,7 +9,6 @@ package core
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -70,19 +69,19 @@ type Applied struct {
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
 type Machine struct {
-	config Config
-	// store is checksums, except in a worker's Machine.
-	store        kv.Store
-	checksums    checksumStore
-	appliedIndex uint64
-	metadata     *corepb.Metadata
-	// epochs is the lineage, oldest first.
-	epochs []*corepb.Epoch
+	config   Config
+	metadata *corepb.Metadata
+	scratch  scratchSlot
+	store    recordStore
+	locator  locator
+	entry    entryState
+	lineage  Lineage
+	ledger   Ledger
+	modules  ModuleTable
+	holds    HoldTable
+	dedup    DedupTable
 	// positions holds the newest known position of other partitions.
 	positions session.NewestPositions
-	tree      *audit.Tree
-	modules   moduleTable
-	holds     holdTable
 	channels  map[group.ID]*corepb.Channel
 	// mismatchedPeers is not empty once the partition has halted.
 	mismatchedPeers []group.ID
@@ -90,11 +89,6 @@ type Machine struct {
 	// outboxes is sorted by gateway.
 	outboxes []*wire.OutboxState
 
-	// fault is the first fault of the host; the Machine is then unusable.
-	fault error
-	entry entryState
-	// scratch is borrowed during Apply.
-	*scratch
 	speculator speculator
 	// lastProgram is the program of lastVersion.
 	lastVersion *moduleVersion
@@ -105,104 +99,70 @@ type Machine struct {
 	queryDebts []*corepb.RunDebt
 }
 
-// entryState lives from the beginning to the end of one Apply.
-type entryState struct {
-	applied Applied
-	seed    []byte
-	// seedNumber is the number of the next seed.
-	seedNumber uint64
-	// records await the entry's root before they are stored.
-	records          []*newRecord
-	outboxesChanged  bool
-	positionsChanged bool
-	sendBudget       sendBudget
-}
-
 // Open returns the Machine whose store holds the entries up to appliedIndex.
 func Open(config Config, appliedIndex uint64) (*Machine, error) {
-	m := &Machine{
-		config:       config,
-		checksums:    checksumStore{Store: config.Store},
-		appliedIndex: appliedIndex,
-		metadata:     &corepb.Metadata{Archive: &wire.ArchiveState{}},
-		channels:     map[group.ID]*corepb.Channel{},
-		scratch:      &scratch{},
-	}
-	m.store = &m.checksums
-	m.readRecord([]byte{metadataKey}, m.metadata)
-	m.checksums.isEnabled = m.metadata.Version >= version.Second
+	m := newMachine(config)
+	m.entry.index = appliedIndex
+	m.store.readRecord([]byte{metadataKey}, m.metadata)
+	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
 	var positionsErr, treeErr error
 	_, positionsErr = m.positions.MergeToken(m.store.Get([]byte{positionsKey}))
-	m.tree, treeErr = audit.OpenTree(config.Store, m.metadata.TreeSize)
-	m.epochs = readAll[corepb.Epoch](m, epochPrefix)
-	m.outboxes = readAll[wire.OutboxState](m, outboxPrefix)
-	m.loadModules()
-	m.loadHolds()
+	m.ledger.tree, treeErr = audit.OpenTree(config.Store, m.metadata.TreeSize)
+	m.lineage.loadEpochs()
+	m.outboxes = readAll[wire.OutboxState](&m.store, outboxPrefix)
+	m.modules.loadModules()
+	m.holds.loadHolds()
 	m.loadChannels()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }
 
 // Err returns the first fault of the host. After one, nothing that the Machine returned may be released.
-func (m *Machine) Err() error {
-	if err := m.store.Err(); err != nil {
-		return err
-	}
-	if m.checksums.corruptCount != m.checksums.digestedCount {
-		return ErrCorruptValue
-	}
-	return m.fault
-}
-
-func (m *Machine) recordFault(err error) {
-	if m.fault == nil {
-		m.fault = err
-	}
-}
+func (m *Machine) Err() error { return m.store.Err() }
 
 // Apply applies the next entry. An error is a fault of the host.
 func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
-	m.appliedIndex = entry.Index
+	m.entry.index = entry.Index
 	applied := &m.entry.applied
-	m.entry.records = slices.Delete(m.entry.records, 0, len(m.entry.records))
+	m.dedup.discardRecords()
 	clear(applied.Results)
 	clear(applied.Completions)
 	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], false}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, m.Err()
 	}
-	ownScratch := m.borrowScratch()
+	ownScratch := m.scratch.borrowScratch()
 	if entry.Epoch != nil {
-		m.recordParentTree()
+		m.ledger.recordParentTree()
 		m.beginEpoch(entry.Epoch)
 	} else {
 		m.applyItems(entry.Data)
 	}
 	m.finishEntry()
-	m.returnScratch(ownScratch)
+	m.scratch.returnScratch(ownScratch)
 	return applied, m.Err()
 }
 
 func (m *Machine) applyItems(data []byte) {
-	p := &m.planner
+	p := &m.scratch.planner
 	entry, err := p.decodeEntry(data)
 	if err != nil {
-		m.recordFault(fmt.Errorf("decode entry %d: %w", m.appliedIndex, err))
+		m.store.recordFault(fmt.Errorf("decode entry %d: %w", m.entry.index, err))
 		return
 	}
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
-		m.recordFault(fmt.Errorf("entry %d: %w", m.appliedIndex, err))
+		m.store.recordFault(fmt.Errorf("entry %d: %w", m.entry.index, err))
 		return
 	}
-	m.checksums.isEnabled = m.metadata.Version >= version.Second
-	m.recordEntry(ledgerItemsSuffix, data)
+	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
+	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
-	m.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	var remaining []plannedCommand
 	for index, item := range entry.Items {
 		var planned *plannedCommand
@@ -226,7 +186,7 @@ func (m *Machine) applyItems(data []byte) {
 // applyItem requires planned if item is a command, and intent if it is an effect result.
 func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *wire.Intent) Result {
 	if mark := item.GetArchiveMark(); mark != nil {
-		m.applyArchiveMark(mark)
+		m.ledger.applyArchiveMark(mark)
 		return Result{}
 	}
 	if item.GetScrubStep() != nil {
@@ -237,9 +197,9 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 		m.advanceFullScrub()
 		return Result{}
 	}
-	m.requireArchiving()
+	m.ledger.requireArchiving()
 	if m.IsHalted() && item.GetChannelBatch() == nil {
-		return refuse(wire.Code_CODE_UNAVAILABLE, "%s", m.GetHaltReason())
+		return newRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.GetHaltReason())
 	}
 	switch operation := item.Operation.(type) {
 	case *corepb.Item_Command:
@@ -260,57 +220,57 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_EffectOperation:
 		return m.applyEffectOperation(operation.EffectOperation)
 	case *corepb.Item_StageModule:
-		return m.stageModule(operation.StageModule)
+		return m.modules.stageModule(operation.StageModule)
 	case *corepb.Item_ActivateModule:
 		return m.activateModule(operation.ActivateModule)
 	default:
-		m.recordFault(fmt.Errorf("entry %d has an item of an unknown kind", m.appliedIndex))
+		m.store.recordFault(fmt.Errorf("entry %d has an item of an unknown kind", m.entry.index))
 	}
 	return Result{}
 }
 
 // finishEntry computes the entry's root and stores everything that changed in memory.
 func (m *Machine) finishEntry() {
-	m.commitLeaves()
-	m.storeDedupRecords()
+	m.ledger.commitLeaves()
+	m.dedup.storeDedupRecords()
 	for _, peer := range m.entry.applied.ChangedChannels {
-		m.writeRecord(m.buildChannelKey(peer), m.channels[peer])
+		m.store.writeRecord(m.scratch.buildChannelKey(peer), m.channels[peer])
 	}
 	if m.entry.outboxesChanged {
 		for _, outbox := range m.outboxes {
-			m.writeRecord(m.buildKey(outboxPrefix, outbox.Gateway), outbox)
+			m.store.writeRecord(m.scratch.buildKey(outboxPrefix, outbox.Gateway), outbox)
 		}
 	}
 	if m.entry.positionsChanged {
-		m.store.Set(m.buildKey(positionsKey, ""), m.positions.GetToken())
+		m.store.Set(m.scratch.buildKey(positionsKey, ""), m.positions.GetToken())
 	}
 	m.entry.applied.OutboxesChanged = m.entry.outboxesChanged
 	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
 	m.digestCorruptReads()
 	m.advanceOutputDigest()
-	m.metadata.TreeSize = m.tree.GetSize()
-	m.writeRecord(m.buildKey(metadataKey, ""), m.metadata)
+	m.metadata.TreeSize = m.ledger.tree.GetSize()
+	m.store.writeRecord(m.scratch.buildKey(metadataKey, ""), m.metadata)
 }
 
 // GetTree returns the audit tree, for reading.
-func (m *Machine) GetTree() *audit.Tree { return m.tree }
+func (m *Machine) GetTree() *audit.Tree { return m.ledger.tree }
 
 // GetStatus describes the replicated state.
 func (m *Machine) GetStatus() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
 		Partition:           uint32(m.config.Partition),
-		Epoch:               m.GetEpoch(),
-		AppliedIndex:        m.appliedIndex,
+		Epoch:               m.lineage.GetEpoch(),
+		AppliedIndex:        m.entry.index,
 		ArchivedIndex:       m.metadata.Archive.ArchivedIndex,
-		TreeSize:            m.tree.GetSize(),
-		AuditRoot:           m.tree.GetRoot(),
+		TreeSize:            m.ledger.tree.GetSize(),
+		AuditRoot:           m.ledger.tree.GetRoot(),
 		LogUnixNanos:        m.metadata.LogUnixNanos,
 		DedupFloorUnixNanos: m.metadata.FloorUnixNanos,
 		DedupRecordCount:    m.metadata.DedupRecordCount,
 		FenceUnixNanos:      m.metadata.FenceUnixNanos,
 		HaltReason:          m.GetHaltReason(),
 		LockCount:           uint64(len(m.holds.lockedEntities)),
-		LockedEntityTypes:   m.listLockedEntityTypes(),
+		LockedEntityTypes:   m.holds.listLockedEntityTypes(),
 		PendingAttemptCount: uint64(m.holds.homeCount),
 		Sends:               m.metadata.Sends.CloneVT(),
 		Outboxes:            m.CopyOutboxes(),
@@ -322,6 +282,9 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 	return status
 }
 
-func refuse(code wire.Code, format string, arguments ...any) Result {
+func newRefusal(code wire.Code, format string, arguments ...any) Result {
 	return Result{Code: code, Message: fmt.Sprintf(format, arguments...)}
 }
+
+// GetProtocolVersion returns the version of the last entry, or 0 before the first.
+func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }

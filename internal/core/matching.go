@@ -41,16 +41,16 @@ func (m *Machine) FindPossibleLoss(gateway string) (loss PossibleLoss, found boo
 			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching
 		}
 	}
-	if since == 0 || state.GetReleasedEpoch() == m.GetEpoch() {
+	if since == 0 || state.GetReleasedEpoch() == m.lineage.GetEpoch() {
 		return loss, false
 	}
-	for _, epoch := range m.epochs {
+	for _, epoch := range m.lineage.epochs {
 		loss.IsForced = loss.IsForced || epoch.Forced && epoch.Id > state.GetReleasedEpoch()
 	}
 	loss.SinceUnixNanos, loss.UntilUnixNanos = max(
 		since,
 		state.GetMatchedUnixNanos(),
-	), m.epochs[len(m.epochs)-1].UnixNanos
+	), m.lineage.epochs[len(m.lineage.epochs)-1].UnixNanos
 	loss.ReleasedClusterID = state.GetReleasedClusterId()
 	return loss, true
 }
@@ -58,7 +58,7 @@ func (m *Machine) FindPossibleLoss(gateway string) (loss PossibleLoss, found boo
 // recordMatchedTime runs before an epoch begins. If the last one was released, its kept history is all matched.
 func (m *Machine) recordMatchedTime() {
 	for _, outbox := range m.outboxes {
-		if state := outbox.Matching; state != nil && state.ReleasedEpoch == m.GetEpoch() {
+		if state := outbox.Matching; state != nil && state.ReleasedEpoch == m.lineage.GetEpoch() {
 			state.MatchedUnixNanos, m.entry.outboxesChanged = m.metadata.LogUnixNanos, true
 		}
 	}
@@ -75,7 +75,7 @@ func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.Ef
 	leaf := &leafInput{
 		kind:      audit.KindOperation,
 		codeHash:  make([]byte, len(audit.Hash{})),
-		seed:      m.deriveSeed(),
+		seed:      m.entry.deriveSeed(),
 		unixNanos: m.metadata.LogUnixNanos,
 	}
 	var refusal Result
@@ -91,7 +91,7 @@ func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.Ef
 	case *wire.MatchingStep_Release:
 		refusal = g.releaseHold(step.Release)
 	default:
-		refusal = refuse(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
+		refusal = newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
@@ -110,7 +110,7 @@ func (g gatewayMatching) changeState() *wire.MatchingState {
 // readPayment returns nil if key has no record.
 func (g gatewayMatching) readPayment(key string) *wire.LostPayment {
 	payment := &wire.LostPayment{}
-	if !g.machine.readRecord(makePaymentKey(lostPaymentPrefix, g.gateway, key), payment) {
+	if !g.machine.store.readRecord(makePaymentKey(lostPaymentPrefix, g.gateway, key), payment) {
 		return nil
 	}
 	return payment
@@ -131,7 +131,7 @@ func (g gatewayMatching) replacePayment(previous, next *wire.LostPayment) {
 	if next.IsAcknowledged && !previous.GetIsAcknowledged() {
 		state.UnacknowledgedCount--
 	}
-	g.machine.writeRecord(makePaymentKey(lostPaymentPrefix, g.gateway, next.Key), next)
+	g.machine.store.writeRecord(makePaymentKey(lostPaymentPrefix, g.gateway, next.Key), next)
 }
 
 func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
@@ -150,9 +150,9 @@ func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
 func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgement) Result {
 	for _, key := range step.Keys {
 		if payment := g.readPayment(key); payment == nil {
-			return refuse(wire.Code_CODE_NOT_FOUND, "no lost payment has the key %.64q", key)
+			return newRefusal(wire.Code_CODE_NOT_FOUND, "no lost payment has the key %.64q", key)
 		} else if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN && !step.Overrides {
-			return refuse(wire.Code_CODE_INVALID_REQUEST,
+			return newRefusal(wire.Code_CODE_INVALID_REQUEST,
 				"no module has accepted the lost payment %.64q, so held_intents must be send or decline", key)
 		}
 	}
@@ -180,9 +180,9 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 		}
 		return Result{}
 	}
-	active := m.getActiveVersion(step.Module)
+	active := m.modules.getActiveVersion(step.Module)
 	if active == nil || active.GetEffect(step.Effect).GetLostPaymentHandler() == "" {
-		return refuse(
+		return newRefusal(
 			wire.Code_CODE_NOT_FOUND,
 			"effect %.64q has no lost-payment handler in the active version",
 			step.Effect,
@@ -190,8 +190,8 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	}
 	handler := *active.GetHandler(active.GetEffect(step.Effect).LostPaymentHandler)
 	declared, err := handler.Resolve(step.Request)
-	if err != nil || !m.isLocal(declared[0].Entity) {
-		return refuse(
+	if err != nil || !m.locator.isLocal(declared[0].Entity) {
+		return newRefusal(
 			wire.Code_CODE_INVALID_REQUEST,
 			"the request of %s is invalid, or is for another partition",
 			handler.Name,
@@ -209,7 +209,7 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	}
 	leaf.codeHash, leaf.outcome = active.codeHash[:], m.execute(run, nil, leaf.unixNanos, leaf.seed)
 	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
-		return refuse(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
+		return newRefusal(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
 	}
 	if leaf.outcome.Rejection == nil {
 		m.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
@@ -219,8 +219,8 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 	m := g.machine
-	if _, isHeld := m.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != m.GetEpoch() {
-		return refuse(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+	if _, isHeld := m.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != m.lineage.GetEpoch() {
+		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	for _, held := range step.Intents {
 		m.applyEffectResult(&wire.EffectResult{
@@ -232,13 +232,10 @@ func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 }
 
 func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
-	if step.Epoch != g.machine.GetEpoch() {
-		return refuse(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
+	if step.Epoch != g.machine.lineage.GetEpoch() {
+		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	state := g.changeState()
 	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
 	return Result{}
 }
-
-// GetProtocolVersion returns the version of the last entry, or 0 before the first.
-func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }

@@ -45,9 +45,9 @@ func (m *Machine) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire
 				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 			}
 		case lostPaymentPrefix:
-			m.decodeRecord(key, value, extendList(&page.LostPayments))
+			m.store.decodeRecord(key, value, extendList(&page.LostPayments))
 		default:
-			m.decodeRecord(key, value, extendList(&intents))
+			m.store.decodeRecord(key, value, extendList(&intents))
 		}
 		return true
 	})

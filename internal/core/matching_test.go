@@ -17,7 +17,7 @@ func (c *testCluster) coldStartWithoutLoss(isForced bool) int64 {
 	endUnixNanos := c.partitions[0].GetStatus().LogUnixNanos
 	c.applyEntry(
 		0,
-		group.Entry{Epoch: &group.Epoch{ID: c.partitions[0].GetEpoch() + 1, UnixNanos: endUnixNanos, Forced: isForced}},
+		group.Entry{Epoch: &group.Epoch{ID: c.partitions[0].lineage.GetEpoch() + 1, UnixNanos: endUnixNanos, Forced: isForced}},
 	)
 	c.advanceTime(time.Minute)
 	c.run("put:a/1:later:1", "a/1")
@@ -50,7 +50,7 @@ func TestPossibleLossLastsUntilItsEpochIsReleased(t *testing.T) {
 	}
 	requireLoss(0, false)
 	firstEnd := c.coldStartWithoutLoss(true)
-	firstEpoch := c.partitions[0].GetEpoch()
+	firstEpoch := c.partitions[0].lineage.GetEpoch()
 	c.coldStartWithoutLoss(false)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.releaseHold(firstEpoch))
 	requireLoss(firstEnd, true)
@@ -63,8 +63,8 @@ func TestPossibleLossLastsUntilItsEpochIsReleased(t *testing.T) {
 func TestProtocolOneRecordsNoMatching(t *testing.T) {
 	c := newTestClusterAtVersion(t, version.First, 0)
 	c.coldStartWithoutLoss(true)
-	require.False(t, c.partitions[0].ListEpochs()[1].Forced)
-	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.releaseHold(c.partitions[0].GetEpoch()))
+	require.False(t, c.partitions[0].lineage.ListEpochs()[1].Forced)
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.releaseHold(c.partitions[0].lineage.GetEpoch()))
 }
 
 func TestOnlyAHeldIntentCanBeDeclined(t *testing.T) {
@@ -76,11 +76,11 @@ func TestOnlyAHeldIntentCanBeDeclined(t *testing.T) {
 	}
 	intents := scan(wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS).Intents
 	declineIntent := func(index int) wire.Code {
-		list := &wire.HeldIntentList{Epoch: c.partitions[0].GetEpoch(), Intents: intents[index : index+1]}
+		list := &wire.HeldIntentList{Epoch: c.partitions[0].lineage.GetEpoch(), Intents: intents[index : index+1]}
 		return c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Decline{Decline: list}})
 	}
 	require.Equal(t, wire.Code_CODE_OK, declineIntent(0))
-	c.releaseHold(c.partitions[0].GetEpoch())
+	c.releaseHold(c.partitions[0].lineage.GetEpoch())
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, declineIntent(1))
 	require.Equal(t, "1", c.run("get:a/1:declined", "a/1"))
 	require.ElementsMatch(

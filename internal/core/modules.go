@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -19,143 +20,169 @@ type moduleVersion struct {
 	preloaded bool
 }
 
-type moduleTable struct {
+// ModuleTable holds the staged and the active module versions, and validates requests against them.
+type ModuleTable struct {
 	active map[string]*wire.ActivateModule
 	// versions caches the manifests in the store.
 	versions map[execution.CodeHash]*moduleVersion
 	// lastActive is nil, or an active version. It spares most lookups both maps, which are cold in a small entry.
 	lastActive *moduleVersion
+
+	partition group.ID
+	loader    execution.Loader
+	store     *recordStore
+	locator   *locator
 }
 
-func (m *Machine) loadModules() {
-	m.modules = moduleTable{active: map[string]*wire.ActivateModule{}, versions: map[execution.CodeHash]*moduleVersion{}}
-	for _, active := range readAll[wire.ActivateModule](m, activePrefix) {
-		version := m.getVersion(active.CodeHash)
+func (t *ModuleTable) loadModules() {
+	t.active, t.versions = map[string]*wire.ActivateModule{}, map[execution.CodeHash]*moduleVersion{}
+	for _, active := range readAll[wire.ActivateModule](t.store, activePrefix) {
+		version := t.getVersion(active.CodeHash)
 		if version == nil {
-			m.recordFault(fmt.Errorf("manifest of active version %x is missing", active.CodeHash))
+			t.store.recordFault(fmt.Errorf("manifest of active version %x is missing", active.CodeHash))
 			return
 		}
-		m.modules.active[version.Manifest.Module] = active
+		t.active[version.Manifest.Module] = active
 	}
 }
 
 // getVersion returns nil if codeHash is not staged.
-func (m *Machine) getVersion(codeHash []byte) *moduleVersion {
+func (t *ModuleTable) getVersion(codeHash []byte) *moduleVersion {
 	if len(codeHash) != len(execution.CodeHash{}) {
 		return nil
 	}
-	if version := m.modules.lastActive; version != nil && version.codeHash == execution.CodeHash(codeHash) {
+	if version := t.lastActive; version != nil && version.codeHash == execution.CodeHash(codeHash) {
 		return version
 	}
-	if version := m.modules.versions[execution.CodeHash(codeHash)]; version != nil {
+	if version := t.versions[execution.CodeHash(codeHash)]; version != nil {
 		return version
 	}
-	manifest := m.store.Get(append([]byte{manifestPrefix}, codeHash...))
+	manifest := t.store.Get(append([]byte{manifestPrefix}, codeHash...))
 	if manifest == nil {
 		return nil
 	}
 	module, err := schema.CompileShared(manifest)
 	if err != nil {
-		m.recordFault(fmt.Errorf("compile the stored manifest of version %x: %w", codeHash, err))
+		t.store.recordFault(fmt.Errorf("compile the stored manifest of version %x: %w", codeHash, err))
 		return nil
 	}
 	version := &moduleVersion{Module: module, codeHash: execution.CodeHash(codeHash)}
-	m.modules.versions[version.codeHash] = version
+	t.versions[version.codeHash] = version
 	return version
 }
 
 // getActiveVersion returns nil if module is not deployed.
-func (m *Machine) getActiveVersion(module string) *moduleVersion {
-	if last := m.modules.lastActive; last == nil || last.Manifest.Module != module {
-		m.modules.lastActive = m.getVersion(m.modules.active[module].GetCodeHash())
+func (t *ModuleTable) getActiveVersion(module string) *moduleVersion {
+	if last := t.lastActive; last == nil || last.Manifest.Module != module {
+		t.lastActive = t.getVersion(t.active[module].GetCodeHash())
 	}
-	return m.modules.lastActive
+	return t.lastActive
 }
 
-func (m *Machine) readArtifact(version *moduleVersion) (*wire.Artifact, error) {
-	return execution.DecompressArtifact(m.store.Get(makeArtifactKey(version.codeHash[:])))
+func (t *ModuleTable) readArtifact(version *moduleVersion) (*wire.Artifact, error) {
+	return execution.DecompressArtifact(t.store.Get(makeArtifactKey(version.codeHash[:])))
 }
 
-func (m *Machine) stageModule(stage *wire.StageModule) Result {
-	if m.IsStaged(stage.CodeHash) {
+func (t *ModuleTable) stageModule(stage *wire.StageModule) Result {
+	if t.IsStaged(stage.CodeHash) {
 		return Result{}
 	}
 	decoded, err := execution.DecodeArtifact(stage.CompressedArtifact)
 	if err != nil {
-		return refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	artifact, codeHash := decoded.Artifact, decoded.CodeHash
 	if !bytes.Equal(codeHash[:], stage.CodeHash) {
-		return refuse(wire.Code_CODE_INVALID_REQUEST, "artifact has code hash %x, expected %x", codeHash, stage.CodeHash)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "artifact has code hash %x, expected %x", codeHash, stage.CodeHash)
 	}
 	if _, err = schema.CompileShared(artifact.Manifest); err != nil {
-		return refuse(wire.Code_CODE_INVALID_REQUEST, "manifest: %v", err)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "manifest: %v", err)
 	}
-	m.store.Set(makeArtifactKey(codeHash[:]), stage.CompressedArtifact)
-	m.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
-	m.writeRecord(makeCodeDescriptionKey(codeHash[:]), decoded.Description)
-	m.config.Loader.Preload(codeHash, artifact)
-	if version := m.getVersion(codeHash[:]); version != nil {
+	t.store.Set(makeArtifactKey(codeHash[:]), stage.CompressedArtifact)
+	t.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
+	t.store.writeRecord(makeCodeDescriptionKey(codeHash[:]), decoded.Description)
+	t.loader.Preload(codeHash, artifact)
+	if version := t.getVersion(codeHash[:]); version != nil {
 		version.preloaded = true
 	}
 	return Result{}
 }
 
 func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
-	version := m.getVersion(activation.CodeHash)
+	version := m.modules.getVersion(activation.CodeHash)
 	if version == nil {
-		return refuse(wire.Code_CODE_NOT_FOUND, "version %x is not staged", activation.CodeHash)
+		return newRefusal(wire.Code_CODE_NOT_FOUND, "version %x is not staged", activation.CodeHash)
 	}
-	// The loader may evict the version before a rollback asks for it again.
-	version.preloaded = false
-	module := version.Manifest.Module
-	if current := m.modules.active[module]; current != nil &&
-		cmp.Or(cmp.Compare(activation.ControlEpoch, current.ControlEpoch), cmp.Compare(activation.ControlIndex, current.ControlIndex)) <= 0 {
+	if !m.modules.setActiveVersion(version, activation) {
 		return Result{}
 	}
-	m.modules.active[module], m.modules.lastActive = activation.CloneVT(), nil
-	m.writeRecord(append([]byte{activePrefix}, module...), activation)
+	module := version.Manifest.Module
 	expediteRetries(m.metadata, module)
-	m.appendLeaf(&leafInput{
+	m.ledger.appendLeaf(&leafInput{
 		kind:        audit.KindActivation,
 		codeHash:    activation.CodeHash,
-		requestHash: m.digester.AddString(module).AddUint64(activation.ControlEpoch).AddUint64(activation.ControlIndex).Sum(),
-		seed:        m.deriveSeed(),
+		requestHash: m.scratch.digester.AddString(module).AddUint64(activation.ControlEpoch).AddUint64(activation.ControlIndex).Sum(),
+		seed:        m.entry.deriveSeed(),
 		unixNanos:   m.metadata.LogUnixNanos,
 	})
 	return Result{}
 }
 
+// setActiveVersion reports whether activation is newer than the current one of its module, which it then replaces.
+func (t *ModuleTable) setActiveVersion(version *moduleVersion, activation *wire.ActivateModule) bool {
+	// The loader may evict the version before a rollback asks for it again.
+	version.preloaded = false
+	module := version.Manifest.Module
+	if current := t.active[module]; current != nil && cmp.Or(
+		cmp.Compare(activation.ControlEpoch, current.ControlEpoch),
+		cmp.Compare(activation.ControlIndex, current.ControlIndex),
+	) <= 0 {
+		return false
+	}
+	t.active[module], t.lastActive = activation.CloneVT(), nil
+	t.store.writeRecord(append([]byte{activePrefix}, module...), activation)
+	return true
+}
+
 // IsStaged reports whether the partition stores the version with codeHash.
-func (m *Machine) IsStaged(codeHash []byte) bool { return m.getVersion(codeHash) != nil }
+func (t *ModuleTable) IsStaged(codeHash []byte) bool { return t.getVersion(codeHash) != nil }
 
 // PreloadVersion reports whether a staged version has been compiled, and otherwise begins to compile it.
-func (m *Machine) PreloadVersion(codeHash []byte) bool {
-	version := m.getVersion(codeHash)
+func (t *ModuleTable) PreloadVersion(codeHash []byte) bool {
+	version := t.getVersion(codeHash)
 	if version == nil {
 		return false
 	}
-	if m.config.Loader.IsLoaded(version.codeHash) {
+	if t.loader.IsLoaded(version.codeHash) {
 		version.preloaded = false
 		return true
 	}
 	if !version.preloaded {
 		version.preloaded = true
-		artifact, err := m.readArtifact(version)
+		artifact, err := t.readArtifact(version)
 		if err != nil {
-			m.recordFault(err)
+			t.store.recordFault(err)
 			return false
 		}
-		m.config.Loader.Preload(version.codeHash, artifact)
+		t.loader.Preload(version.codeHash, artifact)
 	}
-	return m.config.Loader.IsLoaded(version.codeHash)
+	return t.loader.IsLoaded(version.codeHash)
 }
 
 // PreloadActiveVersions calls PreloadVersion for every active version.
-func (m *Machine) PreloadActiveVersions() bool {
+func (t *ModuleTable) PreloadActiveVersions() bool {
 	loaded := true
-	for _, active := range m.modules.active {
-		loaded = m.PreloadVersion(active.CodeHash) && loaded
+	for _, active := range t.active {
+		loaded = t.PreloadVersion(active.CodeHash) && loaded
 	}
 	return loaded
+}
+
+// ReadCodeDescription returns nil if codeHash is not staged.
+func (t *ModuleTable) ReadCodeDescription(codeHash []byte) *wire.CodeDescription {
+	description := &wire.CodeDescription{}
+	if !t.store.readRecord(makeCodeDescriptionKey(codeHash), description) {
+		return nil
+	}
+	return description
 }

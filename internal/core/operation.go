@@ -11,13 +11,13 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 	identity := requestIdentity{
 		id:       operation.OperationId,
 		dedupKey: makeDedupKey(operation.OperationId, ""),
-		requestHash: m.digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
+		requestHash: m.scratch.digester.AddUint64(uint64(operation.Action)).AddString(operation.Gateway).
 			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
 	}
 	if operation.Matching != nil && m.metadata.Version >= version.Second {
-		identity.requestHash = m.digester.AddBytes(identity.requestHash[:]).AddBytes(wire.Marshal(operation.Matching)).Sum()
+		identity.requestHash = m.scratch.digester.AddBytes(identity.requestHash[:]).AddBytes(wire.Marshal(operation.Matching)).Sum()
 	}
-	if result, found := m.findEarlierResult(identity); found {
+	if result, found := m.dedup.findEarlierResult(identity); found {
 		return result
 	}
 	if operation.Action == wire.EffectAction_EFFECT_ACTION_MATCH && m.metadata.Version >= version.Second {
@@ -42,14 +42,14 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 		}
 	}
 	return m.commitRequest(identity, &leafInput{
-		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: m.deriveSeed(), unixNanos: m.metadata.LogUnixNanos,
+		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: m.entry.deriveSeed(), unixNanos: m.metadata.LogUnixNanos,
 	})
 }
 
 func (m *Machine) resolveParkedIntent(operation *wire.EffectOperation) Result {
 	intent := m.readIntent(makeIntentKey(parkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
 	if intent == nil {
-		return refuse(wire.Code_CODE_NOT_FOUND, "no intent with sequence %d and that key awaits an operator", operation.Sequence)
+		return newRefusal(wire.Code_CODE_NOT_FOUND, "no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	switch {
@@ -67,7 +67,7 @@ func (m *Machine) resolveParkedIntent(operation *wire.EffectOperation) Result {
 		m.removeIntent(intent)
 		m.runCallback(intent)
 	default:
-		return refuse(wire.Code_CODE_INVALID_REQUEST, "action %s does not apply to an intent in state %s", operation.Action, intent.State)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "action %s does not apply to an intent in state %s", operation.Action, intent.State)
 	}
 	return Result{}
 }

@@ -92,21 +92,21 @@ func (m *Machine) getStateCount(intent *wire.Intent) *uint64 {
 }
 
 func (m *Machine) insertIntent(intent *wire.Intent) {
-	m.keyBuffer = appendKeyOfIntent(m.keyBuffer[:0], intent)
-	m.writeRecord(m.keyBuffer, intent)
+	m.scratch.keyBuffer = appendKeyOfIntent(m.scratch.keyBuffer[:0], intent)
+	m.store.writeRecord(m.scratch.keyBuffer, intent)
 	*m.getStateCount(intent)++
 }
 
 func (m *Machine) removeIntent(intent *wire.Intent) {
-	m.keyBuffer = appendKeyOfIntent(m.keyBuffer[:0], intent)
-	m.store.Delete(m.keyBuffer)
+	m.scratch.keyBuffer = appendKeyOfIntent(m.scratch.keyBuffer[:0], intent)
+	m.store.Delete(m.scratch.keyBuffer)
 	*m.getStateCount(intent)--
 }
 
 // readIntent returns nil unless the intent under storeKey has the idempotency key effectKey.
 func (m *Machine) readIntent(storeKey []byte, effectKey string) *wire.Intent {
 	intent := &wire.Intent{}
-	if !m.readAliasedRecord(storeKey, intent) || intent.Key != effectKey {
+	if !m.store.readAliasedRecord(storeKey, intent) || intent.Key != effectKey {
 		return nil
 	}
 	return intent
@@ -142,7 +142,7 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 	}
 	visitRecord := func(key, value []byte) bool {
 		intent := &wire.Intent{}
-		m.decodeRecord(key, value, intent)
+		m.store.decodeRecord(key, value, intent)
 		return m.Err() == nil && visit(intent)
 	}
 	lastSequence := outbox.LastSequence
@@ -154,7 +154,7 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 	key := makeIntentKey(prefix, gateway, 0)
 	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
 		key = appendIntentKey(key[:0], prefix, gateway, sequence)
-		if intent := (&wire.Intent{}); m.readAliasedRecord(key, intent) && (m.Err() != nil || !visit(intent)) {
+		if intent := (&wire.Intent{}); m.store.readAliasedRecord(key, intent) && (m.Err() != nil || !visit(intent)) {
 			return
 		}
 	}
@@ -163,7 +163,7 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 // EncodePayload returns the JSON body of intent. It uses the manifest of the
 // version that emitted intent, so a deployment never changes the body.
 func (m *Machine) EncodePayload(intent *wire.Intent) ([]byte, error) {
-	emitter := m.getVersion(intent.CodeHash)
+	emitter := m.modules.getVersion(intent.CodeHash)
 	if emitter == nil || emitter.GetEffect(intent.Effect) == nil {
 		return nil, fmt.Errorf("version %x with effect %s is not staged", intent.CodeHash, intent.Effect)
 	}

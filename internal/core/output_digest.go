@@ -15,8 +15,8 @@ func (m *Machine) GetOutputDigest() uint64 { return m.metadata.OutputDigest }
 // advanceOutputDigest requires that the entry's root has been computed and its receipts are complete.
 func (m *Machine) advanceOutputDigest() {
 	applied := &m.entry.applied
-	input := binary.LittleEndian.AppendUint64(m.keyBuffer[:0], m.metadata.OutputDigest)
-	input = append(input, m.tree.GetRoot()...)
+	input := binary.LittleEndian.AppendUint64(m.scratch.keyBuffer[:0], m.metadata.OutputDigest)
+	input = append(input, m.ledger.tree.GetRoot()...)
 	for index := range applied.Results {
 		input = appendResult(input, &applied.Results[index])
 	}
@@ -27,7 +27,7 @@ func (m *Machine) advanceOutputDigest() {
 	for _, peer := range applied.ChangedChannels {
 		input = append(input, m.channels[peer].GetSent().GetHash()...)
 	}
-	m.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
+	m.scratch.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
 }
 
 // appendResult appends what the audit root does not cover: a replayed record comes from

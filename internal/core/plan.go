@@ -33,8 +33,8 @@ func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedComman
 		if command == nil {
 			break
 		}
-		resolved, refusal := m.resolveActiveCall(&p.resolver, command)
-		p.commands = append(p.commands, plannedCommand{m.identifyCommand(command), resolved, refusal})
+		resolved, refusal := m.modules.resolveActiveCall(&p.resolver, command)
+		p.commands = append(p.commands, plannedCommand{m.scratch.identifyCommand(command), resolved, refusal})
 	}
 	m.prefetchRows(p)
 	return p.commands

@@ -10,36 +10,36 @@ import (
 
 // checkActiveHandler applies the rules that only the home's active version can:
 // the sender may have encoded command with a catalog of any age.
-func (m *Machine) checkActiveHandler(command *wire.Command, handler *schema.Handler) Result {
+func (t *ModuleTable) checkActiveHandler(command *wire.Command, handler *schema.Handler) Result {
 	if handler.HiddenFromClients {
-		return refuse(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name)
+		return newRefusal(wire.Code_CODE_NOT_FOUND, "only a module can send command %s", handler.Name)
 	}
 	err := handler.CheckPresence(command.FieldPresence)
 	if err == nil {
 		return Result{}
 	}
 	if unknown, isUnknown := errors.AsType[*schema.UnknownFieldError](err); isUnknown {
-		for _, version := range m.listStagedVersions() {
+		for _, version := range t.listCompiledVersions() {
 			other := version.GetHandler(command.Handler)
 			if other == nil || version.Manifest.Module != command.Module {
 				continue
 			}
 			if described := unknown.Describe(other); described != nil {
-				return refuse(wire.Code_CODE_INVALID_REQUEST, "%v", described)
+				return newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", described)
 			}
 		}
 	}
-	return refuse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
+	return newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 }
 
-func (m *Machine) listStagedVersions() (versions []*moduleVersion) {
+func (t *ModuleTable) listCompiledVersions() (versions []*moduleVersion) {
 	var codeHashes [][]byte
-	m.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, _ []byte) bool {
+	t.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, _ []byte) bool {
 		codeHashes = append(codeHashes, bytes.Clone(key[1:]))
 		return true
 	})
 	for _, codeHash := range codeHashes {
-		if version := m.getVersion(codeHash); version != nil {
+		if version := t.getVersion(codeHash); version != nil {
 			versions = append(versions, version)
 		}
 	}

@@ -52,7 +52,7 @@ func TestActiveVersionDecidesOnRequestsFromAStaleCatalog(t *testing.T) {
 	const withoutLimit, withLimit = `{"script":"add:a/1:a","id0":"a/1"}`, `{"script":"add:a/1:a","id0":"a/1","limit":0}`
 	plainCatalog := c.deployChanged("v2", 2, func(*wire.Manifest) {})
 	limitCatalog := c.deployChanged("v3", 3, requireLimit)
-	require.Equal(t, refuse(wire.Code_CODE_INVALID_REQUEST, "field limit: is required"), c.submit(buildCommand(plainCatalog, withoutLimit)))
+	require.Equal(t, newRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is required"), c.submit(buildCommand(plainCatalog, withoutLimit)))
 	query, err := plainCatalog.BuildQuery("script", "read1", []byte(withoutLimit))
 	require.NoError(t, err)
 	result, _ := c.partitions[0].RunQuery(query, c.unixNanos, audit.Hash{})
@@ -63,6 +63,6 @@ func TestActiveVersionDecidesOnRequestsFromAStaleCatalog(t *testing.T) {
 	c.deploy("v4", 4)
 	c.reopen(0)
 	requireSameRecord(t, first, c.submit(finished))
-	require.Equal(t, refuse(wire.Code_CODE_INVALID_REQUEST, "field limit: is unknown"), c.submit(buildCommand(limitCatalog, withLimit)))
+	require.Equal(t, newRefusal(wire.Code_CODE_INVALID_REQUEST, "field limit: is unknown"), c.submit(buildCommand(limitCatalog, withLimit)))
 	require.Equal(t, "2", c.formatResult(c.submit(buildCommand(plainCatalog, withoutLimit))))
 }

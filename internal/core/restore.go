@@ -7,11 +7,11 @@ import (
 )
 
 // ListStagedVersions returns every staged version, in order of code hash. Check Err afterwards.
-func (m *Machine) ListStagedVersions() []*wire.ModuleVersion {
+func (t *ModuleTable) ListStagedVersions() []*wire.ModuleVersion {
 	var versions []*wire.ModuleVersion
-	m.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, value []byte) bool {
+	t.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, value []byte) bool {
 		version := &wire.ModuleVersion{CodeHash: bytes.Clone(key[1:]), Manifest: &wire.Manifest{}}
-		m.decodeRecord(key, value, version.Manifest)
+		t.store.decodeRecord(key, value, version.Manifest)
 		versions = append(versions, version)
 		return true
 	})
@@ -19,9 +19,9 @@ func (m *Machine) ListStagedVersions() []*wire.ModuleVersion {
 }
 
 // GetActivation returns the activation of module's current version, for reading, or nil.
-func (m *Machine) GetActivation(module string) *wire.ActivateModule { return m.modules.active[module] }
+func (t *ModuleTable) GetActivation(module string) *wire.ActivateModule { return t.active[module] }
 
 // ReadCompressedArtifact returns nil if codeHash is not staged. Check Err afterwards.
-func (m *Machine) ReadCompressedArtifact(codeHash []byte) []byte {
-	return m.store.Get(makeArtifactKey(codeHash))
+func (t *ModuleTable) ReadCompressedArtifact(codeHash []byte) []byte {
+	return t.store.Get(makeArtifactKey(codeHash))
 }

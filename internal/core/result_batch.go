@@ -71,7 +71,7 @@ func (b *resultBatch) readIntents(m *Machine, items []*corepb.Item) {
 	}
 	m.store.PrefetchKeys(b.keys)
 	for index, key := range b.keys {
-		m.readAliasedRecord(key, b.intents[index])
+		m.store.readAliasedRecord(key, b.intents[index])
 	}
 }
 
@@ -83,7 +83,7 @@ func (b *resultBatch) scanIntents(m *Machine) {
 			index++
 		}
 		if bytes.Equal(b.keys[index], key) {
-			m.checkDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
+			m.store.checkDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
 		}
 		return true
 	})
@@ -93,7 +93,7 @@ func (b *resultBatch) scanIntents(m *Machine) {
 func (b *resultBatch) prefetchRecords(m *Machine) {
 	b.resetKeys()
 	for _, intent := range b.intents {
-		emitter := m.getVersion(intent.CodeHash)
+		emitter := m.modules.getVersion(intent.CodeHash)
 		if emitter == nil {
 			continue
 		}

@@ -136,13 +136,13 @@ func (t runThrottle) executeThrottled(
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
 	outcome := execute()
-	t.chargeRun(c, outcome, m.workspace.consumedFuel)
+	t.chargeRun(c, outcome, m.scratch.workspace.consumedFuel)
 	return outcome
 }
 
 func refuseThrottled(c *call) Result {
 	stepThrottleRun.Record()
-	return refuse(wire.Code_CODE_OVERLOADED,
+	return newRefusal(wire.Code_CODE_OVERLOADED,
 		"module %s is throttled after runs that used too much fuel, and runs of %s have needed more than %d fuel",
 		c.version.Manifest.Module, c.handler.Name, shortRunFuel)
 }

@@ -23,17 +23,20 @@ type scratch struct {
 // is likely to be in its cache, whereas that of one partition among many is not.
 var scratchPool = sync.Pool{New: func() any { return &scratch{recordsByKey: map[dedupKey]*corepb.DedupRecord{}} }}
 
+// scratchSlot holds a Machine's current scratch. Components refer to the slot, since Apply replaces the scratch.
+type scratchSlot struct{ *scratch }
+
 // borrowScratch replaces the Machine's own scratch until returnScratch, which takes the result.
-func (m *Machine) borrowScratch() (own *scratch) {
-	own, m.scratch = m.scratch, scratchPool.Get().(*scratch)
+func (s *scratchSlot) borrowScratch() (own *scratch) {
+	own, s.scratch = s.scratch, scratchPool.Get().(*scratch)
 	return own
 }
 
 // returnScratch is not deferred: after a panic, the scratch may hold a part of an entry.
-func (m *Machine) returnScratch(own *scratch) {
+func (s *scratchSlot) returnScratch(own *scratch) {
 	// The results of a run must not reach another partition, whose replicas would each see different ones.
-	m.workspace.reset(nil, &call{}, nil)
-	m.planner.resolver.Reset()
-	scratchPool.Put(m.scratch)
-	m.scratch = own
+	s.workspace.reset(nil, &call{}, nil)
+	s.planner.resolver.Reset()
+	scratchPool.Put(s.scratch)
+	s.scratch = own
 }

@@ -39,7 +39,7 @@ func (m *Machine) scrubState(maxKeys int) {
 
 func (m *Machine) hashNextKeys(maxKeys int) {
 	key, progress := []byte{signedNotePrefix, scrubSuffix}, &corepb.ScrubProgress{}
-	if !m.readRecord(key, progress) {
+	if !m.store.readRecord(key, progress) {
 		progress.Cursors = make([][]byte, len(scrubBounds))
 	}
 	progress.StepCount++
@@ -52,7 +52,7 @@ func (m *Machine) hashNextKeys(maxKeys int) {
 		progress.Cursors[index] = m.hashRange(digest, start, end, maxKeys, maxKeys*scrubbedBytesPerKey)
 	}
 	m.metadata.OutputDigest = digest.Sum64()
-	m.writeRecord(key, progress)
+	m.store.writeRecord(key, progress)
 }
 
 // hashRange returns the first key that it has not hashed, or nil at end.
@@ -64,8 +64,8 @@ func (m *Machine) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, m
 			return false
 		}
 		byteCount += len(key) + len(value)
-		m.keyBuffer = binary.BigEndian.AppendUint64(append(m.keyBuffer[:0], key...), xxhash.Sum64(value))
-		_, _ = digest.Write(m.keyBuffer) // Never fails.
+		m.scratch.keyBuffer = binary.BigEndian.AppendUint64(append(m.scratch.keyBuffer[:0], key...), xxhash.Sum64(value))
+		_, _ = digest.Write(m.scratch.keyBuffer) // Never fails.
 		return true
 	})
 	return nextKey

@@ -62,7 +62,7 @@ func makeSendKey(dueUnixNanos int64, id []byte) []byte {
 }
 
 // hasSubqueues is false under protocol 1, which has one queue and no budget, and commits a send's failure.
-func (m *Machine) hasSubqueues() bool { return m.metadata.Version >= version.Second }
+func hasSubqueues(metadata *corepb.Metadata) bool { return metadata.Version >= version.Second }
 
 // GetNextSendTime returns the log time at which an entry would deliver a send, and whether any is queued.
 func (m *Machine) GetNextSendTime() (unixNanos int64, isQueued bool) {
@@ -100,12 +100,12 @@ func (m *Machine) queueSend(send *corepb.Send) {
 	if counter := getFailureCounter(queue, send); counter != nil {
 		*counter++
 	}
-	if m.hasSubqueues() {
-		m.writeRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
+	if hasSubqueues(m.metadata) {
+		m.store.writeRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
 		return
 	}
 	queue.NextDueUnixNanos = min(queue.NextDueUnixNanos, send.DueUnixNanos)
-	m.writeRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
+	m.store.writeRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
 }
 
 // dequeueSend reverses queueSend for the send under key.
@@ -156,7 +156,7 @@ func (m *Machine) takeDueSharedSends() (due []queuedSend) {
 			return false
 		}
 		send := &corepb.Send{}
-		m.decodeRecord(key, value, send)
+		m.store.decodeRecord(key, value, send)
 		due, byteCount = append(due, queuedSend{Send: send, byteCount: len(value)}), byteCount+len(value)
 		return true
 	})
@@ -201,13 +201,13 @@ func (m *Machine) dispatchSend(send *corepb.Send) {
 // fireTimer takes the send from the row that reference names. It returns nil
 // if the timer has been cancelled or replaced, or if its entity is locked.
 func (m *Machine) fireTimer(reference *corepb.Send) *corepb.Send {
-	if m.IsLocked(reference.Entity) {
+	if m.holds.IsLocked(reference.Entity) {
 		m.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
 		return nil
 	}
 	send := &corepb.Send{}
 	if stored := m.store.Get(reference.TimerRowKey); len(stored) > 0 {
-		m.decodeRecord(reference.TimerRowKey, stored[1:], send)
+		m.store.decodeRecord(reference.TimerRowKey, stored[1:], send)
 	}
 	if !bytes.Equal(send.Command.GetId(), reference.Command.GetId()) {
 		stepDiscardTimer.Record()
@@ -232,11 +232,11 @@ func findReceivingHandler(command *wire.Command, receiver *moduleVersion) (*sche
 
 // resolveSend sets the home of send's command. The version that accepted
 // the send serves where the active one cannot, as it may after a rollback.
-func (m *Machine) resolveSend(send *corepb.Send) (call, error) {
+func (t *ModuleTable) resolveSend(send *corepb.Send) (call, error) {
 	command := send.Command
-	receiver := m.getActiveVersion(command.Module)
+	receiver := t.getActiveVersion(command.Module)
 	handler, err := findReceivingHandler(command, receiver)
-	if accepting := m.getVersion(send.AcceptingCodeHash); err != nil && accepting != nil {
+	if accepting := t.getVersion(send.AcceptingCodeHash); err != nil && accepting != nil {
 		receiver = accepting
 		handler, err = findReceivingHandler(command, receiver)
 	}
@@ -252,12 +252,12 @@ func (m *Machine) resolveSend(send *corepb.Send) (call, error) {
 	}
 	command.Home, send.AcceptingCodeHash = declared[0].Entity, receiver.codeHash[:]
 	return call{
-		command: command, version: receiver, handler: handler, declared: declared, isAllLocal: m.areAllLocal(declared),
+		command: command, version: receiver, handler: handler, declared: declared, isAllLocal: t.locator.areAllLocal(declared),
 	}, nil
 }
 
 func (m *Machine) deliverSend(send *corepb.Send) {
-	resolved, err := m.resolveSend(send)
+	resolved, err := m.modules.resolveSend(send)
 	if err != nil {
 		m.blockSend(send, err)
 		return
@@ -265,10 +265,10 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 	if send.Failure.GetCode() == failureBlocked {
 		send.Failure = nil
 	}
-	if home := send.Command.Home; !m.isLocal(home) {
+	if home := send.Command.Home; !m.locator.isLocal(home) {
 		stepForwardSend.Record()
 		send.Entity = ""
-		m.sendMessage(m.getPartition(home), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}})
+		m.sendMessage(m.locator.getPartition(home), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}})
 		return
 	}
 	m.settleSend(send, m.runSend(send, &resolved))
@@ -282,7 +282,7 @@ func (m *Machine) blockSend(send *corepb.Send, cause error) {
 		return
 	}
 	m.metadata.Sends.BlockedReason = fmt.Sprintf("%s/%s: %v", command.Module, command.Handler, cause)
-	if send.Blocked = true; m.hasSubqueues() {
+	if send.Blocked = true; hasSubqueues(m.metadata) {
 		recordFailure(send, failureBlocked, cause.Error(), m.metadata.LogUnixNanos)
 	}
 	m.postponeSend(send, minBlockedDelayNanos, maxBlockedDelayNanos)
@@ -290,8 +290,8 @@ func (m *Machine) blockSend(send *corepb.Send, cause error) {
 
 // runSend runs a send on its home, or begins its attempt.
 func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
-	identity := m.identifyCommand(send.Command)
-	if !m.hasSubqueues() {
+	identity := m.scratch.identifyCommand(send.Command)
+	if !hasSubqueues(m.metadata) {
 		return m.runCall(resolved, identity)
 	}
 	resolved.send = &corepb.Send{
@@ -303,9 +303,9 @@ func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
 		send.ThrottledAttempt = nil
 		return m.beginAttempt(resolved, identity, attempt)
 	}
-	m.workspace.consumedFuel = 0
+	m.scratch.workspace.consumedFuel = 0
 	result := m.runCall(resolved, identity)
-	m.entry.sendBudget.chargeFuel(m.metadata, getBudgetKey(send.Command.Module, send), m.workspace.consumedFuel)
+	m.entry.sendBudget.chargeFuel(m.metadata, getBudgetKey(send.Command.Module, send), m.scratch.workspace.consumedFuel)
 	return result
 }
 
@@ -341,7 +341,7 @@ func (m *Machine) settleSend(send *corepb.Send, result Result) {
 
 func (m *Machine) postponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
 	stepPostponeSend.Record()
-	now, seed := m.metadata.LogUnixNanos, m.deriveSeed()
+	now, seed := m.metadata.LogUnixNanos, m.entry.deriveSeed()
 	delay := min(max((now-getIDMillis(send.Command.Id)*nanosPerMillisecond)/4, minDelayNanos), maxDelayNanos)
 	send.DueUnixNanos = now + delay - int64(binary.BigEndian.Uint64(seed[:])%uint64(delay/2))
 	m.queueSend(send)

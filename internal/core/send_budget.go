@@ -85,7 +85,7 @@ func (b *sendBudget) finishEntry(metadata *corepb.Metadata) {
 
 // isSendShareFull reports whether the sent commands of module have half of the undecided attempts that route
 // admits. Once the home has half of its own limit, they get one on each route. The rest is left to clients.
-func (t *holdTable) isSendShareFull(module string, route []uint32) bool {
+func (t *HoldTable) isSendShareFull(module string, route []uint32) bool {
 	attemptCount := 0
 	for _, held := range t.byRoute[formatRoute(route)] {
 		if held.Attempt.Send != nil && held.Attempt.Command.Module == module {
@@ -105,6 +105,6 @@ func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity 
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
 	outcome := m.decide(attempt, c, identity)
-	m.entry.sendBudget.chargeFuel(m.metadata, key, m.workspace.consumedFuel)
+	m.entry.sendBudget.chargeFuel(m.metadata, key, m.scratch.workspace.consumedFuel)
 	return outcome
 }

@@ -13,7 +13,7 @@ import (
 func (m *Machine) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
 	now := m.metadata.LogUnixNanos
 	return &corepb.Send{
-		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(m.deriveSeed(), now)},
+		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(m.entry.deriveSeed(), now)},
 		SenderModule: module, ReceiverModule: module, IntentKey: getIntentKey(intent), Failure: failure,
 	}
 }
@@ -34,11 +34,11 @@ func (m *Machine) deferThrottledCallback(intent *wire.Intent, callback *call, fa
 func (m *Machine) settleCallback(
 	intent *wire.Intent, callback *call, failure *wire.SendFailure, rejection *wire.Rejection,
 ) {
-	if !m.hasSubqueues() {
+	if !hasSubqueues(m.metadata) {
 		return
 	}
 	module := callback.version.Manifest.Module
-	m.entry.sendBudget.chargeFuel(m.metadata, budgetKey{module, failure != nil}, m.workspace.consumedFuel)
+	m.entry.sendBudget.chargeFuel(m.metadata, budgetKey{module, failure != nil}, m.scratch.workspace.consumedFuel)
 	if execution.IsRuntimeRejection(rejection.GetCode()) {
 		m.scheduleRetry(m.newCallbackReference(intent, module, failure), rejection)
 	}
@@ -48,8 +48,8 @@ func (m *Machine) settleCallback(
 func (m *Machine) resumeCallback(reference *corepb.Send) {
 	intent := &wire.Intent{}
 	switch {
-	case !m.readRecord(reference.IntentKey, intent) || m.Err() != nil:
-	case m.IsLocked(intent.Entity):
+	case !m.store.readRecord(reference.IntentKey, intent) || m.Err() != nil:
+	case m.holds.IsLocked(intent.Entity):
 		m.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
 	default:
 		m.removeIntent(intent)

@@ -77,7 +77,7 @@ func makeDiscardKey(target string) []byte { return append([]byte{discardPrefix},
 func (m *Machine) discardSends(target string) Result {
 	queue := m.metadata.Sends
 	if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
-		return refuse(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", m.config.Partition)
+		return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", m.config.Partition)
 	}
 	m.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(m.metadata.LogUnixNanos)))
 	module, _, _ := strings.Cut(target, "/")
@@ -89,7 +89,7 @@ func (m *Machine) discardSends(target string) Result {
 func (m *Machine) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
 	target := command.Module + "/" + command.Handler
 	targets := []string{target}
-	if m.hasSubqueues() {
+	if hasSubqueues(m.metadata) {
 		targets = append(targets, target+"/"+hex.EncodeToString(command.Id))
 	}
 	return slices.ContainsFunc(targets, func(marked string) bool {
@@ -112,7 +112,7 @@ func (m *Machine) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 		}
 	}
 	notice.DueUnixNanos, notice.SenderModule = m.metadata.LogUnixNanos, send.SenderModule
-	notice.Command.Id = makeSentID(m.deriveSeed(), notice.DueUnixNanos)
+	notice.Command.Id = makeSentID(m.entry.deriveSeed(), notice.DueUnixNanos)
 	m.queueSend(notice)
 }
 
@@ -128,7 +128,7 @@ func (m *Machine) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		recordCount, byteCount = recordCount+1, byteCount+len(value)
 		send := &corepb.Send{}
 		// A failed callback is listed with its intent.
-		if m.decodeRecord(key, value, send); m.Err() == nil && len(send.IntentKey) == 0 {
+		if m.store.decodeRecord(key, value, send); m.Err() == nil && len(send.IntentKey) == 0 {
 			command := send.Command
 			list.Sends = append(list.Sends, &wire.FailedSend{
 				CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module, Handler: command.Handler,

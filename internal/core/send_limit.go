@@ -30,7 +30,7 @@ func (m *Machine) isSendQueueFull(command *wire.Command) bool {
 // full queue or for one of fullPartitions, or it is the failure of a send that will be retried.
 func (m *Machine) limitSends(c *call, outcome *corepb.Outcome, fullPartitions []uint32) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
-		partition := m.getPartition(send.Entity)
+		partition := m.locator.getPartition(send.Entity)
 		return partition == m.config.Partition && m.isSendQueueFull(c.command) ||
 			slices.Contains(fullPartitions, uint32(partition))
 	})

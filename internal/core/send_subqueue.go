@@ -121,7 +121,7 @@ func (s subqueue) readDueSends(m *Machine) (due []queuedSend) {
 			return false
 		}
 		send := &corepb.Send{}
-		m.decodeRecord(key, value, send)
+		m.store.decodeRecord(key, value, send)
 		due, byteCount = append(due, queuedSend{send, generation, len(value)}), byteCount+len(value)
 		return true
 	})

@@ -7,9 +7,7 @@ package core
 import (
 	"encoding/binary"
 
-	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // The second byte of keys under signedNotePrefix.
@@ -34,7 +32,7 @@ func (m *Machine) storeSignedNote(signed *corepb.SignedNote) {
 		m.store.Set(makeMembershipKey(m.metadata.MembershipCount), []byte(signed.Note))
 		m.metadata.MembershipCount++
 	} else {
-		m.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
+		m.store.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
 		if !m.HasScrubSteps() {
 			m.scrubState(checkpointScrubbedKeys)
 		}
@@ -52,29 +50,8 @@ func (m *Machine) ReadMembership(index uint64) string {
 // ReadCheckpoint returns the checkpoint that was logged last, or nil.
 func (m *Machine) ReadCheckpoint() *corepb.SignedNote {
 	signed := &corepb.SignedNote{}
-	if !m.readRecord([]byte{signedNotePrefix, checkpointSuffix}, signed) {
+	if !m.store.readRecord([]byte{signedNotePrefix, checkpointSuffix}, signed) {
 		return nil
 	}
 	return signed
-}
-
-// ReadCodeDescription returns nil if codeHash is not staged.
-func (m *Machine) ReadCodeDescription(codeHash []byte) *wire.CodeDescription {
-	description := &wire.CodeDescription{}
-	if !m.readRecord(makeCodeDescriptionKey(codeHash), description) {
-		return nil
-	}
-	return description
-}
-
-// recordParentTree precedes the first leaf of an epoch.
-func (m *Machine) recordParentTree() {
-	m.metadata.ParentTreeSize, m.metadata.ParentRoot = m.tree.GetSize(), m.tree.GetRoot()
-}
-
-// GetOrigin returns the origin of the current epoch's checkpoints.
-func (m *Machine) GetOrigin(authority string) audit.Origin {
-	origin := audit.Origin{Authority: authority, Partition: m.config.Partition, Epoch: m.GetEpoch(), ParentSize: m.metadata.ParentTreeSize}
-	copy(origin.ParentRoot[:], m.metadata.ParentRoot)
-	return origin
 }

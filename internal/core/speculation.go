@@ -89,7 +89,7 @@ func (m *Machine) planChains(commands []plannedCommand, firstIndex int) (chains 
 		if !resolved.isAllLocal {
 			continue
 		}
-		resolved.speculation, planned.call, planned.seed = planned, resolved, m.computeSeed(getFirstSeedNumber(firstIndex+index))
+		resolved.speculation, planned.call, planned.seed = planned, resolved, m.entry.computeSeed(getFirstSeedNumber(firstIndex+index))
 		var tail **speculation
 		for _, access := range resolved.declared {
 			if found := tailsByEntity[access.Entity]; found != nil {
@@ -112,36 +112,38 @@ func (m *Machine) planChains(commands []plannedCommand, firstIndex int) (chains 
 func (m *Machine) prepareShadows(workerCount int) {
 	s := &m.speculator
 	for len(s.shadows) < workerCount {
-		overlay := &overlayStore{Store: m.store, mutex: &s.storeMutex, written: map[string][]byte{}}
-		s.shadows = append(s.shadows, &Machine{config: m.config, store: overlay, scratch: &scratch{}})
+		overlay := &overlayStore{Store: m.store.Store, mutex: &s.storeMutex, written: map[string][]byte{}}
+		shadow := newMachine(m.config)
+		shadow.store.Store = overlay
+		s.shadows = append(s.shadows, shadow)
 	}
 	for _, shadow := range s.shadows[:workerCount] {
 		shadow.holds, shadow.modules, shadow.metadata = m.holds, m.modules, m.metadata
-		shadow.modules.versions = maps.Clone(m.modules.versions)
+		shadow.modules.store, shadow.modules.versions = &shadow.store, maps.Clone(m.modules.versions)
 	}
 }
 
 // executeChain runs on a shadow. A fault leaves no outcome, so the Machine itself meets it again.
 // A run that may throttle its module stops every worker, since the throttle would have prevented their runs.
 func (m *Machine) executeChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
-	overlay := m.store.(*overlayStore)
+	overlay := m.store.Store.(*overlayStore)
 	clear(overlay.written)
 	for current := first; current != nil && !isStopped.Load(); current = current.next {
 		throttle := m.getEntryThrottle(current.call)
 		if !throttle.limitFuel(current.call, false) {
 			continue
 		}
-		overlay.reads, overlay.hasScanned, m.fault = make([]observedRow, 0, 4), false, nil
+		overlay.reads, overlay.hasScanned, m.store.fault = make([]observedRow, 0, 4), false, nil
 		outcome := m.execute(current.call, nil, unixNanos, current.seed)
-		if current.consumedFuel = m.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
+		if current.consumedFuel = m.scratch.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
 			isStopped.Store(true)
 		}
-		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || m.fault != nil {
+		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || m.store.fault != nil {
 			continue
 		}
 		current.outcome, current.reads = outcome.CloneVT(), overlay.reads
-		current.entities = make([]string, len(m.workspace.entities))
-		for index, entity := range m.workspace.entities {
+		current.entities = make([]string, len(m.scratch.workspace.entities))
+		for index, entity := range m.scratch.workspace.entities {
 			current.entities[index] = entity.name
 		}
 		if current.next != nil {
@@ -160,7 +162,7 @@ func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
 	}
 	isValid := speculated.seed == seed && !c.reachesFuelLimit(speculated.consumedFuel)
 	for _, entity := range speculated.entities {
-		isValid = isValid && !m.IsLocked(entity)
+		isValid = isValid && !m.holds.IsLocked(entity)
 	}
 	for _, read := range speculated.reads {
 		isValid = isValid && bytes.Equal(m.store.Get(read.key), read.value)
@@ -170,7 +172,7 @@ func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
 		return nil
 	}
 	stepUseSpeculation.Record()
-	m.workspace.consumedFuel = speculated.consumedFuel
+	m.scratch.workspace.consumedFuel = speculated.consumedFuel
 	return speculated.outcome
 }
 

@@ -8,26 +8,26 @@ import (
 // CheckRoute returns the refusal that command would get from a stalled route if it were applied
 // now, and otherwise the zero Result. It changes nothing. Check Err afterwards.
 func (m *Machine) CheckRoute(command *wire.Command) Result {
-	if !m.hasStalledRoute() {
+	if !m.holds.hasStalledRoute() {
 		return Result{}
 	}
-	resolved, refusal := m.resolveActiveCall(&schema.Resolver{}, command)
+	resolved, refusal := m.modules.resolveActiveCall(&schema.Resolver{}, command)
 	if refusal.Code != wire.Code_CODE_OK || resolved.isAllLocal {
 		return Result{}
 	}
-	if refusal = m.admitAttempt(m.planRoute(&resolved, nil)); refusal.Code == wire.Code_CODE_OK {
+	if refusal = m.holds.admitAttempt(m.locator.planRoute(&resolved, nil)); refusal.Code == wire.Code_CODE_OK {
 		return Result{}
 	}
 	// A retry joins its attempt or gets its receipt, whatever the state of its route.
-	if earlier, found := m.findEarlierResult(m.identifyCommand(command)); found && earlier.Code != wire.Code_CODE_CLOCK_SKEW {
+	if earlier, found := m.dedup.findEarlierResult(m.scratch.identifyCommand(command)); found && earlier.Code != wire.Code_CODE_CLOCK_SKEW {
 		return Result{}
 	}
 	return refusal
 }
 
-func (m *Machine) hasStalledRoute() bool {
-	for _, undecided := range m.holds.byRoute {
-		if m.isStalled(undecided) {
+func (t *HoldTable) hasStalledRoute() bool {
+	for _, undecided := range t.byRoute {
+		if t.isStalled(undecided) {
 			return true
 		}
 	}
@@ -35,6 +35,6 @@ func (m *Machine) hasStalledRoute() bool {
 }
 
 // isStalled takes the undecided attempts of one route.
-func (m *Machine) isStalled(undecided []*hold) bool {
-	return len(undecided) > 0 && m.metadata.LogUnixNanos-undecided[0].Attempt.UnixNanos > stalledRouteNanos
+func (t *HoldTable) isStalled(undecided []*hold) bool {
+	return len(undecided) > 0 && t.metadata.LogUnixNanos-undecided[0].Attempt.UnixNanos > stalledRouteNanos
 }

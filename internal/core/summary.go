@@ -27,8 +27,8 @@ type Summary struct {
 // Summarize describes the Machine after its last entry.
 func (m *Machine) Summarize() Summary {
 	return Summary{
-		Position:     session.Position{Partition: m.config.Partition, Epoch: m.GetEpoch(), Index: m.appliedIndex},
-		OutputDigest: m.metadata.OutputDigest, TreeSize: m.tree.GetSize(), AuditRoot: m.tree.GetRoot(), HaltReason: m.GetHaltReason(),
+		Position:     session.Position{Partition: m.config.Partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index},
+		OutputDigest: m.metadata.OutputDigest, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(), HaltReason: m.GetHaltReason(),
 		peerPositions: m.positions.GetToken(), allChannelsAgree: !m.IsHalted() && !m.comparison.hasUncomparedPeer,
 	}
 }

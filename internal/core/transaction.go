@@ -38,32 +38,14 @@ var (
 	stepApplyOutcome   = probe.NewStep("core.apply_outcome")
 )
 
-// planRoute returns the home, the other partitions in order of their first use, and the decider.
-func (m *Machine) planRoute(c *call, discovered []*corepb.Read) []uint32 {
-	decider := uint32(m.getPartition(c.getLastEntity()))
-	route := append(make([]uint32, 0, 2), uint32(m.config.Partition))
-	addEntity := func(entity string) {
-		if partition := uint32(m.getPartition(entity)); partition != decider && !slices.Contains(route, partition) {
-			route = append(route, partition)
-		}
-	}
-	for _, access := range c.declared {
-		addEntity(access.Entity)
-	}
-	for _, read := range discovered {
-		addEntity(getRowEntity(read.Key))
-	}
-	return append(route, decider)
-}
-
 // beginAttempt runs on the home, with an attempt that has only what earlier runs
 // have discovered. The attempt keeps c's version through every restart.
 func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
-	attempt.Route = m.planRoute(c, attempt.Discovered)
+	attempt.Route = m.locator.planRoute(c, attempt.Discovered)
 	if c.send != nil && m.holds.isSendShareFull(c.command.Module, attempt.Route) {
 		return Result{Conflict: true}
 	}
-	if refusal := m.admitAttempt(attempt.Route); refusal.Code != wire.Code_CODE_OK {
+	if refusal := m.holds.admitAttempt(attempt.Route); refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
 	// The hold outlives the entry, whose commands are reused.
@@ -100,19 +82,19 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 	}
 	m.sendMessage(group.ID(attempt.Route[routeIndex+1]), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}})
 	attempt.Fetched = nil
-	m.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
+	m.holds.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
 	return true, ""
 }
 
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
 func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.config.Partition))
-	identity := m.identifyCommand(attempt.Command)
+	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	resolved, refusal := resolveCall(&m.planner.resolver, attempt.Command, m.getVersion(attempt.CodeHash))
+	resolved, refusal := resolveCall(&m.scratch.planner.resolver, attempt.Command, m.modules.getVersion(attempt.CodeHash))
 	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	switch {
-	case len(attempt.Command.Id) > 0 && m.isBeforeFence(attempt.Command.Id):
+	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
 		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	case refusal.Code != wire.Code_CODE_OK:
@@ -136,17 +118,17 @@ func (m *Machine) executeAttempt(attempt *corepb.Attempt, c *call, seed *audit.H
 	// If a row key depends on the time or the seed, each fresh run misses another
 	// row, and only the first run's inputs lead to the rows that were fetched.
 	if first := attempt.FirstRun; first != nil && outcome.MissingRead != nil {
-		earlierFuel := m.workspace.consumedFuel
+		earlierFuel := m.scratch.workspace.consumedFuel
 		copy(seed[:], first.Seed)
 		outcome = m.execute(c, attempt.Fetched, first.UnixNanos, *seed)
-		m.workspace.consumedFuel += earlierFuel
+		m.scratch.workspace.consumedFuel += earlierFuel
 	}
 	return outcome
 }
 
 // decide runs the handler and commits the decider's share of its changes.
 func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
-	seed := m.deriveSeed()
+	seed := m.entry.deriveSeed()
 	outcome := m.getEntryThrottle(c).executeThrottled(m, c, len(attempt.Discovered) > 0, func() *corepb.Outcome {
 		return m.executeAttempt(attempt, c, &seed)
 	})
@@ -155,7 +137,7 @@ func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdent
 		return outcome
 	}
 	stepDecide.Record()
-	leafIndex, leafHash := m.appendLeaf(&leafInput{
+	leafIndex, leafHash := m.ledger.appendLeaf(&leafInput{
 		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
 		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
 	})
@@ -170,24 +152,24 @@ func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdent
 // selectShare returns outcome with only the changes on partition, and without the result.
 // The next call overwrites it.
 func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *corepb.Outcome {
-	share := &m.share
+	share := &m.scratch.share
 	*share = corepb.Outcome{
 		Writes: share.Writes[:0], Intents: share.Intents[:0],
 		Status: outcome.Status, UnixNanos: outcome.UnixNanos,
 		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
 	for _, write := range outcome.Writes {
-		if m.getRowPartition(write.Key) == partition {
+		if m.locator.getRowPartition(write.Key) == partition {
 			share.Writes = append(share.Writes, write)
 		}
 	}
 	for _, intent := range outcome.Intents {
-		if m.getPartition(intent.Entity) == partition {
+		if m.locator.getPartition(intent.Entity) == partition {
 			share.Intents = append(share.Intents, intent)
 		}
 	}
 	for _, send := range outcome.Sends {
-		if m.getPartition(send.Entity) == partition {
+		if m.locator.getPartition(send.Entity) == partition {
 			share.Sends = append(share.Sends, send)
 		}
 	}
@@ -221,7 +203,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 		return
 	}
 	stepApplyOutcome.Record()
-	m.removeHold(held)
+	m.holds.removeHold(held)
 	attempt := held.Attempt
 	if group.ID(outcome.Home) == m.config.Partition {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
@@ -232,7 +214,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 	} else if len(outcome.DeciderLeafHash) > 0 {
 		m.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash, requestHash: held.identity.requestHash,
-			seed: m.deriveSeed(), unixNanos: outcome.UnixNanos, outcome: outcome,
+			seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos, outcome: outcome,
 		})
 	}
 	for _, entity := range held.LockedEntities {
@@ -243,17 +225,17 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 // finishAttempt runs on the home. It answers the command, or restarts it with one more read.
 func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	attempt := held.Attempt
-	resolved, refusal := findHandler(attempt.Command, m.getVersion(attempt.CodeHash))
+	resolved, refusal := findHandler(attempt.Command, m.modules.getVersion(attempt.CodeHash))
 	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount
 	if needsRestart {
-		resolved, refusal = resolveCall(&m.planner.resolver, attempt.Command, resolved.version)
+		resolved, refusal = resolveCall(&m.scratch.planner.resolver, attempt.Command, resolved.version)
 	}
 	if refusal.Code != wire.Code_CODE_OK {
-		m.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
+		m.store.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal
 	}
 	if needsRestart {
-		if resolved.isQuery() || !m.isBeforeFence(attempt.Command.Id) {
+		if resolved.isQuery() || !m.dedup.isBeforeFence(attempt.Command.Id) {
 			stepRestartAttempt.Record()
 			resolved.send = attempt.Send
 			return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
@@ -262,5 +244,5 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 		}
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
 	}
-	return m.finishCall(&resolved, held.identity, outcome, m.deriveSeed(), "")
+	return m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")
 }

@@ -103,7 +103,7 @@ func TestOldBatchesChangeNothingInALaterAttempt(t *testing.T) {
 	c.applyBatch(1, oldPrepare)
 	c.applyBatch(0, oldOutcome)
 	c.applyBatch(0, &corepb.ChannelBatch{Sender: 1, SenderEpoch: 1, Received: oldOutcome.Received})
-	require.True(t, c.partitions[0].IsLocked("account:a/1"))
+	require.True(t, c.partitions[0].holds.IsLocked("account:a/1"))
 	c.deliverAll()
 	require.Equal(t, "2 2", c.run("get:a/1:a get:b/1:a", "a/1", "b/1"))
 	c.requireIdle()

@@ -107,12 +107,12 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 	for _, access := range w.call.declared {
 		if access.Entity == string(name) {
 			entityType, _ := placement.ParseEntity(access.Entity)
-			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), w.call.isAllLocal || w.machine.isLocal(access.Entity)}, nil
+			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), w.call.isAllLocal || w.machine.locator.isLocal(access.Entity)}, nil
 		}
 	}
 	entity.name = string(name)
 	entityType, id := placement.ParseEntity(entity.name)
-	entity.tables, entity.local = w.call.version.GetTables(entityType), w.machine.isLocal(entity.name)
+	entity.tables, entity.local = w.call.version.GetTables(entityType), w.machine.locator.isLocal(entity.name)
 	if err := placement.ValidateEntityID(id); err != nil {
 		return entity, ruleError(err.Error())
 	}
@@ -138,7 +138,7 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 	case w.call.handler.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.command.Home:
 		return entity, newRuleError("a callback may access only the entity of its intent")
 	}
-	if entity.local && w.machine.IsLocked(entity.name) {
+	if entity.local && w.machine.holds.IsLocked(entity.name) {
 		w.lockedEntity = entity.name
 		return entity, errLocked
 	}
@@ -276,7 +276,7 @@ func (w *workspace) readRange(entity touchedEntity, read *corepb.Read) ([]*corep
 	var stored []*corepb.Row
 	var err error
 	if entity.local {
-		stored = w.machine.performRead(read)
+		stored = w.machine.store.performRead(read)
 	} else if stored, err = w.findFetchedRows(read); err != nil {
 		return nil, err
 	}
@@ -373,7 +373,7 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	case len(payload) > maxValueBytes:
 		return newRuleError("payload has %d bytes, limit is %d", len(payload), maxValueBytes)
 	}
-	keyHash := w.machine.digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
+	keyHash := w.machine.scratch.digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
 	w.key = appendRowKey(w.key[:0], entityName, []byte(effectKeyTable), keyHash[:effectKeyHashBytes])
 	stored, err := w.readKey(entity, false)
 	if err != nil {

@@ -100,7 +100,7 @@ func (p *testPartition) runCommands(commandCount int) {
 }
 
 func (p *testPartition) writeSegment() *corepb.ArchiveMark {
-	segment, err := p.ReadSegment()
+	segment, err := p.GetLedger().ReadSegment()
 	require.NoError(p, err)
 	require.NoError(p, p.archive.WriteSegment(p.Context(), segment, cluster))
 	return segment.Mark
@@ -111,7 +111,7 @@ func (p *testPartition) applyMark(mark *corepb.ArchiveMark) {
 }
 
 func (p *testPartition) archiveBacklog(localLeafCount uint64) {
-	for p.GetArchiveState().HasBacklog() {
+	for p.GetLedger().GetArchiveState().HasBacklog() {
 		mark := p.writeSegment()
 		mark.LocalLeafCount = localLeafCount
 		p.applyMark(mark)
@@ -123,7 +123,7 @@ func (p *testPartition) proveLeaf(leafIndex, treeSize uint64) (proof *wire.Proof
 	archived := audit.NewArchived()
 	read := func() { proof, err = p.GetTree().Prove(leafIndex, treeSize) }
 	if !p.GetTree().ReadWithArchived(archived, read) {
-		if err := p.archive.FetchTree(p.Context(), 0, p.ListEpochs(), archived); err != nil {
+		if err := p.archive.FetchTree(p.Context(), 0, p.GetLineage().ListEpochs(), archived); err != nil {
 			return nil, err
 		}
 		require.True(p, p.GetTree().ReadWithArchived(archived, read))
@@ -183,7 +183,7 @@ func TestProofsAndReplayOutliveTheLocalLedger(t *testing.T) {
 		}
 		require.Equal(t, p.GetTree().GetSize()-localLeafCount, p.GetTree().GetPrunedSize())
 		require.Less(t, p.countLocalLedgerBytes(), 1000*200, "only the leaves of the last entry may remain")
-		require.Less(t, p.GetArchiveState().BacklogBytes, uint64(200), "only the last mark may remain")
+		require.Less(t, p.GetLedger().GetArchiveState().BacklogBytes, uint64(200), "only the last mark may remain")
 		require.Less(t, p.GetStatus().DedupRecordCount, p.GetTree().GetSize())
 		_, err := p.GetTree().Prove(0, 1)
 		require.ErrorIs(t, err, audit.ErrArchived)
@@ -206,7 +206,7 @@ func TestMarkWithAnotherRootOrPositionDeletesNothing(t *testing.T) {
 		change(mark)
 		p.applyMark(mark)
 		require.Greater(t, p.countLocalLedgerBytes(), byteCount)
-		require.Zero(t, p.GetArchiveState().ArchivedIndex)
+		require.Zero(t, p.GetLedger().GetArchiveState().ArchivedIndex)
 	}
 	p.applyMark(valid)
 	require.Equal(t, valid.TreeSize, p.GetTree().GetPrunedSize())
@@ -214,7 +214,7 @@ func TestMarkWithAnotherRootOrPositionDeletesNothing(t *testing.T) {
 
 func TestDamagedLocalLeavesAreNotArchived(t *testing.T) {
 	p := newTestPartition(t, blobtest.NewDirectory(t), kvtest.NewStore())
-	segment, err := p.ReadSegment()
+	segment, err := p.GetLedger().ReadSegment()
 	require.NoError(t, err)
 	segment.Leaves[100] ^= 1
 	require.ErrorContains(t, p.archive.WriteSegment(t.Context(), segment, cluster), "do not lead to root")

@@ -29,7 +29,7 @@ func newArchivedPartition(t *testing.T, location blobstore.Config) *testPartitio
 }
 
 func (p *testPartition) tryWriteSegment(archive *ledger.Archive) error {
-	segment, err := p.ReadSegment()
+	segment, err := p.GetLedger().ReadSegment()
 	require.NoError(p, err)
 	return archive.WriteSegment(p.Context(), segment, cluster)
 }
@@ -83,7 +83,7 @@ func TestTruncatedArchiveIsNeitherReplayedNorContinued(t *testing.T) {
 		p.runCommands(10)
 		require.ErrorIs(t, p.tryWriteSegment(p.archive), ledger.ErrNotContinued)
 
-		require.NoError(t, p.archive.AcceptGap(t.Context(), 0, p.GetArchiveState().ArchivedIndex))
+		require.NoError(t, p.archive.AcceptGap(t.Context(), 0, p.GetLedger().GetArchiveState().ArchivedIndex))
 		p.archiveBacklog(0)
 		require.NoError(t, p.archive.CheckComplete(t.Context(), nil))
 		require.ErrorIs(t, p.replayArchive(replay.Options{}).Err, ledger.ErrGap)

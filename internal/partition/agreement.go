@@ -42,7 +42,7 @@ func (e *digestExchange) reportDigests() {
 // sendDigests sends the newest digests from firstIndex on. They share the writes of Raft's acknowledgements.
 func (e *digestExchange) sendDigests(node group.NodeID, firstIndex uint64, replyRequested bool) {
 	p := e.partition
-	report := &corepb.DigestReport{Epoch: p.machine.GetEpoch()}
+	report := &corepb.DigestReport{Epoch: p.machine.GetLineage().GetEpoch()}
 	report.FirstIndex, report.Digests = e.tracker.BuildReport(firstIndex)
 	p.sendPeerMessage(node, p.config.ID, &corepb.PeerMessage{ReplyRequested: replyRequested, DigestReport: report})
 }
@@ -63,7 +63,7 @@ func (e *digestExchange) pollDigests(nodes []group.NodeID) {
 
 func (e *digestExchange) receiveDigestReport(from group.NodeID, report *corepb.DigestReport, replyRequested bool) {
 	p := e.partition
-	if report.Epoch != p.machine.GetEpoch() || len(report.Digests) == 0 {
+	if report.Epoch != p.machine.GetLineage().GetEpoch() || len(report.Digests) == 0 {
 		return
 	}
 	if replyRequested {
@@ -143,7 +143,7 @@ func (p *Partition) HandleDivergence(index uint64, agreeingNodes []group.NodeID)
 
 func (p *Partition) rebuildReplica(index uint64, cause string) {
 	stepFindDivergence.Record()
-	divergence := &Divergence{Epoch: p.machine.GetEpoch(), LogIndex: index, Count: p.GetDivergence().Count + 1}
+	divergence := &Divergence{Epoch: p.machine.GetLineage().GetEpoch(), LogIndex: index, Count: p.GetDivergence().Count + 1}
 	p.divergence.Store(divergence)
 	p.dropMachine()
 	p.config.Replica.Rebuild(fmt.Sprintf("partition %d %s at log index %d of epoch %d",

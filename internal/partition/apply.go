@@ -40,7 +40,7 @@ func (p *Partition) openMachine(store kv.Store, appliedIndex uint64) (*core.Mach
 // reopenMachine leaves machine nil after an error or a corrupt value.
 func (p *Partition) reopenMachine(appliedIndex uint64) (err error) {
 	if p.machine, err = p.openMachine(p.config.Store, appliedIndex); err == nil {
-		p.machine.PreloadActiveVersions()
+		p.machine.GetModules().PreloadActiveVersions()
 		p.verifier, err = p.newVerifier(), p.machine.Err()
 	}
 	p.lastEntryTime = p.loop.GetElapsed()

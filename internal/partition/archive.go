@@ -21,7 +21,7 @@ func (p *Partition) updateArchive() {
 	if p.machine == nil {
 		return
 	}
-	state, sinceUnixNanos := p.machine.GetArchiveState(), int64(0)
+	state, sinceUnixNanos := p.machine.GetLedger().GetArchiveState(), int64(0)
 	if state.HasBacklog() {
 		sinceUnixNanos = state.BacklogSinceUnixNanos
 	}
@@ -33,6 +33,6 @@ func (p *Partition) updateArchive() {
 }
 
 func (p *Partition) isArchiveBacklogFull() bool {
-	state := p.machine.GetArchiveState()
+	state := p.machine.GetLedger().GetArchiveState()
 	return p.config.Archive != nil && state.HasBacklog() && state.BacklogBytes >= p.config.Archive.MaxBacklogBytes
 }

@@ -51,7 +51,7 @@ func (a *auditReader) answerFromTree(r *request, archived *audit.Archived, read 
 	}
 	stepReadArchive.Record()
 	a.archiveReadCount++
-	epochs := machine.ListEpochs()
+	epochs := machine.GetLineage().ListEpochs()
 	archive.RunTask(requestTimeout, func(ctx context.Context) {
 		err := archive.Client.FetchTree(ctx, p.config.ID, epochs, archived)
 		p.loop.Post(func() {

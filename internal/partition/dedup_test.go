@@ -18,7 +18,7 @@ func TestIdlePartitionFinishesACollectionOfSeveralEntries(t *testing.T) {
 		c.call(c.newCommand("add:a/1:a", "a/1"))
 	}
 	machine := c.groups[0].getLeader().machine
-	require.True(t, c.RunUntil(2*retention, machine.IsCollectingDedupRecords))
+	require.True(t, c.RunUntil(2*retention, machine.GetDedup().IsCollectingDedupRecords))
 	c.RunFor(time.Duration(core.GetCollectionIntervalNanos(int64(retention))) / 4)
-	require.False(t, machine.IsCollectingDedupRecords())
+	require.False(t, machine.GetDedup().IsCollectingDedupRecords())
 }

@@ -24,7 +24,7 @@ func (l *leader) checkLostEpoch(laterEpoch uint64) {
 			return
 		}
 		l.config.Logger.Warn("a peer has logged a lost epoch with a greater ID; beginning another epoch",
-			"partition", l.config.ID, "epoch", l.machine.GetEpoch(), "lost_epoch", laterEpoch)
+			"partition", l.config.ID, "epoch", l.machine.GetLineage().GetEpoch(), "lost_epoch", laterEpoch)
 		for _, node := range l.status.Voters {
 			if node != l.config.NodeID {
 				l.sendReplicaMessage(node, &corepb.PeerMessage{EndedEpoch: laterEpoch})

@@ -45,7 +45,7 @@ func (p *Partition) submit(r *request) {
 	if p.refuseOnStalledRoute(r); r.IsAnswered() {
 		return
 	}
-	if stage := r.GetStageModule(); stage != nil && p.machine.IsStaged(stage.CodeHash) {
+	if stage := r.GetStageModule(); stage != nil && p.machine.GetModules().IsStaged(stage.CodeHash) {
 		p.answerWhenCompiled(r)
 	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
 		p.joinLockQueue(home, r)
@@ -189,7 +189,7 @@ func (p *Partition) wakeLockWaiters() {
 	var woken []*request
 	waiting := &p.lockWaiters
 	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
-		locked, commandCount := p.machine.IsLocked(entity), 0
+		locked, commandCount := p.machine.GetHolds().IsLocked(entity), 0
 		remaining := slices.DeleteFunc(waiting.byEntity[entity], func(r *request) bool {
 			if r.IsAnswered() {
 				return true

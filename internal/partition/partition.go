@@ -209,7 +209,7 @@ func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMe
 }
 
 func (p *Partition) updateReadiness() {
-	if !p.IsReady() && p.status.CaughtUp && p.getUnavailableReason() == "" && p.machine.PreloadActiveVersions() {
+	if !p.IsReady() && p.status.CaughtUp && p.getUnavailableReason() == "" && p.machine.GetModules().PreloadActiveVersions() {
 		p.ready.Store(true)
 	}
 }
@@ -224,7 +224,7 @@ func (p *Partition) getUnavailableReason() string {
 		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
 	case !trusted:
 		return "the leader's clock is not trusted"
-	case unixNanos <= p.machine.GetFenceUnixNanos():
+	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos():
 		return "the partition has had a cold start and waits for its fence to pass"
 	}
 	return ""

@@ -35,7 +35,7 @@ func (p *Partition) answerWhenCompiled(r *request) {
 		return
 	}
 	codeHash := r.GetStageModule().CodeHash
-	isCompiled, compiledCount := p.machine.PreloadVersion(codeHash), 0
+	isCompiled, compiledCount := p.machine.GetModules().PreloadVersion(codeHash), 0
 	if !p.checkMachine() {
 		return
 	}
@@ -61,7 +61,7 @@ func (p *Partition) answerWhenCompiled(r *request) {
 func (p *Partition) receivePreloadMessage(from group.NodeID, message *corepb.PeerMessage) {
 	switch {
 	case len(message.PreloadRequest) > 0 && p.machine != nil:
-		if isCompiled := p.machine.PreloadVersion(message.PreloadRequest); p.checkMachine() && isCompiled {
+		if isCompiled := p.machine.GetModules().PreloadVersion(message.PreloadRequest); p.checkMachine() && isCompiled {
 			p.sendPeerMessage(from, p.config.ID, &corepb.PeerMessage{PreloadReply: message.PreloadRequest})
 		}
 	case len(message.PreloadReply) > 0 && p.leader != nil:

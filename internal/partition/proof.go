@@ -63,7 +63,7 @@ func (a *auditReader) readProof(leafIndex, treeSize uint64, signed checkpoint.Si
 		return nil, err
 	}
 	proof.Checkpoint, proof.MembershipChain = signed.Note, signed.ListMemberships()
-	proof.Code = p.machine.ReadCodeDescription(proof.CodeHash)
+	proof.Code = p.machine.GetModules().ReadCodeDescription(proof.CodeHash)
 	proof.ConsistencyPath, err = tree.ProveConsistency(treeSize, signed.TreeSize)
 	return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
 }
@@ -72,7 +72,7 @@ func (a *auditReader) readProof(leafIndex, treeSize uint64, signed checkpoint.Si
 func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 	p := a.partition
 	p.runWhenCurrent(r, func() {
-		result := p.machine.FindReceipt(operation.CommandId, operation.Home)
+		result := p.machine.GetDedup().FindReceipt(operation.CommandId, operation.Home)
 		switch {
 		case !p.checkMachine():
 		case result.PendingAttempt != 0:

@@ -187,7 +187,7 @@ func TestReceiptIsFoundByCommandIDAndHome(t *testing.T) {
 
 	unusedID := coretest.MakeID(c.GetUnixNanos(), 99)
 	c.RunFor(2 * time.Duration(c.config.DedupRetention))
-	require.False(t, g.getLeader().machine.HasDedupRecords())
+	require.False(t, g.getLeader().machine.GetDedup().HasDedupRecords())
 	require.Equal(t, receipt, findReceipt(receipt.CommandId, "account:a/1").Receipt)
 	require.Equal(t, wire.Code_CODE_TOO_OLD, findReceipt(unusedID, "account:a/1").Code)
 	g.getLeader().requireProof(receipt)

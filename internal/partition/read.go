@@ -39,7 +39,7 @@ func (p *Partition) runWhenCurrent(r *request, read func()) {
 }
 
 func (p *Partition) beginQuery(r *request) {
-	isReached := p.machine.CheckSession(r.session) == core.SessionReached
+	isReached := p.machine.GetLineage().CheckSession(r.session) == core.SessionReached
 	switch isSessionRead := r.GetQuery().SessionConsistency; {
 	case isSessionRead && isReached:
 		stepSessionRead.Record()
@@ -54,7 +54,7 @@ func (p *Partition) beginQuery(r *request) {
 	case !isReached:
 		// A follower may have applied the session's entry before this leader has.
 		p.runWhenCurrent(r, func() {
-			if p.machine.CheckSession(r.session) == core.SessionReached {
+			if p.machine.GetLineage().CheckSession(r.session) == core.SessionReached {
 				p.beginQuery(r)
 			} else {
 				p.requests.answer(r, newLostSessionResponse(p.config.ID))

@@ -60,7 +60,7 @@ func (p *Partition) recordExecution(entry group.Entry, applied *core.Applied) {
 	if executed.needsRelease = len(p.proposals) > 0 || len(p.attemptWaiters) > 0; executed.needsRelease {
 		executed.results, executed.completions = slices.Clone(applied.Results), slices.Clone(applied.Completions)
 	} else {
-		p.machine.ReleaseRecords()
+		p.machine.GetDedup().ReleaseRecords()
 	}
 	if p.leader != nil {
 		p.leader.copyOutputs(executed, applied.ChangedChannels, applied.OutboxesChanged)

@@ -72,7 +72,7 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.requests.redirect(r)
 		return
 	}
-	if p.machine.CheckSession(r.session) == core.SessionLost {
+	if p.machine.GetLineage().CheckSession(r.session) == core.SessionLost {
 		p.requests.answer(r, newLostSessionResponse(p.config.ID))
 		return
 	}

@@ -148,7 +148,7 @@ func TestIdlePartitionCollectsDedupRecords(t *testing.T) {
 	command := c.newCommand("add:a/1:a", "a/1")
 	c.call(command)
 	c.RunFor(time.Duration(c.config.DedupRetention) + 5*time.Second)
-	require.False(t, c.groups[0].getLeader().machine.HasDedupRecords())
+	require.False(t, c.groups[0].getLeader().machine.GetDedup().HasDedupRecords())
 	require.Equal(t, wire.Code_CODE_TOO_OLD, c.call(command).Code)
 }
 

@@ -33,7 +33,7 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 
 func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActivity {
 	counters := &p.requests.counters
-	holders, holderCount := machine.ListLockHolders()
+	holders, holderCount := machine.GetHolds().ListLockHolders()
 	return &wire.PartitionActivity{
 		Node: uint32(p.config.NodeID), LatencyCounts: slices.Clone(counters.latencyCounts[:]), ErrorCount: counters.errorCount.Load(),
 		LockHolders: holders, LockHolderCount: uint64(holderCount),

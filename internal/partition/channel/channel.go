@@ -256,11 +256,11 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 		channel.epoch, channel.verified, channel.acknowledgement = batch.SenderEpoch, false, nil
 	}
 	channel.recordSender(from, message.Hop)
-	if message.ReceiverEpoch > t.machine.GetEpoch() {
+	if message.ReceiverEpoch > t.machine.GetLineage().GetEpoch() {
 		t.config.OnLaterEpoch(message.ReceiverEpoch) // Usually this leader is of an epoch that has ended.
 		return
 	}
-	if message.ReceiverEpoch < t.machine.GetEpoch() {
+	if message.ReceiverEpoch < t.machine.GetLineage().GetEpoch() {
 		stepEpochHandshake.Record()
 		channel.sentSequence = 0
 		t.sendBatch(channel, from, true)

@@ -81,7 +81,7 @@ func (a *Archiver) Stop() { a.isStopped = true }
 
 // Advance takes the next step that is due. It writes only entries up to releasedIndex.
 func (a *Archiver) Advance(releasedIndex uint64) {
-	state, now := a.config.Machine.GetArchiveState(), a.config.Loop.GetElapsed()
+	state, now := a.config.Machine.GetLedger().GetArchiveState(), a.config.Loop.GetElapsed()
 	if a.config.Archive == nil || a.isWriting || !state.HasBacklog() || state.ArchivedIndex < a.markedIndex || now < a.retryTime {
 		return
 	}
@@ -89,7 +89,7 @@ func (a *Archiver) Advance(releasedIndex uint64) {
 		if state.BacklogBytes < min(segmentBytes, a.config.Archive.MaxBacklogBytes/2) && now-a.lastReadTime < segmentInterval {
 			return
 		}
-		segment, err := a.config.Machine.ReadSegment()
+		segment, err := a.config.Machine.GetLedger().ReadSegment()
 		if !a.config.CheckRead(err) {
 			return
 		}

@@ -188,7 +188,7 @@ func (v *Verifier) RecordKey(from group.NodeID, reply *corepb.SignatureReply) {
 }
 
 func (v *Verifier) getOrigin() audit.Origin {
-	return v.machine.GetOrigin(v.memberships[0].Authority)
+	return v.machine.GetLedger().GetOrigin(v.memberships[0].Authority)
 }
 
 // IsOwnCheckpoint requires that a checkpoint in text names only committed leaves.

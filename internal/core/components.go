@@ -1,0 +1,49 @@
+package core
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// Each component of a Machine owns its fields and its keys in the store, and refers only to components that
+// newMachine initializes before it. They share Metadata, which is one stored record. The Machine holds them by
+// value, so that an entry on a cold partition touches adjacent cache lines.
+//
+// The accessors are for reading between entries. A component is valid for as long as its Machine.
+
+// newMachine returns a Machine whose components are connected and have not read the store.
+func newMachine(config Config) *Machine {
+	m := &Machine{config: config, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
+	m.channels = map[group.ID]*corepb.Channel{}
+	m.scratch = scratchSlot{&scratch{}}
+	m.store = recordStore{Store: &m.store.checksums, checksums: checksumStore{Store: config.Store}, scratch: &m.scratch}
+	m.locator = locator{partition: config.Partition, placement: config.Placement}
+	m.entry = entryState{scratch: &m.scratch}
+	m.lineage = Lineage{partition: config.Partition, store: &m.store, entry: &m.entry}
+	m.ledger = Ledger{
+		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
+		lineage: &m.lineage,
+	}
+	m.modules = ModuleTable{partition: config.Partition, loader: config.Loader, store: &m.store, locator: &m.locator}
+	m.holds = HoldTable{partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store}
+	m.dedup = DedupTable{
+		metadata: m.metadata, scratch: &m.scratch, store: &m.store, ledger: &m.ledger, holds: &m.holds,
+	}
+	return m
+}
+
+// GetLineage returns the Lineage of m.
+func (m *Machine) GetLineage() *Lineage { return &m.lineage }
+
+// GetLedger returns the Ledger of m.
+func (m *Machine) GetLedger() *Ledger { return &m.ledger }
+
+// GetModules returns the ModuleTable of m.
+func (m *Machine) GetModules() *ModuleTable { return &m.modules }
+
+// GetHolds returns the HoldTable of m.
+func (m *Machine) GetHolds() *HoldTable { return &m.holds }
+
+// GetDedup returns the DedupTable of m.
+func (m *Machine) GetDedup() *DedupTable { return &m.dedup }
