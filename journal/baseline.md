@@ -1,7 +1,7 @@
 # The baseline
 
 Later versions are measured against commit `65dad41184af` (tag `baseline`). Its figures and their
-method are in `docs/performance.md`. Nothing above the single components had been tuned.
+method are in [Earlier measurements](earlier-measurements.md#payouts-queued). Nothing above the single components had been tuned.
 
 ## The estimate was wrong
 

@@ -6,7 +6,7 @@ A payout must be applied once although replies are lost, leaders change or pause
 possibly sooner than configured. A backlog of 2 million must still drain at 90% of the gateway's limit, and that
 limit is shared by all nodes.
 
-Drain figures come from `BenchmarkSimulatedDrain` (method in docs/concepts/effects.md), seeds 0, 1 and 2, as payouts per
+Drain figures come from `BenchmarkSimulatedDrain` ([method](earlier-measurements.md#effect-delivery)), seeds 0, 1 and 2, as payouts per
 second over the gateway's limit. They are in simulated time, with a modelled log that commits in 5 ms and elects in
 0.5 s. A drain on real processes was not measured here. Each variant changes one thing.
 

@@ -71,5 +71,5 @@ periodic stalls failed trials at 18,000/s although 36,000/s was sustained. After
 search reaches 38,860 claims/s. The baseline's own p99 differs between the two comparisons; the second has four times the members and longer trials.
 
 A claim still costs 275 µs, as much as in PostgreSQL with batches and three times the target. No stage dominates: the
-[roofline](../docs/performance.md#roofline-of-a-claim) has the handler at 1.9 times its minimum and storage at 4.2 times. With 64 partitions
+[roofline](earlier-measurements.md#roofline-of-a-claim) has the handler at 1.9 times its minimum and storage at 4.2 times. With 64 partitions
 on five nodes the rate is a third of that with 8.

@@ -1,6 +1,6 @@
 # Timing the other interfaces
 
-Current figures are in docs/interfaces.md. The earlier ones came from a machine at a load average of 60 to 140, and were two to
+The later figures are in [Earlier measurements](earlier-measurements.md#time-of-each-interface). The earlier ones came from a machine at a load average of 60 to 140, and were two to
 three times too slow: 49 ms for a CLI request, and 9,000 claims/s for `submit --file`. So most of the apparent gaps were the machine.
 Four remained, and each was profiled.
 

@@ -1,6 +1,6 @@
 # Overload and failover
 
-Current figures and their commands are in docs/benchmarks.md. A figure here is one run unless more are listed.
+The later figures are in [Earlier measurements](earlier-measurements.md#overload). A figure here is one run unless more are listed.
 
 ## Refusals were as slow as receipts
 

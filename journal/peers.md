@@ -3,7 +3,7 @@
 ## Problem
 
 The targets are ratios to the best peer, and the first figures for the peers came from closed-loop prototypes with a simpler claim.
-A ratio needs the same generator, search, rules and checks on both sides. [Performance](../docs/performance.md) has the results.
+A ratio needs the same generator, search, rules and checks on both sides. [Earlier measurements](earlier-measurements.md#peers) has the results.
 
 ## Decisions
 

@@ -168,7 +168,7 @@ rolling restart. Its other checks passed, over 12,811 claims.
 
 ### Five machines
 
-Seed 830810 [passed](../docs/scale.md#power-loss-and-network-faults), with the nodes' CPUs about 90% busy near its end. It also had 532,671 repeated receipts, 20,150 refused
+Seed 830810 [passed](earlier-cluster-runs.md#power-loss-and-network-faults), with the nodes' CPUs about 90% busy near its end. It also had 532,671 repeated receipts, 20,150 refused
 commands, 25,878 claims read on both halves, 40,131 session reads, 776 proofs and 4,441 roots. A separate script selected the attempts at minority
 nodes during the two two-way partitions. None of 6,399 writes got a receipt, and none of 2,433 strong reads a result. In the first 2 s, 600 writes got
 `outcome_unknown`, within 1.19 s, and 13 met the client's 300 ms timeout. Later, all were refused within 17 ms.

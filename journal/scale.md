@@ -1,6 +1,6 @@
 # Runs on separate machines
 
-The current figures and the machines are in [docs/scale.md](../docs/scale.md).
+The figures and the machines are in [Earlier runs](earlier-cluster-runs.md).
 
 ## A divergence that the history check did not see
 

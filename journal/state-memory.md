@@ -97,7 +97,7 @@ that switched once the node was busy gained only 1%, 4% and 9%, and took those f
 
 ## The dedup scenario
 
-The [first run with five replicas and the standard workload](../docs/benchmarks.md#dedup) sampled `n1` each minute. Its filters reached their
+The [first run with five replicas and the standard workload](earlier-measurements.md#dedup) sampled `n1` each minute. Its filters reached their
 budget of 160 MiB after 8 minutes. The read cache grew by 4 MiB a minute throughout, to 107 of its 448 MiB. That is a third of the
 115 MiB that the node gained in the second half; the rest was not attributed, and the overload may account for some.
 

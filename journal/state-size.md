@@ -5,7 +5,7 @@
 Nothing had measured a partition of the intended size: 3.1 million members, 1.3 million dedup IDs and 10 million claims.
 `quorate bench --scenario state` loads one through the client API, so that every answer is checked. The machine had two to
 four runnable threads for each core, and loading ran at 3,700 to 6,200 claims a second, so 11 minutes gave 3.3 million
-operations. That state missed every target. The figures are in [docs/internals/storage.md](../docs/internals/storage.md#measurements).
+operations. That state missed every target. The figures are in [Earlier measurements](earlier-measurements.md#a-large-partition).
 
 ## Rebuild
 
@@ -66,7 +66,7 @@ probably need more than was measured. A lower `GOGC` for a large heap was not tr
 ## At full size, and at ten times
 
 After the changes in [state-memory](state-memory.md) and the comparison off the apply loop, both sizes ran to their checks
-([figures](../docs/internals/storage.md#a-large-partition)). With 3.1 million members, memory stayed between 1,391 and 1,400 MiB from the sixth
+([figures](earlier-measurements.md#a-large-partition)). With 3.1 million members, memory stayed between 1,391 and 1,400 MiB from the sixth
 to the tenth million operations. With 31 million it stayed near 1,635 MiB, apart from one sample of 1,781, while the dedup records fell from 33 to 11 million.
 
 The rate is the remaining miss. CPU an operation rose from 245 to 356 µs while the first state was loaded, although its members were

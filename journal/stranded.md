@@ -1,6 +1,6 @@
 # Stranded transactions, and a slow leader
 
-Current figures are in docs/benchmarks.md.
+The later figures are in [Earlier measurements](earlier-measurements.md#stranded).
 
 ## Problem
 

@@ -1,4 +1,6 @@
-# Separate machines
+# Earlier runs on separate machines
+
+These runs predate protocol 2. Each names its commit; [Performance](../docs/performance.md) has the current figures.
 
 The runs on this page passed their checks of answers, ledgers, proofs and payouts. Every p99 target was missed.
 
@@ -22,7 +24,7 @@ packet to a peer after half a minute of silence.
 
 Clusters have 64 partitions, five replicas, three zones with no added delay, TLS, and an archive in SeaweedFS. The
 generators, the gateway stub and the archive run on other machines. The load is the open-loop
-[standard workload](reference/cli.md#workload) with 200,000 members, payouts delivered and 5% strong reads added, unless a section says otherwise.
+[standard workload](../docs/performance.md#workload) with 200,000 members, payouts delivered and 5% strong reads added, unless a section says otherwise.
 The state is therefore small: size memory and disks for the real one separately. Each figure is from one run.
 
 ## 300 machines at 25,000 commands/s
@@ -112,7 +114,7 @@ diverged. The `minority` check needs faults that `check` injects itself, so it d
 
 ## Repeat the runs
 
-[Create the cluster](operating/cluster.md#create-a-cluster-on-several-machines) with the stub as its gateway `bank`, and copy
+[Create the cluster](../docs/operating/cluster.md#create-a-cluster-on-several-machines) with the stub as its gateway `bank`, and copy
 `cluster.json`, `trust-root` and `tls/ca.pem` to each generator, at the same paths.
 
 ```sh
@@ -123,5 +125,5 @@ quorate bench --cluster cluster.json --call-log http://stub.example.com:7099/cal
 quorate check --cluster cluster.json --call-log http://stub.example.com:7099/calls --rate 200 --duration 138s
 ```
 
-Inject faults with any tool, and match them to the [timeline](benchmarks.md#timeline) by their times. `check` needs every
+Inject faults with any tool, and match them to the [timeline](../docs/performance.md#timeline) by their times. `check` needs every
 node of `cluster.json` when it starts, and again within two minutes after its duration.
