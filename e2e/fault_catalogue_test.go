@@ -55,6 +55,7 @@ func TestFaultCatalogue(t *testing.T) {
 			name: "DeploymentsSendsAndTimers", faults: []string{"deploy", "kill", "pause", "kill-all"}, dedupRetention: 4 * time.Second,
 			requireEvidence: func(t *testing.T, history *checker.History) { require.Positive(t, history.Header.SentCommandCount) },
 		},
+		{name: "TruncatedEntries", faults: []string{"truncate", "deploy", "gateway-limit"}},
 		{name: "Restore", faults: []string{"restore"}},
 		{name: "Snapshots", faults: []string{"snapshot", "rollback-state"}},
 		{name: "RestartsDuringRecovery", faults: []string{"restart-rejoin", "restart-cold-start"}},

@@ -34,6 +34,7 @@ var faultKinds = []faultKind{
 	{"pause", false, (*injection).pauseMinority},
 	{"partition", false, (*injection).isolateMinority},
 	{"one-way", false, (*injection).cutOneWay},
+	{"truncate", false, (*injection).truncateExecutedEntries},
 	{"wipe", false, (*injection).wipeMinority},
 	{"corrupt", false, (*injection).corruptMinority},
 	{"rollback", false, (*injection).rollBackMinority},
