@@ -30,6 +30,8 @@ var faults = []fault{
 	{"power_loss_of_all", (*simulation).cutAllPower},
 	{"power_loss_during_recovery", (*simulation).interruptRecovery},
 	{"pause", (*simulation).pauseNode},
+	{"truncation", (*simulation).truncateRepeatedly},
+	{"pause_before_acknowledgements", (*simulation).pauseLeaderBeforeAcknowledgements},
 	{"stalled_apply_loop", (*simulation).stallApplyLoop},
 	{"cold_start_without_node", (*simulation).coldStartWithoutNode},
 	{"wipe", (*simulation).wipeDisk},

@@ -172,7 +172,7 @@ func (m *machine) startProcess() {
 			GatewayClient: simgateway.ScopedClient{Gateway: s.gateway, CredentialIndex: &m.credentialIndex},
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
-			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: s.wrapOutbox,
+			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox,
 			Workers: serialWorkers(m.id % 2 * 2),
 		})
 	}
@@ -201,6 +201,7 @@ func (m *machine) handleFault(err error) {
 
 // endProcess ends the process without telling its peers.
 func (m *machine) endProcess() {
+	m.recordCommittedIndexes()
 	if m.process != nil {
 		m.process.Kill()
 	}

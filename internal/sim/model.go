@@ -42,8 +42,9 @@ type claim struct {
 	receipt                           *wire.Receipt
 	firstReceiptTime, lastReceiptTime time.Duration
 
-	// isExecuted is true if the final audit tree holds the claim.
+	// isExecuted is true if the final audit tree holds the claim, from the entry at logIndex.
 	isExecuted bool
+	logIndex   uint64
 	// The gateway's log gives the remaining fields.
 	effectKey          string
 	isPaid, isDeclined bool
@@ -74,6 +75,7 @@ type read struct {
 	isSummary, isSessionRead bool
 	startTime, endTime       time.Duration
 	summary                  summary
+	token                    []byte
 	// sessionClaims and sessionReads are what the session had observed at startTime.
 	sessionClaims []*claim
 	sessionReads  []*read

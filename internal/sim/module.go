@@ -97,12 +97,16 @@ func (s *simulation) createDeployment() *wire.Request {
 	return s.createDeploymentOf(s.module.compiledModule)
 }
 
-func (s *simulation) createDeploymentOf(module *compiledModule) *wire.Request {
+func (s *simulation) createArtifact(module *compiledModule) *wire.Artifact {
 	source := module.artifact
-	artifact := &wire.Artifact{
+	return &wire.Artifact{
 		Wasm: s.generateID(0), Manifest: source.Manifest,
 		FuelLimit: source.FuelLimit, MemoryLimitPages: source.MemoryLimitPages, SandboxVersion: source.SandboxVersion,
 	}
+}
+
+func (s *simulation) createDeploymentOf(module *compiledModule) *wire.Request {
+	artifact := s.createArtifact(module)
 	if codeHash := execution.ComputeCodeHash(artifact); module == s.module.compiledModule {
 		s.workload.codeHashes = append(s.workload.codeHashes, codeHash)
 	} else {

@@ -50,6 +50,7 @@ func (s *simulation) injectFaults() {
 	s.links.faultRate = drawElement(s, 0, 0.002, 0.01, 0.04)
 	n.stallRate = drawElement(s, 0, 0, 0.0002, 0.002)
 	s.GetTaskDelay = s.drawTaskDelay
+	s.truncateExecutedEntries() // Every execution has one: other faults seldom find an entry in flight.
 	switch s.mode {
 	case ModeMinority:
 		s.injectFaultsFor(faultPeriod)

@@ -24,6 +24,8 @@ type linkState struct {
 	faultRate float64
 	// lastArrivals orders the messages of each lane that no fault affects.
 	lastArrivals [maxNodeCount + 1][maxNodeCount + 1][network.LaneCount]time.Duration
+	// raftFilter may be nil.
+	raftFilter *raftFilter
 }
 
 func (l *linkState) isBlocked(from, to group.NodeID) bool { return l.blockCounts[from][to] > 0 }
@@ -56,6 +58,7 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 	if message.Kind == network.KindPartition {
 		s.verifyAttemptNumbers(message.Payload)
 	}
+	m.verifyReleasedMessage(message)
 	links, receiver := &s.links, s.machines[to-1]
 	deliver := func() { receiver.deliverInput(func() { receiver.node.Receive(m.id, message) }) }
 	scheduleLate := func() {
@@ -67,6 +70,8 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		return true
 	case receiver.node == nil || links.isBlocked(m.id, to):
 		return s.drawChance(0.5) // The sender may not know that the connection has failed.
+	case links.interceptRaftMessage(m.id, to, lane, message, deliver):
+		return true
 	case draw < links.faultRate:
 		s.counts[counterMessageLost]++
 		return true

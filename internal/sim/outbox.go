@@ -2,24 +2,63 @@ package sim
 
 import (
 	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// repeatingOutbox proposes effect results twice during a fault. A correct
-// executor never does, so nothing else shows that apply discards the second.
-type repeatingOutbox struct {
+// observedOutbox checks that an executor sees only committed state. It also proposes effect results
+// twice during a fault. A correct executor never does, so nothing else shows that apply discards the second.
+type observedOutbox struct {
 	executor.Outbox
-	simulation *simulation
+	machine *machine
+	// partition is known from the first intent on.
+	partition *group.ID
+	// These are the greatest values that have been checked.
+	lastSequence, reservedSequence uint64
 }
 
-func (s *simulation) wrapOutbox(outbox executor.Outbox) executor.Outbox {
-	return repeatingOutbox{outbox, s}
+func (m *machine) wrapOutbox(outbox executor.Outbox) executor.Outbox {
+	return &observedOutbox{Outbox: outbox, machine: m}
+}
+
+func (o *observedOutbox) verifySequences(lastSequence, reservedSequence uint64) {
+	if o.partition != nil && (lastSequence > o.lastSequence || reservedSequence > o.reservedSequence) {
+		o.lastSequence, o.reservedSequence = max(o.lastSequence, lastSequence), max(o.reservedSequence, reservedSequence)
+		o.machine.verifyReleasedOutbox(*o.partition, o.lastSequence, o.reservedSequence)
+	}
+}
+
+// ScanPendingIntents implements executor.Outbox.
+func (o *observedOutbox) ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {
+	var lastSequence uint64
+	o.Outbox.ScanPendingIntents(gateway, firstSequence, func(intent *wire.Intent) bool {
+		if lastSequence = intent.Sequence; o.partition == nil {
+			o.partition = new(o.machine.simulation.cluster.Placement.GetPartition(intent.Entity))
+		}
+		return visit(intent)
+	})
+	o.verifySequences(lastSequence, 0)
+}
+
+// GetReservedSequence implements executor.Outbox.
+func (o *observedOutbox) GetReservedSequence(gateway string) uint64 {
+	reservedSequence := o.Outbox.GetReservedSequence(gateway)
+	o.verifySequences(0, reservedSequence)
+	return reservedSequence
+}
+
+// ProposeReservation implements executor.Outbox.
+func (o *observedOutbox) ProposeReservation(gateway string, sequence uint64) {
+	if o.partition != nil {
+		o.machine.simulation.release.reservationCounts[*o.partition]++
+	}
+	o.Outbox.ProposeReservation(gateway, sequence)
 }
 
 // ProposeResults implements executor.Outbox.
-func (o repeatingOutbox) ProposeResults(results []*wire.EffectResult) {
+func (o *observedOutbox) ProposeResults(results []*wire.EffectResult) {
 	o.Outbox.ProposeResults(results)
-	if o.simulation.nemesis.repeatsEffectResults {
+	if o.machine.simulation.nemesis.repeatsEffectResults {
 		o.Outbox.ProposeResults(results)
 	}
 }

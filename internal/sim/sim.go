@@ -83,6 +83,7 @@ type simulation struct {
 	nemesis   nemesis
 	workload  workload
 	transfers transferWorkload
+	release   releaseHistory
 	// attemptCommands holds the encoded command of each attempt that was sent.
 	attemptCommands map[attemptKey][]byte
 }
@@ -94,7 +95,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s := &simulation{
 		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
-		attemptCommands: map[attemptKey][]byte{},
+		attemptCommands: map[attemptKey][]byte{}, release: newReleaseHistory(),
 	}
 	s.logger = s.createLogger(logOutput)
 	defer func() {

@@ -45,6 +45,7 @@ func (s *simulation) verifyPromises() {
 	}
 	for _, r := range s.workload.reads {
 		s.verifyRead(r)
+		s.verifyReadPosition(r)
 	}
 	if isHalted {
 		s.verifyNoServiceBeforeHalt()
@@ -91,7 +92,7 @@ func (s *simulation) readAuditTree(status *wire.PartitionStatus, claimsByID map[
 		s.require(err == nil, "P6: leaf %d of partition %d: %v", leafIndex, status.Partition, err)
 		if c := claimsByID[string(leaf.CommandID[:])]; c != nil && leaf.Kind == audit.KindCommand {
 			s.require(!c.isExecuted, "P2: claim %d has a second leaf, at index %d of partition %d", c.index, leafIndex, status.Partition)
-			c.isExecuted = true
+			c.isExecuted, c.logIndex = true, leaf.LogIndex
 		}
 	}
 }

@@ -78,7 +78,10 @@ func (s *simulation) sendRequest(m *machine, request *wire.Request, done func(*w
 			s.require(!isAnswered, "node %s responded twice to %T", m.id, request.Operation)
 			isAnswered, response = true, response.CloneVT()
 			s.addToDigest(fmt.Append(nil, int32(response.Code), response.Result, response.Receipt.GetAuditRoot()))
-			s.Schedule(0, func() { finish(response) })
+			s.Schedule(0, func() {
+				s.verifyReleasedResponse(response) // Not before the end of the apply loop's task, which records the commit.
+				finish(response)
+			})
 		})
 	})
 	timeout := clientTimeout
@@ -193,10 +196,17 @@ func (s *simulation) createClaimFor(m member, clockError time.Duration) *claim {
 }
 
 func (s *simulation) sendClaim(c *claim, sender *client, done func(*wire.Response)) {
-	request, target, sendTime := wrapCommand(c.command), drawElement(s, s.machines...), s.GetElapsed()
+	s.sendClaimTo(drawElement(s, s.machines...), s.sendRequest, c, sender, done)
+}
+
+// sendFunc is sendRequest or sendToReplica.
+type sendFunc func(m *machine, request *wire.Request, done func(*wire.Response))
+
+func (s *simulation) sendClaimTo(target *machine, send sendFunc, c *claim, sender *client, done func(*wire.Response)) {
+	request, sendTime := wrapCommand(c.command), s.GetElapsed()
 	request.BatchPriority = s.drawChance(0.2)
 	c.unrefusedCount++
-	s.sendRequest(target, request, func(response *wire.Response) {
+	send(target, request, func(response *wire.Response) {
 		s.logger.Debug("claim", "index", c.index, "member", c.member, "node", target.id, "sent", sendTime,
 			"code", response.Code, "message", response.Message, "leaf_index", response.Receipt.GetLeafIndex())
 		switch response.Code {
@@ -260,23 +270,32 @@ func (s *simulation) mayBeLost(c *claim) bool {
 }
 
 func (s *simulation) sendRead(c *client, done func(*wire.Response)) {
-	r := &read{
-		member: member(s.random.IntN(memberCount)), isSummary: s.drawChance(0.3), isSessionRead: s.drawChance(0.5),
-		startTime: s.GetElapsed(), sessionClaims: c.claims, sessionReads: c.reads,
+	r := s.createRead(c, member(s.random.IntN(memberCount)), s.drawChance(0.5))
+	r.isSummary = s.drawChance(0.3)
+	s.sendReadTo(drawElement(s, s.machines...), s.sendRequest, r, c, done)
+}
+
+// createRead returns a read of m's family.
+func (s *simulation) createRead(c *client, m member, isSessionRead bool) *read {
+	return &read{
+		member: m, isSessionRead: isSessionRead, startTime: s.GetElapsed(), sessionClaims: c.claims, sessionReads: c.reads,
 	}
+}
+
+func (s *simulation) sendReadTo(target *machine, send sendFunc, r *read, c *client, done func(*wire.Response)) {
 	handlerName, fields, destination := "get_family", fmt.Sprintf(`"family_id":%q`, r.member.getFamilyID()), any(&r.summary.Family)
 	if r.isSummary {
 		handlerName, fields, destination = "get_summary", formatSummaryFields(r.member), &r.summary
 	}
-	request, target := s.createQuery(handlerName, fields, r.isSessionRead), drawElement(s, s.machines...)
+	request := s.createQuery(handlerName, fields, r.isSessionRead)
 	if r.isSessionRead {
 		request.SessionToken = c.positions.Encode()
 	}
-	s.sendRequest(target, request, func(response *wire.Response) {
+	send(target, request, func(response *wire.Response) {
 		switch response.Code {
 		case wire.Code_CODE_OK:
 			s.decodeResult(handlerName, response, destination)
-			r.endTime = s.GetElapsed()
+			r.endTime, r.token = s.GetElapsed(), response.SessionToken
 			s.workload.reads, c.reads = append(s.workload.reads, r), append(c.reads, r)
 			s.mergeToken(c, response)
 		case wire.Code_CODE_SESSION_LOST:

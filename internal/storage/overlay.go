@@ -63,6 +63,9 @@ func (o *Overlay) mergeRows(layer *writeBuffer, addresses []arenaAddress) {
 	}
 }
 
+// CountLayers counts the uncommitted entries.
+func (o *Overlay) CountLayers() int { return len(o.layers) }
+
 // DropLayers discards the writes of every uncommitted entry.
 func (o *Overlay) DropLayers() { o.layers = nil }
 
