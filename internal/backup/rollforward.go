@@ -109,7 +109,7 @@ func (p *partitionReplay) checkRoot(expected *backuppb.Position) error {
 }
 
 func (p *partitionReplay) publishChannel(peer group.ID) {
-	if channel := p.machine.GetChannel(peer); int(peer) < len(p.channels) {
+	if channel := p.machine.GetChannels().GetChannel(peer); int(peer) < len(p.channels) {
 		p.channels[peer].sent.Store(channel.GetSent().GetSequence())
 		p.channels[peer].received.Store(channel.GetReceived().GetSequence())
 	}
@@ -193,7 +193,7 @@ func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNa
 	}
 	for _, p := range partitions {
 		for _, peer := range partitions {
-			if peer != p && peer.machine.IsMismatch(p.machine.BuildChannelBatch(peer.id, 0, 0, 0)) {
+			if peer != p && peer.machine.GetChannels().IsMismatch(p.machine.BuildChannelBatch(peer.id, 0, 0, 0)) {
 				return fmt.Errorf("%w: partitions %d and %d disagree about their channel", ErrNoConsistentCut, p.id, peer.id)
 			}
 		}

@@ -257,8 +257,8 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 
 func (r *logRecorder) addPayoutResults(partition group.ID) {
 	leader, machine := &r.leaders[partition], r.machines[partition]
-	for _, outbox := range machine.ListOutboxes() {
-		machine.ScanIntents(outbox.Gateway, true, leader.lastIntentSequence+1, func(intent *wire.Intent) bool {
+	for _, outbox := range machine.GetOutboxes().ListOutboxes() {
+		machine.GetOutboxes().ScanIntents(outbox.Gateway, true, leader.lastIntentSequence+1, func(intent *wire.Intent) bool {
 			leader.lastIntentSequence = intent.Sequence
 			r.addItem(partition, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
 				Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key,

@@ -42,7 +42,7 @@ func BenchmarkDrain(b *testing.B) {
 		before := follower.store.GetStatistics()
 		cpuTime := follower.replayEntries("drain", drain)
 		after := follower.store.GetStatistics()
-		require.Zero(b, follower.machines[0].ListOutboxes()[0].PendingCount)
+		require.Zero(b, follower.machines[0].GetOutboxes().ListOutboxes()[0].PendingCount)
 		for unit, total := range map[string]uint64{
 			"ns/op":           uint64(cpuTime),
 			"engine-reads/op": after.EngineReadCount - before.EngineReadCount,

@@ -27,8 +27,8 @@ func (m *Machine) applyEffectResult(result *wire.EffectResult, intent *wire.Inte
 		}
 		return
 	}
-	m.removeIntent(intent)
-	if m.HasKeyScopes() {
+	m.outboxes.removeIntent(intent)
+	if m.outboxes.HasKeyScopes() {
 		intent.ResponseBody = result.ResponseBody
 	}
 	m.recordEffectOutcome(intent, result.Outcome, result.Detail)
@@ -39,12 +39,12 @@ func (m *Machine) recordEffectOutcome(intent *wire.Intent, outcome wire.EffectOu
 	intent.Outcome, intent.Detail = outcome, detail
 	switch outcome {
 	case wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
-		m.changeOutbox(intent.Gateway).AppliedCount++
+		m.outboxes.changeOutbox(intent.Gateway).AppliedCount++
 	case wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
-		m.changeOutbox(intent.Gateway).DeclinedCount++
+		m.outboxes.changeOutbox(intent.Gateway).DeclinedCount++
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW
-		m.insertIntent(intent)
+		m.outboxes.insertIntent(intent)
 		m.commitOutcome(new(callbackRun).describeResult(m, intent))
 		return
 	}
@@ -96,7 +96,7 @@ func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 	case m.holds.IsLocked(intent.Entity):
 		stepDeferCallback.Record()
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
-		m.insertIntent(intent)
+		m.outboxes.insertIntent(intent)
 		m.store.Set(append(makeCallbackPrefix(intent.Entity), getIntentKey(intent)...), getIntentKey(intent))
 	case m.deferThrottledCallback(intent, callback, failure):
 	default:
@@ -105,7 +105,7 @@ func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 		leaf.outcome = m.execute(callback, nil, leaf.unixNanos, leaf.seed)
 		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
 			intent.State, intent.CallbackError = wire.IntentState_INTENT_STATE_CALLBACK_FAILED, leaf.outcome.Rejection.GetCode()
-			m.insertIntent(intent)
+			m.outboxes.insertIntent(intent)
 		}
 		m.settleCallback(intent, callback, failure, leaf.outcome.Rejection)
 	}
@@ -152,7 +152,7 @@ func makeCallbackPrefix(entity string) []byte {
 
 // runPendingCallbacks runs the callbacks that waited for a lock on entity.
 func (m *Machine) runPendingCallbacks(entity string) {
-	if m.holds.IsLocked(entity) || !slices.ContainsFunc(m.outboxes, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
+	if m.holds.IsLocked(entity) || !slices.ContainsFunc(m.outboxes.states, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
 		return
 	}
 	prefix := makeCallbackPrefix(entity)
@@ -164,7 +164,7 @@ func (m *Machine) runPendingCallbacks(entity string) {
 	for _, intentKey := range intentKeys {
 		m.store.Delete(slices.Concat(prefix, intentKey))
 		if intent := (&wire.Intent{}); m.store.readRecord(intentKey, intent) {
-			m.removeIntent(intent)
+			m.outboxes.removeIntent(intent)
 			m.runCallback(intent)
 		}
 	}

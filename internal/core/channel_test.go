@@ -26,7 +26,7 @@ func TestRollbackOfEitherEndHaltsBoth(t *testing.T) {
 			}
 			for index, home := range []string{"a/9", "b/9"} {
 				c.reopen(group.ID(index))
-				require.True(t, c.partitions[index].IsHalted(), "restored %d, new commands %d", restoredID, newCommandCount)
+				require.True(t, c.partitions[index].channels.IsHalted(), "restored %d, new commands %d", restoredID, newCommandCount)
 				require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.submit(c.newCommand("add:"+home+":a", home)).Code)
 			}
 		}

@@ -10,8 +10,6 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/probe"
 )
@@ -97,30 +95,4 @@ func (s *checksumStore) listUncheckedKeys(read func()) [][]byte {
 	read()
 	s.isCollecting = false
 	return s.uncheckedKeys
-}
-
-// addChecksumsAfter gives a checksum to each value of protocol 1 that read reads. The values
-// enter the output digest, so a replica whose copy is already corrupt is outvoted.
-func (m *Machine) addChecksumsAfter(read func()) {
-	for _, key := range m.store.checksums.listUncheckedKeys(read) {
-		if value := m.store.Get(key); value != nil {
-			stepAddChecksum.Record()
-			m.mixIntoDigest(value)
-			m.store.Set(key, value)
-		}
-	}
-}
-
-// digestCorruptReads makes the output digest differ from that of the replicas that read no corrupt value.
-func (m *Machine) digestCorruptReads() {
-	if s := &m.store.checksums; s.digestedCount != s.corruptCount {
-		s.digestedCount = s.corruptCount
-		m.mixIntoDigest(binary.AppendUvarint(nil, s.corruptCount))
-	}
-}
-
-func (m *Machine) mixIntoDigest(data []byte) {
-	digest := xxhash.NewWithSeed(m.metadata.OutputDigest)
-	_, _ = digest.Write(data) // Never fails.
-	m.metadata.OutputDigest = digest.Sum64()
 }

@@ -187,8 +187,8 @@ func (c *testCluster) deliverAll() {
 		delivered = false
 		for senderIndex, sender := range c.partitions {
 			for receiverIndex, receiver := range c.partitions {
-				channel := sender.GetChannel(group.ID(receiverIndex))
-				if channel.GetSent().GetSequence() > channel.GetAcknowledged().GetSequence() && !sender.IsHalted() && !receiver.IsHalted() {
+				channel := sender.channels.GetChannel(group.ID(receiverIndex))
+				if channel.GetSent().GetSequence() > channel.GetAcknowledged().GetSequence() && !sender.channels.IsHalted() && !receiver.channels.IsHalted() {
 					c.deliver(group.ID(senderIndex), group.ID(receiverIndex))
 					c.deliver(group.ID(receiverIndex), group.ID(senderIndex))
 					delivered = true

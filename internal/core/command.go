@@ -102,7 +102,7 @@ func (m *Machine) applyQuery(query *wire.Query) (result Result) {
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	m.addChecksumsAfter(func() { result = m.runCall(&resolved, requestIdentity{}) })
+	m.scrubber.addChecksumsAfter(func() { result = m.runCall(&resolved, requestIdentity{}) })
 	return result
 }
 
@@ -119,7 +119,7 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
 	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		return m.finishCall(resolved, identity, m.limitSends(resolved, outcome, nil), seed, m.scratch.workspace.lockedEntity)
+		return m.finishCall(resolved, identity, m.sends.limitSends(resolved, outcome, nil), seed, m.scratch.workspace.lockedEntity)
 	}
 	return m.beginAttempt(resolved, identity, &corepb.Attempt{Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun})
 }

@@ -34,22 +34,22 @@ type comparisonSummary struct {
 }
 
 // GetComparisonStage returns StageConfirmed unless the current epoch began with a cold start.
-func (m *Machine) GetComparisonStage(peer group.ID) ComparisonStage {
-	switch channel := m.channels[peer]; {
-	case len(m.lineage.epochs) == 0 || m.lineage.epochs[len(m.lineage.epochs)-1].Genesis || peer == m.config.Partition:
+func (t *ChannelTable) GetComparisonStage(peer group.ID) ComparisonStage {
+	switch channel := t.byPeer[peer]; {
+	case len(t.lineage.epochs) == 0 || t.lineage.epochs[len(t.lineage.epochs)-1].Genesis || peer == t.partition:
 		return StageConfirmed
-	case channel.GetConfirmedEpoch() == m.lineage.GetEpoch():
+	case channel.GetConfirmedEpoch() == t.lineage.GetEpoch():
 		return StageConfirmed
-	case channel.GetComparedEpoch() == m.lineage.GetEpoch():
+	case channel.GetComparedEpoch() == t.lineage.GetEpoch():
 		return StageCompared
 	}
 	return StageUncompared
 }
 
 // GetBatchStage returns the stage to which batch takes its sender's comparison, unless it is a mismatch.
-func (m *Machine) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage {
+func (t *ChannelTable) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage {
 	switch {
-	case batch.LoggedReceiverEpoch != m.lineage.GetEpoch():
+	case batch.LoggedReceiverEpoch != t.lineage.GetEpoch():
 		return StageUncompared
 	case !batch.AllChannelsAgree:
 		return StageCompared
@@ -59,28 +59,28 @@ func (m *Machine) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage {
 
 // ListUnconfirmedPeers returns the peers below StageConfirmed, in ascending order. While there is
 // one, the leader must propose no command, query or channel message, and no replica may answer a query.
-func (m *Machine) ListUnconfirmedPeers() []group.ID { return m.comparison.unconfirmedPeers }
+func (t *ChannelTable) ListUnconfirmedPeers() []group.ID { return t.comparison.unconfirmedPeers }
 
-func (m *Machine) summarizeComparisons() {
+func (t *ChannelTable) summarizeComparisons() {
 	summary := comparisonSummary{}
-	for peer := range group.ID(m.locator.placement.PartitionCount) {
-		if stage := m.GetComparisonStage(peer); stage != StageConfirmed {
+	for peer := range group.ID(t.locator.placement.PartitionCount) {
+		if stage := t.GetComparisonStage(peer); stage != StageConfirmed {
 			summary.unconfirmedPeers = append(summary.unconfirmedPeers, peer)
 			summary.hasUncomparedPeer = summary.hasUncomparedPeer || stage == StageUncompared
 		}
 	}
-	m.comparison = summary
+	t.comparison = summary
 }
 
 // recordComparison requires that batch is no mismatch.
-func (m *Machine) recordComparison(channel *corepb.Channel, batch *corepb.ChannelBatch) {
-	stage := m.GetBatchStage(batch)
-	if stage <= m.GetComparisonStage(group.ID(channel.Peer)) {
+func (t *ChannelTable) recordComparison(channel *corepb.Channel, batch *corepb.ChannelBatch) {
+	stage := t.GetBatchStage(batch)
+	if stage <= t.GetComparisonStage(group.ID(channel.Peer)) {
 		return
 	}
-	if channel.ComparedEpoch = m.lineage.GetEpoch(); stage == StageConfirmed {
+	if channel.ComparedEpoch = t.lineage.GetEpoch(); stage == StageConfirmed {
 		stepChannelConfirmed.Record()
-		channel.ConfirmedEpoch = m.lineage.GetEpoch()
+		channel.ConfirmedEpoch = t.lineage.GetEpoch()
 	}
-	m.summarizeComparisons()
+	t.summarizeComparisons()
 }

@@ -2,7 +2,6 @@ package core
 
 import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -15,7 +14,6 @@ import (
 // newMachine returns a Machine whose components are connected and have not read the store.
 func newMachine(config Config) *Machine {
 	m := &Machine{config: config, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
-	m.channels = map[group.ID]*corepb.Channel{}
 	m.scratch = scratchSlot{&scratch{}}
 	m.store = recordStore{Store: &m.store.checksums, checksums: checksumStore{Store: config.Store}, scratch: &m.scratch}
 	m.locator = locator{partition: config.Partition, placement: config.Placement}
@@ -30,6 +28,19 @@ func newMachine(config Config) *Machine {
 	m.dedup = DedupTable{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, ledger: &m.ledger, holds: &m.holds,
 	}
+	m.channels = ChannelTable{
+		partition: config.Partition, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
+		lineage: &m.lineage,
+	}
+	m.outboxes = OutboxTable{
+		metadata: m.metadata, scratch: &m.scratch, store: &m.store, lineage: &m.lineage, modules: &m.modules,
+	}
+	m.sends = SendQueue{
+		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
+		modules: &m.modules, holds: &m.holds,
+	}
+	m.scrubber = Scrubber{metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry}
+	m.notes = NoteStore{metadata: m.metadata, store: &m.store, scrubber: &m.scrubber}
 	return m
 }
 
@@ -47,3 +58,18 @@ func (m *Machine) GetHolds() *HoldTable { return &m.holds }
 
 // GetDedup returns the DedupTable of m.
 func (m *Machine) GetDedup() *DedupTable { return &m.dedup }
+
+// GetChannels returns the ChannelTable of m.
+func (m *Machine) GetChannels() *ChannelTable { return &m.channels }
+
+// GetOutboxes returns the OutboxTable of m.
+func (m *Machine) GetOutboxes() *OutboxTable { return &m.outboxes }
+
+// GetSends returns the SendQueue of m.
+func (m *Machine) GetSends() *SendQueue { return &m.sends }
+
+// GetScrubber returns the Scrubber of m.
+func (m *Machine) GetScrubber() *Scrubber { return &m.scrubber }
+
+// GetNotes returns the NoteStore of m.
+func (m *Machine) GetNotes() *NoteStore { return &m.notes }

@@ -41,7 +41,7 @@ func TestRejectionIsRecordedAndDiscardsChanges(t *testing.T) {
 	require.Equal(t, "rejected", c.formatResult(first))
 	requireSameRecord(t, first, c.submit(command))
 	require.Equal(t, "- -", c.run("get:a/1:a get:b/1:a", "a/1", "b/1"))
-	require.Empty(t, c.partitions[1].ListOutboxes())
+	require.Empty(t, c.partitions[1].outboxes.ListOutboxes())
 }
 
 func TestIDWithAnotherRequestConflicts(t *testing.T) {

@@ -125,7 +125,7 @@ func TestInterleavedTransactions(t *testing.T) {
 func sendRandomBatches(t *rapid.T, c *testCluster) (sendBatches []func()) {
 	sender := partitionGenerator.Draw(t, "sender")
 	for receiver := range group.ID(partitionCount) {
-		channel := c.partitions[sender].GetChannel(receiver)
+		channel := c.partitions[sender].channels.GetChannel(receiver)
 		if channel == nil {
 			continue
 		}

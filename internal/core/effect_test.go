@@ -14,7 +14,7 @@ import (
 
 func (c *testCluster) listIntents(id group.ID, pending bool) []*wire.Intent {
 	var intents []*wire.Intent
-	c.partitions[id].ScanIntents(coretest.Gateway, pending, 0, func(intent *wire.Intent) bool {
+	c.partitions[id].outboxes.ScanIntents(coretest.Gateway, pending, 0, func(intent *wire.Intent) bool {
 		intents = append(intents, intent)
 		return true
 	})
@@ -69,7 +69,7 @@ func TestRepeatedResultRunsTheCallbackOnce(t *testing.T) {
 	require.Equal(t, "1 -", c.run("get:a/1:applied get:a/1:declined", "a/1"))
 	require.Equal(t, &wire.OutboxState{
 		Gateway: coretest.Gateway, LastSequence: 1, AppliedCount: 1, KeyScope: wire.ScopeUnused,
-	}, c.partitions[0].ListOutboxes()[0])
+	}, c.partitions[0].outboxes.ListOutboxes()[0])
 }
 
 func TestCallbackWaitsForTheLock(t *testing.T) {
@@ -98,7 +98,7 @@ func TestFailedCallbackKeepsItsResultForARetry(t *testing.T) {
 	require.Equal(t, "1", c.run("get:a/1:declined", "a/1"))
 	require.Equal(t, &wire.OutboxState{
 		Gateway: coretest.Gateway, LastSequence: 1, DeclinedCount: 1, KeyScope: wire.ScopeUnused,
-	}, c.partitions[0].ListOutboxes()[0])
+	}, c.partitions[0].outboxes.ListOutboxes()[0])
 }
 
 func TestOperatorResolvesAnIntentOnce(t *testing.T) {
@@ -116,9 +116,9 @@ func TestRepeatedPauseDoesNotUndoAResume(t *testing.T) {
 	c, _ := newClusterWithIntent(t)
 	pause := c.newOperation(wire.EffectAction_EFFECT_ACTION_PAUSE, nil)
 	c.applyItems(0, pause)
-	require.True(t, c.partitions[0].ListOutboxes()[0].Paused)
+	require.True(t, c.partitions[0].outboxes.ListOutboxes()[0].Paused)
 	c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESUME, nil), pause)
-	require.False(t, c.partitions[0].ListOutboxes()[0].Paused)
+	require.False(t, c.partitions[0].outboxes.ListOutboxes()[0].Paused)
 }
 
 func TestColdStartBeginsReconciliationOfLostOutboxes(t *testing.T) {
@@ -127,7 +127,7 @@ func TestColdStartBeginsReconciliationOfLostOutboxes(t *testing.T) {
 	c.run("emit:a/1:claim", "a/1")
 	restore(2)
 	c.run("emit:a/1:claim", "a/1")
-	require.Equal(t, backupUnixNanos, c.partitions[0].ListOutboxes()[0].ReconcileSinceUnixNanos)
+	require.Equal(t, backupUnixNanos, c.partitions[0].outboxes.ListOutboxes()[0].ReconcileSinceUnixNanos)
 	c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION, nil))
-	require.Zero(t, c.partitions[0].ListOutboxes()[0].ReconcileSinceUnixNanos)
+	require.Zero(t, c.partitions[0].outboxes.ListOutboxes()[0].ReconcileSinceUnixNanos)
 }

@@ -8,10 +8,7 @@ type entryState struct {
 	applied Applied
 	seed    []byte
 	// seedNumber is the number of the next seed.
-	seedNumber       uint64
-	outboxesChanged  bool
-	positionsChanged bool
-	sendBudget       sendBudget
+	seedNumber uint64
 
 	scratch *scratchSlot
 }

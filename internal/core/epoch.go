@@ -23,7 +23,7 @@ const (
 func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	record := EncodeEpoch(epoch)
 	record.Forced = record.Forced && m.metadata.Version >= version.Second
-	m.recordMatchedTime()
+	m.outboxes.recordMatchedTime()
 	encoded := wire.Marshal(record)
 	m.ledger.recordEntry(ledgerEpochSuffix, encoded)
 	record.ArchivedIndex, record.ArchivedTreeSize = m.metadata.Archive.ArchivedIndex, m.metadata.Archive.ArchivedTreeSize
@@ -33,8 +33,8 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, max(epoch.UnixNanos, metadata.LogUnixNanos)+fenceMarginNanos)
 		// The outcome of a lost attempt may still arrive, so its number must not be used again.
 		metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
-		m.beginReconciliation()
-		m.summarizeComparisons()
+		m.outboxes.beginReconciliation()
+		m.channels.summarizeComparisons()
 	}
 	m.entry.seed, m.entry.seedNumber = encoded, 0
 	requestHash := m.scratch.digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()

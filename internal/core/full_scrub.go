@@ -16,16 +16,16 @@ const (
 // advanceFullScrub mixes the next keys of a pass over the whole state, except
 // the ledger, into the output digest. It begins a pass if none is in progress.
 // No leader proposes its item any more, but stored logs and archives contain it.
-func (m *Machine) advanceFullScrub() {
+func (s *Scrubber) advanceFullScrub() {
 	key, pass := []byte{signedNotePrefix, fullScrubSuffix}, &corepb.FullScrub{}
-	m.store.readRecord(key, pass)
+	s.store.readRecord(key, pass)
 	if pass.FirstIndex == 0 || pass.LastIndex != 0 {
-		pass = &corepb.FullScrub{FirstIndex: m.entry.index, Cursor: []byte{kv.LedgerPrefix + 1}}
+		pass = &corepb.FullScrub{FirstIndex: s.entry.index, Cursor: []byte{kv.LedgerPrefix + 1}}
 	}
-	digest := xxhash.NewWithSeed(m.metadata.OutputDigest)
-	if pass.Cursor = m.hashRange(digest, pass.Cursor, []byte{0xFF}, maxFullScrubKeys, maxFullScrubBytes); pass.Cursor == nil {
-		pass.LastIndex = m.entry.index
+	digest := xxhash.NewWithSeed(s.metadata.OutputDigest)
+	if pass.Cursor = s.hashRange(digest, pass.Cursor, []byte{0xFF}, maxFullScrubKeys, maxFullScrubBytes); pass.Cursor == nil {
+		pass.LastIndex = s.entry.index
 	}
-	m.metadata.OutputDigest = digest.Sum64()
-	m.store.writeRecord(key, pass)
+	s.metadata.OutputDigest = digest.Sum64()
+	s.store.writeRecord(key, pass)
 }

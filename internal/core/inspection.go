@@ -39,11 +39,11 @@ func (t *HoldTable) ListLockHolders() (holders []*wire.LockHolder, holderCount i
 
 // ListLeafIntents returns, without payloads, the intents in the outboxes that the leaf at leafIndex committed.
 // Check Err afterwards.
-func (m *Machine) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
-	for _, outbox := range m.outboxes {
+func (o *OutboxTable) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
+	for _, outbox := range o.states {
 		for _, pending := range []bool{true, false} {
-			firstSequence := m.findFirstSequence(outbox, pending, leafIndex)
-			m.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
+			firstSequence := o.findFirstSequence(outbox, pending, leafIndex)
+			o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
 				if intent.Payload = nil; intent.LeafIndex == leafIndex {
 					intents = append(intents, intent)
 				}
@@ -56,9 +56,9 @@ func (m *Machine) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent) {
 
 // findFirstSequence returns a sequence from which the pending, or else the other, intents of outbox
 // have a LeafIndex of at least leafIndex. It bisects, since LeafIndex never falls as Sequence rises.
-func (m *Machine) findFirstSequence(outbox *wire.OutboxState, pending bool, leafIndex uint64) uint64 {
+func (o *OutboxTable) findFirstSequence(outbox *wire.OutboxState, pending bool, leafIndex uint64) uint64 {
 	readNextIntent := func(firstSequence uint64) (next *wire.Intent) {
-		m.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
+		o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
 			next = intent
 			return false
 		})

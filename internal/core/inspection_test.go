@@ -30,7 +30,7 @@ func TestLeafIntentsAreFoundAmongPendingParkedAndCompletedOnes(t *testing.T) {
 	}
 	for leafIndex := range c.partitions[0].GetTree().GetSize() {
 		var keys []string
-		for _, intent := range c.partitions[0].ListLeafIntents(leafIndex) {
+		for _, intent := range c.partitions[0].outboxes.ListLeafIntents(leafIndex) {
 			require.Empty(t, intent.Payload)
 			keys = append(keys, intent.Key)
 		}

@@ -35,7 +35,7 @@ func TestOnlyAChangeBetweenFingerprintsIsDated(t *testing.T) {
 			ScopeChange: &wire.ScopeChange{Gateway: coretest.Gateway, KeyScope: scope, ForeignSequence: foreignSequence},
 		}})
 		c.reopen(0)
-		state := c.partitions[0].ListOutboxes()[0]
+		state := c.partitions[0].outboxes.ListOutboxes()[0]
 		return []any{int(state.KeyScope), int(state.ForeignSequence), state.ScopeChangedUnixNanos != 0}
 	}
 	require.Equal(t, []any{7, 0, false}, changeScope(7, 0))
@@ -49,9 +49,9 @@ func TestPauseRecordsItsFirstIntentFromProtocolTwo(t *testing.T) {
 		c.run("emit:a/1:before", "a/1")
 		c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_PAUSE, nil))
 		c.run("emit:a/1:first emit:a/1:second", "a/1")
-		require.Equal(t, expected, c.partitions[0].ListOutboxes()[0].FirstPausedSequence)
+		require.Equal(t, expected, c.partitions[0].outboxes.ListOutboxes()[0].FirstPausedSequence)
 		c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESUME, nil))
-		require.Zero(t, c.partitions[0].ListOutboxes()[0].FirstPausedSequence)
+		require.Zero(t, c.partitions[0].outboxes.ListOutboxes()[0].FirstPausedSequence)
 	}
 }
 

@@ -70,10 +70,10 @@ func (m *Machine) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafInd
 		}
 	}
 	for _, intent := range outcome.GetIntents() {
-		m.addIntent(intent, codeHash, leafIndex)
+		m.outboxes.addIntent(intent, codeHash, leafIndex)
 	}
 	for _, send := range outcome.GetSends() {
-		m.queueSend(send)
+		m.sends.queueSend(send)
 	}
 }
 

@@ -47,6 +47,12 @@ type Ledger struct {
 	lineage   *Lineage
 }
 
+// loadTree takes the store without checksums, which the keys of the ledger do not have.
+func (l *Ledger) loadTree(store kv.Store) (err error) {
+	l.tree, err = audit.OpenTree(store, l.metadata.TreeSize)
+	return err
+}
+
 // GetArchiveState returns how far the archive holds the ledger. The caller must not modify it.
 func (l *Ledger) GetArchiveState() *wire.ArchiveState { return l.metadata.Archive }
 

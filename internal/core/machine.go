@@ -16,7 +16,6 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/placement"
-	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -80,14 +79,11 @@ type Machine struct {
 	modules  ModuleTable
 	holds    HoldTable
 	dedup    DedupTable
-	// positions holds the newest known position of other partitions.
-	positions session.NewestPositions
-	channels  map[group.ID]*corepb.Channel
-	// mismatchedPeers is not empty once the partition has halted.
-	mismatchedPeers []group.ID
-	comparison      comparisonSummary
-	// outboxes is sorted by gateway.
-	outboxes []*wire.OutboxState
+	channels ChannelTable
+	outboxes OutboxTable
+	sends    SendQueue
+	scrubber Scrubber
+	notes    NoteStore
 
 	speculator speculator
 	// lastProgram is the program of lastVersion.
@@ -108,14 +104,13 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	if err := version.CheckSupported(m.metadata.Version); err != nil && m.metadata.Version != 0 {
 		return nil, fmt.Errorf("partition state: %w", err)
 	}
-	var positionsErr, treeErr error
-	_, positionsErr = m.positions.MergeToken(m.store.Get([]byte{positionsKey}))
-	m.ledger.tree, treeErr = audit.OpenTree(config.Store, m.metadata.TreeSize)
+	positionsErr := m.channels.loadPositions()
+	treeErr := m.ledger.loadTree(config.Store)
 	m.lineage.loadEpochs()
-	m.outboxes = readAll[wire.OutboxState](&m.store, outboxPrefix)
+	m.outboxes.loadOutboxes()
 	m.modules.loadModules()
 	m.holds.loadHolds()
-	m.loadChannels()
+	m.channels.loadChannels()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }
 
@@ -175,7 +170,7 @@ func (m *Machine) applyItems(data []byte) {
 		}
 		var intent *wire.Intent
 		if item.GetEffectResult() != nil {
-			intent = p.results.takeIntent(m, entry.Items[index:])
+			intent = p.results.takeIntent(&m.outboxes, entry.Items[index:])
 		}
 		m.entry.seedNumber = getFirstSeedNumber(index)
 		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item, planned, intent))
@@ -190,16 +185,16 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 		return Result{}
 	}
 	if item.GetScrubStep() != nil {
-		m.scrubState(stepScrubbedKeys)
+		m.scrubber.scrubState(stepScrubbedKeys)
 		return Result{}
 	}
 	if item.GetFullScrubStep() != nil {
-		m.advanceFullScrub()
+		m.scrubber.advanceFullScrub()
 		return Result{}
 	}
 	m.ledger.requireArchiving()
-	if m.IsHalted() && item.GetChannelBatch() == nil {
-		return newRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.GetHaltReason())
+	if m.channels.IsHalted() && item.GetChannelBatch() == nil {
+		return newRefusal(wire.Code_CODE_UNAVAILABLE, "%s", m.channels.GetHaltReason())
 	}
 	switch operation := item.Operation.(type) {
 	case *corepb.Item_Command:
@@ -207,16 +202,15 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_Query:
 		return m.applyQuery(operation.Query)
 	case *corepb.Item_ChannelBatch:
-		m.applyChannelBatch(operation.ChannelBatch)
+		m.channels.applyChannelBatch(operation.ChannelBatch, m.applyMessage)
 	case *corepb.Item_EffectResult:
 		m.applyEffectResult(operation.EffectResult, intent)
 	case *corepb.Item_Reservation:
-		outbox := m.changeOutbox(operation.Reservation.Gateway)
-		outbox.ReservedSequence = max(outbox.ReservedSequence, operation.Reservation.Sequence)
+		m.outboxes.applyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
 	case *corepb.Item_ScopeChange:
-		m.applyScopeChange(operation.ScopeChange)
+		m.outboxes.applyScopeChange(operation.ScopeChange)
 	case *corepb.Item_SignedNote:
-		m.storeSignedNote(operation.SignedNote)
+		m.notes.storeSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
 		return m.applyEffectOperation(operation.EffectOperation)
 	case *corepb.Item_StageModule:
@@ -233,20 +227,10 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 func (m *Machine) finishEntry() {
 	m.ledger.commitLeaves()
 	m.dedup.storeDedupRecords()
-	for _, peer := range m.entry.applied.ChangedChannels {
-		m.store.writeRecord(m.scratch.buildChannelKey(peer), m.channels[peer])
-	}
-	if m.entry.outboxesChanged {
-		for _, outbox := range m.outboxes {
-			m.store.writeRecord(m.scratch.buildKey(outboxPrefix, outbox.Gateway), outbox)
-		}
-	}
-	if m.entry.positionsChanged {
-		m.store.Set(m.scratch.buildKey(positionsKey, ""), m.positions.GetToken())
-	}
-	m.entry.applied.OutboxesChanged = m.entry.outboxesChanged
-	m.entry.outboxesChanged, m.entry.positionsChanged = false, false
-	m.digestCorruptReads()
+	m.channels.storeChannels()
+	m.entry.applied.OutboxesChanged = m.outboxes.storeOutboxes()
+	m.channels.storePositions()
+	m.scrubber.digestCorruptReads()
 	m.advanceOutputDigest()
 	m.metadata.TreeSize = m.ledger.tree.GetSize()
 	m.store.writeRecord(m.scratch.buildKey(metadataKey, ""), m.metadata)
@@ -268,12 +252,12 @@ func (m *Machine) GetStatus() *wire.PartitionStatus {
 		DedupFloorUnixNanos: m.metadata.FloorUnixNanos,
 		DedupRecordCount:    m.metadata.DedupRecordCount,
 		FenceUnixNanos:      m.metadata.FenceUnixNanos,
-		HaltReason:          m.GetHaltReason(),
+		HaltReason:          m.channels.GetHaltReason(),
 		LockCount:           uint64(len(m.holds.lockedEntities)),
 		LockedEntityTypes:   m.holds.listLockedEntityTypes(),
 		PendingAttemptCount: uint64(m.holds.homeCount),
 		Sends:               m.metadata.Sends.CloneVT(),
-		Outboxes:            m.CopyOutboxes(),
+		Outboxes:            m.outboxes.CopyOutboxes(),
 		ActiveCodeHashes:    map[string][]byte{},
 	}
 	for name, active := range m.modules.active {
@@ -288,3 +272,18 @@ func newRefusal(code wire.Code, format string, arguments ...any) Result {
 
 // GetProtocolVersion returns the version of the last entry, or 0 before the first.
 func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }
+
+func (m *Machine) applyMessage(encoded []byte) {
+	message := &corepb.ChannelMessage{}
+	err := message.UnmarshalVTUnsafe(encoded)
+	switch {
+	case err == nil && message.GetPrepare() != nil:
+		m.applyPrepare(message.GetPrepare())
+	case err == nil && message.GetOutcome() != nil:
+		m.applyOutcome(message.GetOutcome())
+	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
+		m.sends.queueSend(message.GetSend())
+	default:
+		m.store.recordFault(fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))
+	}
+}

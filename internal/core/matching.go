@@ -31,35 +31,35 @@ type PossibleLoss struct {
 }
 
 // FindPossibleLoss reports whether a cold start has happened since the payments of gateway were last matched.
-func (m *Machine) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
-	since, state := m.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
+func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
+	since, state := o.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
 	if since == 0 {
 		return loss, false
 	}
-	for _, outbox := range m.outboxes {
+	for _, outbox := range o.states {
 		if outbox.Gateway == gateway {
 			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching
 		}
 	}
-	if since == 0 || state.GetReleasedEpoch() == m.lineage.GetEpoch() {
+	if since == 0 || state.GetReleasedEpoch() == o.lineage.GetEpoch() {
 		return loss, false
 	}
-	for _, epoch := range m.lineage.epochs {
+	for _, epoch := range o.lineage.epochs {
 		loss.IsForced = loss.IsForced || epoch.Forced && epoch.Id > state.GetReleasedEpoch()
 	}
 	loss.SinceUnixNanos, loss.UntilUnixNanos = max(
 		since,
 		state.GetMatchedUnixNanos(),
-	), m.lineage.epochs[len(m.lineage.epochs)-1].UnixNanos
+	), o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
 	loss.ReleasedClusterID = state.GetReleasedClusterId()
 	return loss, true
 }
 
 // recordMatchedTime runs before an epoch begins. If the last one was released, its kept history is all matched.
-func (m *Machine) recordMatchedTime() {
-	for _, outbox := range m.outboxes {
-		if state := outbox.Matching; state != nil && state.ReleasedEpoch == m.lineage.GetEpoch() {
-			state.MatchedUnixNanos, m.entry.outboxesChanged = m.metadata.LogUnixNanos, true
+func (o *OutboxTable) recordMatchedTime() {
+	for _, outbox := range o.states {
+		if state := outbox.Matching; state != nil && state.ReleasedEpoch == o.lineage.GetEpoch() {
+			state.MatchedUnixNanos, o.isChanged = o.metadata.LogUnixNanos, true
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.Ef
 }
 
 func (g gatewayMatching) changeState() *wire.MatchingState {
-	outbox := g.machine.changeOutbox(g.gateway)
+	outbox := g.machine.outboxes.changeOutbox(g.gateway)
 	if outbox.Matching == nil {
 		outbox.Matching = &wire.MatchingState{}
 	}
@@ -219,14 +219,14 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
 	m := g.machine
-	if _, isHeld := m.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != m.lineage.GetEpoch() {
+	if _, isHeld := m.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != m.lineage.GetEpoch() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	for _, held := range step.Intents {
 		m.applyEffectResult(&wire.EffectResult{
 			Gateway: g.gateway, Sequence: held.Sequence, Key: held.Key,
 			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
-		}, m.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key))
+		}, m.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key))
 	}
 	return Result{}
 }

@@ -15,7 +15,7 @@ const (
 )
 
 // ScanForMatching returns one page of scan. Check Err afterwards.
-func (m *Machine) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
+func (o *OutboxTable) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire.MatchingPage {
 	page, prefix := &wire.MatchingPage{}, []byte{rowPrefix}
 	switch scan.Kind {
 	case wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS:
@@ -32,7 +32,7 @@ func (m *Machine) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire
 	}
 	var intents []*wire.Intent
 	keyCount, byteCount := 0, 0
-	m.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+	o.store.Scan(start, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if keyCount == maxMatchingPageKeyCount || byteCount >= maxMatchingPageBytes {
 			page.NextCursor = bytes.Clone(key)
 			return false
@@ -45,14 +45,14 @@ func (m *Machine) ScanForMatching(gateway string, scan *wire.MatchingScan) *wire
 				page.Keys = append(page.Keys, audit.EffectKeyEncoding.EncodeToString(rest[1:]))
 			}
 		case lostPaymentPrefix:
-			m.store.decodeRecord(key, value, extendList(&page.LostPayments))
+			o.store.decodeRecord(key, value, extendList(&page.LostPayments))
 		default:
-			m.store.decodeRecord(key, value, extendList(&intents))
+			o.store.decodeRecord(key, value, extendList(&intents))
 		}
 		return true
 	})
 	for _, intent := range intents {
-		body, _ := m.EncodePayload(intent) // An empty body equals no payment's.
+		body, _ := o.EncodePayload(intent) // An empty body equals no payment's.
 		page.Intents = append(page.Intents, &wire.ScannedIntent{
 			Sequence: intent.Sequence, Key: intent.Key, Effect: intent.Effect, Body: body,
 			CreatedUnixNanos: intent.CreatedUnixNanos, IsPending: intent.State == wire.IntentState_INTENT_STATE_PENDING,

@@ -25,15 +25,15 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 	}
 	switch operation.Action {
 	case wire.EffectAction_EFFECT_ACTION_PAUSE:
-		m.changeOutbox(operation.Gateway).Paused = true
+		m.outboxes.changeOutbox(operation.Gateway).Paused = true
 	case wire.EffectAction_EFFECT_ACTION_RESUME:
-		outbox := m.changeOutbox(operation.Gateway)
+		outbox := m.outboxes.changeOutbox(operation.Gateway)
 		outbox.Paused, outbox.FirstPausedSequence = false, 0
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
-		m.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
+		m.outboxes.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
-		if refusal := m.discardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
+		if refusal := m.sends.discardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	default:
@@ -47,24 +47,24 @@ func (m *Machine) applyEffectOperation(operation *wire.EffectOperation) Result {
 }
 
 func (m *Machine) resolveParkedIntent(operation *wire.EffectOperation) Result {
-	intent := m.readIntent(makeIntentKey(parkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
+	intent := m.outboxes.readIntent(makeIntentKey(parkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
 	if intent == nil {
 		return newRefusal(wire.Code_CODE_NOT_FOUND, "no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	switch {
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED:
-		m.removeIntent(intent)
+		m.outboxes.removeIntent(intent)
 		m.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED, operation.Note)
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED:
-		m.removeIntent(intent)
+		m.outboxes.removeIntent(intent)
 		m.recordEffectOutcome(intent, wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, operation.Note)
-	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && m.HasKeyScopes():
-		m.removeIntent(intent)
+	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && m.outboxes.HasKeyScopes():
+		m.outboxes.removeIntent(intent)
 		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
-		m.addIntent(intent, intent.CodeHash, intent.LeafIndex)
+		m.outboxes.addIntent(intent, intent.CodeHash, intent.LeafIndex)
 	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED && operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:
-		m.removeIntent(intent)
+		m.outboxes.removeIntent(intent)
 		m.runCallback(intent)
 	default:
 		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "action %s does not apply to an intent in state %s", operation.Action, intent.State)

@@ -6,61 +6,96 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+// OutboxTable holds the outbox of each gateway, and stores their intents.
+type OutboxTable struct {
+	// states is sorted by gateway.
+	states []*wire.OutboxState
+	// isChanged is true if the current entry has changed states.
+	isChanged bool
+
+	metadata *corepb.Metadata
+	scratch  *scratchSlot
+	store    *recordStore
+	lineage  *Lineage
+	modules  *ModuleTable
+}
+
+// STRUCT
+func (o *OutboxTable) loadOutboxes() { o.states = readAll[wire.OutboxState](o.store, outboxPrefix) }
+
+// storeOutboxes reports whether the current entry has changed an outbox, and then stores them all.
+func (o *OutboxTable) storeOutboxes() bool {
+	if !o.isChanged {
+		return false
+	}
+	for _, outbox := range o.states {
+		o.store.writeRecord(o.scratch.buildKey(outboxPrefix, outbox.Gateway), outbox)
+	}
+	o.isChanged = false
+	return true
+}
+
 // changeOutbox returns the outbox of gateway, which is stored at the end of the entry.
-func (m *Machine) changeOutbox(gateway string) *wire.OutboxState {
-	m.entry.outboxesChanged = true
-	index, found := slices.BinarySearchFunc(m.outboxes, gateway, func(outbox *wire.OutboxState, name string) int {
+func (o *OutboxTable) changeOutbox(gateway string) *wire.OutboxState {
+	o.isChanged = true
+	index, found := slices.BinarySearchFunc(o.states, gateway, func(outbox *wire.OutboxState, name string) int {
 		return strings.Compare(outbox.Gateway, name)
 	})
 	if !found {
-		created := &wire.OutboxState{Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: m.metadata.ReconcileSinceUnixNanos}
-		if m.HasKeyScopes() {
+		created := &wire.OutboxState{Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: o.metadata.ReconcileSinceUnixNanos}
+		if o.HasKeyScopes() {
 			created.KeyScope = wire.ScopeUnused
 		}
-		m.outboxes = slices.Insert(m.outboxes, index, created)
+		o.states = slices.Insert(o.states, index, created)
 	}
-	return m.outboxes[index]
+	return o.states[index]
 }
 
 // HasKeyScopes reports whether the partition's protocol version has key scopes, response bodies and resending.
-func (m *Machine) HasKeyScopes() bool { return m.metadata.Version >= version.Second }
+func (o *OutboxTable) HasKeyScopes() bool { return o.metadata.Version >= version.Second }
 
-func (m *Machine) applyScopeChange(change *wire.ScopeChange) {
-	outbox := m.changeOutbox(change.Gateway)
+func (o *OutboxTable) applyScopeChange(change *wire.ScopeChange) {
+	outbox := o.changeOutbox(change.Gateway)
 	if outbox.KeyScope > wire.ScopeUnused && outbox.KeyScope != change.KeyScope {
-		outbox.ScopeChangedUnixNanos = m.metadata.LogUnixNanos
+		outbox.ScopeChangedUnixNanos = o.metadata.LogUnixNanos
 	}
 	outbox.KeyScope, outbox.ForeignSequence = change.KeyScope, max(outbox.ForeignSequence, change.ForeignSequence)
 }
 
+func (o *OutboxTable) applyReservation(gateway string, sequence uint64) {
+	outbox := o.changeOutbox(gateway)
+	outbox.ReservedSequence = max(outbox.ReservedSequence, sequence)
+}
+
 // beginReconciliation records that commands after the present log time may have paid and then been lost.
-func (m *Machine) beginReconciliation() {
-	since := max(m.metadata.LogUnixNanos, 1)
-	if m.metadata.ReconcileSinceUnixNanos == 0 {
-		m.metadata.ReconcileSinceUnixNanos = since
+func (o *OutboxTable) beginReconciliation() {
+	since := max(o.metadata.LogUnixNanos, 1)
+	if o.metadata.ReconcileSinceUnixNanos == 0 {
+		o.metadata.ReconcileSinceUnixNanos = since
 	}
-	for _, outbox := range m.outboxes {
+	for _, outbox := range o.states {
 		if outbox.ReconcileSinceUnixNanos == 0 {
-			outbox.ReconcileSinceUnixNanos, m.entry.outboxesChanged = since, true
+			outbox.ReconcileSinceUnixNanos, o.isChanged = since, true
 		}
 	}
 }
 
-func (m *Machine) addIntent(intent *wire.Intent, codeHash []byte, leafIndex uint64) {
-	outbox := m.changeOutbox(intent.Gateway)
+func (o *OutboxTable) addIntent(intent *wire.Intent, codeHash []byte, leafIndex uint64) {
+	outbox := o.changeOutbox(intent.Gateway)
 	outbox.LastSequence++
-	if outbox.Paused && outbox.FirstPausedSequence == 0 && m.HasKeyScopes() {
+	if outbox.Paused && outbox.FirstPausedSequence == 0 && o.HasKeyScopes() {
 		outbox.FirstPausedSequence = outbox.LastSequence
 	}
 	intent.Sequence, intent.CodeHash, intent.LeafIndex = outbox.LastSequence, codeHash, leafIndex
-	intent.CreatedUnixNanos = m.metadata.LogUnixNanos
-	m.insertIntent(intent)
+	intent.CreatedUnixNanos = o.metadata.LogUnixNanos
+	o.insertIntent(intent)
 }
 
 func appendIntentKey(buffer []byte, prefix byte, gateway string, sequence uint64) []byte {
@@ -77,8 +112,8 @@ func appendKeyOfIntent(buffer []byte, intent *wire.Intent) []byte {
 }
 
 // getStateCount returns the counter of intent's gateway and state.
-func (m *Machine) getStateCount(intent *wire.Intent) *uint64 {
-	outbox := m.changeOutbox(intent.Gateway)
+func (o *OutboxTable) getStateCount(intent *wire.Intent) *uint64 {
+	outbox := o.changeOutbox(intent.Gateway)
 	switch intent.State {
 	case wire.IntentState_INTENT_STATE_PENDING:
 		return &outbox.PendingCount
@@ -91,33 +126,33 @@ func (m *Machine) getStateCount(intent *wire.Intent) *uint64 {
 	}
 }
 
-func (m *Machine) insertIntent(intent *wire.Intent) {
-	m.scratch.keyBuffer = appendKeyOfIntent(m.scratch.keyBuffer[:0], intent)
-	m.store.writeRecord(m.scratch.keyBuffer, intent)
-	*m.getStateCount(intent)++
+func (o *OutboxTable) insertIntent(intent *wire.Intent) {
+	o.scratch.keyBuffer = appendKeyOfIntent(o.scratch.keyBuffer[:0], intent)
+	o.store.writeRecord(o.scratch.keyBuffer, intent)
+	*o.getStateCount(intent)++
 }
 
-func (m *Machine) removeIntent(intent *wire.Intent) {
-	m.scratch.keyBuffer = appendKeyOfIntent(m.scratch.keyBuffer[:0], intent)
-	m.store.Delete(m.scratch.keyBuffer)
-	*m.getStateCount(intent)--
+func (o *OutboxTable) removeIntent(intent *wire.Intent) {
+	o.scratch.keyBuffer = appendKeyOfIntent(o.scratch.keyBuffer[:0], intent)
+	o.store.Delete(o.scratch.keyBuffer)
+	*o.getStateCount(intent)--
 }
 
 // readIntent returns nil unless the intent under storeKey has the idempotency key effectKey.
-func (m *Machine) readIntent(storeKey []byte, effectKey string) *wire.Intent {
+func (o *OutboxTable) readIntent(storeKey []byte, effectKey string) *wire.Intent {
 	intent := &wire.Intent{}
-	if !m.store.readAliasedRecord(storeKey, intent) || intent.Key != effectKey {
+	if !o.store.readAliasedRecord(storeKey, intent) || intent.Key != effectKey {
 		return nil
 	}
 	return intent
 }
 
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.
-func (m *Machine) ListOutboxes() []*wire.OutboxState { return m.outboxes }
+func (o *OutboxTable) ListOutboxes() []*wire.OutboxState { return o.states }
 
 // findOutbox returns nil if gateway has had no intent.
-func (m *Machine) findOutbox(gateway string) *wire.OutboxState {
-	for _, outbox := range m.outboxes {
+func (o *OutboxTable) findOutbox(gateway string) *wire.OutboxState {
+	for _, outbox := range o.states {
 		if outbox.Gateway == gateway {
 			return outbox
 		}
@@ -131,8 +166,8 @@ const pointReadIntentCount = 256
 
 // ScanIntents visits, from firstSequence on, the intents of gateway that are
 // pending, or else those that are not, until visit returns false or the host has a fault.
-func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64, visit func(*wire.Intent) bool) {
-	outbox := m.findOutbox(gateway)
+func (o *OutboxTable) ScanIntents(gateway string, pending bool, firstSequence uint64, visit func(*wire.Intent) bool) {
+	outbox := o.findOutbox(gateway)
 	if outbox == nil {
 		return
 	}
@@ -142,19 +177,19 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 	}
 	visitRecord := func(key, value []byte) bool {
 		intent := &wire.Intent{}
-		m.store.decodeRecord(key, value, intent)
-		return m.Err() == nil && visit(intent)
+		o.store.decodeRecord(key, value, intent)
+		return o.store.Err() == nil && visit(intent)
 	}
 	lastSequence := outbox.LastSequence
 	if lastSequence > pointReadIntentCount && firstSequence < lastSequence-pointReadIntentCount {
 		start := makeIntentKey(prefix, gateway, firstSequence)
-		m.store.Scan(start, kv.GetPrefixEnd(start[:len(start)-8]), visitRecord)
+		o.store.Scan(start, kv.GetPrefixEnd(start[:len(start)-8]), visitRecord)
 		return
 	}
 	key := makeIntentKey(prefix, gateway, 0)
 	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
 		key = appendIntentKey(key[:0], prefix, gateway, sequence)
-		if intent := (&wire.Intent{}); m.store.readAliasedRecord(key, intent) && (m.Err() != nil || !visit(intent)) {
+		if intent := (&wire.Intent{}); o.store.readAliasedRecord(key, intent) && (o.store.Err() != nil || !visit(intent)) {
 			return
 		}
 	}
@@ -162,8 +197,8 @@ func (m *Machine) ScanIntents(gateway string, pending bool, firstSequence uint64
 
 // EncodePayload returns the JSON body of intent. It uses the manifest of the
 // version that emitted intent, so a deployment never changes the body.
-func (m *Machine) EncodePayload(intent *wire.Intent) ([]byte, error) {
-	emitter := m.modules.getVersion(intent.CodeHash)
+func (o *OutboxTable) EncodePayload(intent *wire.Intent) ([]byte, error) {
+	emitter := o.modules.getVersion(intent.CodeHash)
 	if emitter == nil || emitter.GetEffect(intent.Effect) == nil {
 		return nil, fmt.Errorf("version %x with effect %s is not staged", intent.CodeHash, intent.Effect)
 	}

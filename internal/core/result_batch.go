@@ -39,10 +39,10 @@ func (b *resultBatch) addKey(extended []byte) {
 
 // takeIntent returns the intent that was pending under the sequence of items[0], an effect result, when its batch
 // began, or nil. It is still pending, since a result removes only its own. Call it for each such item.
-func (b *resultBatch) takeIntent(m *Machine, items []*corepb.Item) *wire.Intent {
+func (b *resultBatch) takeIntent(o *OutboxTable, items []*corepb.Item) *wire.Intent {
 	if b.nextIndex == len(b.intents) {
-		b.readIntents(m, items)
-		b.prefetchRecords(m)
+		b.readIntents(o, items)
+		b.prefetchRecords(o)
 	}
 	b.nextIndex++
 	if intent := b.intents[b.nextIndex-1]; intent.Sequence != 0 {
@@ -51,7 +51,7 @@ func (b *resultBatch) takeIntent(m *Machine, items []*corepb.Item) *wire.Intent 
 	return nil
 }
 
-func (b *resultBatch) readIntents(m *Machine, items []*corepb.Item) {
+func (b *resultBatch) readIntents(o *OutboxTable, items []*corepb.Item) {
 	b.resetKeys()
 	b.intents, b.nextIndex = b.intents[:0], 0
 	first := items[0].GetEffectResult()
@@ -65,35 +65,35 @@ func (b *resultBatch) readIntents(m *Machine, items []*corepb.Item) {
 		b.addKey(appendIntentKey(b.keyBuffer, pendingPrefix, result.Gateway, result.Sequence))
 		*extendList(&b.intents), lastSequence = wire.Intent{}, result.Sequence
 	}
-	if len(b.keys) > 1 && m.findOutbox(first.Gateway).GetLastSequence() > lastSequence+recentIntentCount {
-		b.scanIntents(m)
+	if len(b.keys) > 1 && o.findOutbox(first.Gateway).GetLastSequence() > lastSequence+recentIntentCount {
+		b.scanIntents(o)
 		return
 	}
-	m.store.PrefetchKeys(b.keys)
+	o.store.PrefetchKeys(b.keys)
 	for index, key := range b.keys {
-		m.store.readAliasedRecord(key, b.intents[index])
+		o.store.readAliasedRecord(key, b.intents[index])
 	}
 }
 
 // scanIntents reads the intents of a backlog. They are on disk, where a scan costs less than point reads.
-func (b *resultBatch) scanIntents(m *Machine) {
+func (b *resultBatch) scanIntents(o *OutboxTable) {
 	index, end := 0, append(bytes.Clone(b.keys[len(b.keys)-1]), 0)
-	m.store.Scan(b.keys[0], end, func(key, value []byte) bool {
+	o.store.Scan(b.keys[0], end, func(key, value []byte) bool {
 		for bytes.Compare(b.keys[index], key) < 0 {
 			index++
 		}
 		if bytes.Equal(b.keys[index], key) {
-			m.store.checkDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
+			o.store.checkDecoded(key, b.intents[index], b.intents[index].UnmarshalVTUnsafe(bytes.Clone(value)))
 		}
 		return true
 	})
 }
 
 // prefetchRecords prefetches the single-row tables of the intents' entities, which most callbacks read.
-func (b *resultBatch) prefetchRecords(m *Machine) {
+func (b *resultBatch) prefetchRecords(o *OutboxTable) {
 	b.resetKeys()
 	for _, intent := range b.intents {
-		emitter := m.modules.getVersion(intent.CodeHash)
+		emitter := o.modules.getVersion(intent.CodeHash)
 		if emitter == nil {
 			continue
 		}
@@ -109,5 +109,5 @@ func (b *resultBatch) prefetchRecords(m *Machine) {
 			}
 		}
 	}
-	m.store.PrefetchKeys(b.keys)
+	o.store.PrefetchKeys(b.keys)
 }

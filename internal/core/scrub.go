@@ -28,45 +28,79 @@ var scrubBounds = [...][2]byte{
 	{kv.LedgerPrefix + 1, dedupPrefix}, {dedupPrefix, dedupPrefix + 1}, {dedupPrefix + 1, rowPrefix}, {rowPrefix + 1, 0xFF},
 }
 
+// Scrubber mixes stored values into the output digest. Its cursors are in the store.
+type Scrubber struct {
+	metadata *corepb.Metadata
+	scratch  *scratchSlot
+	store    *recordStore
+	entry    *entryState
+}
+
 // HasScrubSteps reports whether the scrub advances by ScrubStep items, which the leader paces.
-func (m *Machine) HasScrubSteps() bool { return m.metadata.Version >= version.Second }
+func (s *Scrubber) HasScrubSteps() bool { return s.metadata.Version >= version.Second }
 
 // scrubState mixes the next rows, and the next keys of one other range, into the
 // output digest. State that differs is thus found before a command depends on it.
-func (m *Machine) scrubState(maxKeys int) {
-	m.addChecksumsAfter(func() { m.hashNextKeys(maxKeys) })
+func (s *Scrubber) scrubState(maxKeys int) {
+	s.addChecksumsAfter(func() { s.hashNextKeys(maxKeys) })
 }
 
-func (m *Machine) hashNextKeys(maxKeys int) {
+func (s *Scrubber) hashNextKeys(maxKeys int) {
 	key, progress := []byte{signedNotePrefix, scrubSuffix}, &corepb.ScrubProgress{}
-	if !m.store.readRecord(key, progress) {
+	if !s.store.readRecord(key, progress) {
 		progress.Cursors = make([][]byte, len(scrubBounds))
 	}
 	progress.StepCount++
-	digest := xxhash.NewWithSeed(m.metadata.OutputDigest)
+	digest := xxhash.NewWithSeed(s.metadata.OutputDigest)
 	for _, index := range []uint64{0, 1 + progress.StepCount%uint64(len(scrubBounds)-1)} {
 		start, end := progress.Cursors[index], scrubBounds[index][1:]
 		if len(start) == 0 {
 			start = scrubBounds[index][:1]
 		}
-		progress.Cursors[index] = m.hashRange(digest, start, end, maxKeys, maxKeys*scrubbedBytesPerKey)
+		progress.Cursors[index] = s.hashRange(digest, start, end, maxKeys, maxKeys*scrubbedBytesPerKey)
 	}
-	m.metadata.OutputDigest = digest.Sum64()
-	m.store.writeRecord(key, progress)
+	s.metadata.OutputDigest = digest.Sum64()
+	s.store.writeRecord(key, progress)
 }
 
 // hashRange returns the first key that it has not hashed, or nil at end.
-func (m *Machine) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, maxBytes int) (nextKey []byte) {
+func (s *Scrubber) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, maxBytes int) (nextKey []byte) {
 	keyCount, byteCount := 0, 0
-	m.store.Scan(start, end, func(key, value []byte) bool {
+	s.store.Scan(start, end, func(key, value []byte) bool {
 		if keyCount++; keyCount > maxKeys || byteCount > maxBytes {
 			nextKey = bytes.Clone(key)
 			return false
 		}
 		byteCount += len(key) + len(value)
-		m.scratch.keyBuffer = binary.BigEndian.AppendUint64(append(m.scratch.keyBuffer[:0], key...), xxhash.Sum64(value))
-		_, _ = digest.Write(m.scratch.keyBuffer) // Never fails.
+		s.scratch.keyBuffer = binary.BigEndian.AppendUint64(append(s.scratch.keyBuffer[:0], key...), xxhash.Sum64(value))
+		_, _ = digest.Write(s.scratch.keyBuffer) // Never fails.
 		return true
 	})
 	return nextKey
+}
+
+// addChecksumsAfter gives a checksum to each value of protocol 1 that read reads. The values
+// enter the output digest, so a replica whose copy is already corrupt is outvoted.
+func (s *Scrubber) addChecksumsAfter(read func()) {
+	for _, key := range s.store.checksums.listUncheckedKeys(read) {
+		if value := s.store.Get(key); value != nil {
+			stepAddChecksum.Record()
+			s.mixIntoDigest(value)
+			s.store.Set(key, value)
+		}
+	}
+}
+
+// digestCorruptReads makes the output digest differ from that of the replicas that read no corrupt value.
+func (s *Scrubber) digestCorruptReads() {
+	if checksums := &s.store.checksums; checksums.digestedCount != checksums.corruptCount {
+		checksums.digestedCount = checksums.corruptCount
+		s.mixIntoDigest(binary.AppendUvarint(nil, checksums.corruptCount))
+	}
+}
+
+func (s *Scrubber) mixIntoDigest(data []byte) {
+	digest := xxhash.NewWithSeed(s.metadata.OutputDigest)
+	_, _ = digest.Write(data) // Never fails.
+	s.metadata.OutputDigest = digest.Sum64()
 }

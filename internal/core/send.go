@@ -10,15 +10,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -64,9 +62,23 @@ func makeSendKey(dueUnixNanos int64, id []byte) []byte {
 // hasSubqueues is false under protocol 1, which has one queue and no budget, and commits a send's failure.
 func hasSubqueues(metadata *corepb.Metadata) bool { return metadata.Version >= version.Second }
 
+// SendQueue stores the sends that wait for their due time or for a retry. It writes Metadata.sends.
+type SendQueue struct {
+	budget sendBudget
+
+	partition group.ID
+	metadata  *corepb.Metadata
+	store     *recordStore
+	locator   *locator
+	entry     *entryState
+	modules   *ModuleTable
+	holds     *HoldTable
+}
+
+// STRUCT
 // GetNextSendTime returns the log time at which an entry would deliver a send, and whether any is queued.
-func (m *Machine) GetNextSendTime() (unixNanos int64, isQueued bool) {
-	queue := m.metadata.Sends
+func (q *SendQueue) GetNextSendTime() (unixNanos int64, isQueued bool) {
+	queue := q.metadata.Sends
 	unixNanos = queue.GetNextDueUnixNanos()
 	for _, summary := range queue.GetSubqueues() {
 		s := subqueue{summary}
@@ -93,25 +105,25 @@ func getFailureCounter(queue *wire.SendQueueState, send *corepb.Send) *uint64 {
 	return nil
 }
 
-func (m *Machine) queueSend(send *corepb.Send) {
-	queue, byteCount := changeSendQueue(m.metadata), send.SizeVT()
+func (q *SendQueue) queueSend(send *corepb.Send) {
+	queue, byteCount := changeSendQueue(q.metadata), send.SizeVT()
 	queue.QueuedCount++
 	queue.QueuedBytes += uint64(byteCount)
 	if counter := getFailureCounter(queue, send); counter != nil {
 		*counter++
 	}
-	if hasSubqueues(m.metadata) {
-		m.store.writeRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
+	if hasSubqueues(q.metadata) {
+		q.store.writeRecord(openSubqueue(queue, send).addSend(send, byteCount), send)
 		return
 	}
 	queue.NextDueUnixNanos = min(queue.NextDueUnixNanos, send.DueUnixNanos)
-	m.store.writeRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
+	q.store.writeRecord(makeSendKey(send.DueUnixNanos, send.Command.Id), send)
 }
 
 // dequeueSend reverses queueSend for the send under key.
-func (m *Machine) dequeueSend(key []byte, send queuedSend) {
-	queue := m.metadata.Sends
-	m.store.Delete(key)
+func (q *SendQueue) dequeueSend(key []byte, send queuedSend) {
+	queue := q.metadata.Sends
+	q.store.Delete(key)
 	queue.QueuedCount--
 	queue.QueuedBytes -= uint64(send.byteCount)
 	if counter := getFailureCounter(queue, send.Send); counter != nil {
@@ -122,195 +134,65 @@ func (m *Machine) dequeueSend(key []byte, send queuedSend) {
 	}
 }
 
-// deliverDueSends runs at the end of each entry.
-func (m *Machine) deliverDueSends() {
-	defer m.entry.sendBudget.finishEntry(m.metadata)
-	nextUnixNanos, isQueued := m.GetNextSendTime()
-	queue, now := m.metadata.Sends, m.metadata.LogUnixNanos
-	if !isQueued || nextUnixNanos > now || now <= m.metadata.FenceUnixNanos || m.IsHalted() ||
-		len(m.ListUnconfirmedPeers()) > 0 {
-		return
-	}
-	if queue.NextDueUnixNanos <= now {
-		for _, send := range m.takeDueSharedSends() {
-			m.dispatchSend(send.Send)
-		}
-	}
-	for _, summary := range slices.Clone(queue.Subqueues) {
-		if s := (subqueue{summary}); s.getDueTime() <= now && !isThrottled(m.metadata, s.getBudgetKey()) {
-			m.serveSubqueue(s)
-		}
-	}
-}
-
 // takeDueSharedSends takes from the queue of protocol 1, which only drains after an upgrade.
-func (m *Machine) takeDueSharedSends() (due []queuedSend) {
-	queue, byteCount := m.metadata.Sends, 0
+func (q *SendQueue) takeDueSharedSends() (due []queuedSend) {
+	queue, byteCount := q.metadata.Sends, 0
 	// Starting at the first live key skips the deleted ones.
 	start := makeSendKey(queue.NextDueUnixNanos, nil)
 	queue.NextDueUnixNanos = math.MaxInt64
-	m.store.Scan(start, []byte{sendPrefix + 1}, func(key, value []byte) bool {
+	q.store.Scan(start, []byte{sendPrefix + 1}, func(key, value []byte) bool {
 		dueUnixNanos := int64(binary.BigEndian.Uint64(key[1:]))
-		if dueUnixNanos > m.metadata.LogUnixNanos || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
+		if dueUnixNanos > q.metadata.LogUnixNanos || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
 			queue.NextDueUnixNanos = dueUnixNanos
 			return false
 		}
 		send := &corepb.Send{}
-		m.store.decodeRecord(key, value, send)
+		q.store.decodeRecord(key, value, send)
 		due, byteCount = append(due, queuedSend{Send: send, byteCount: len(value)}), byteCount+len(value)
 		return true
 	})
 	for _, send := range due {
-		m.dequeueSend(makeSendKey(send.DueUnixNanos, send.Command.GetId()), send)
+		q.dequeueSend(makeSendKey(send.DueUnixNanos, send.Command.GetId()), send)
 	}
 	return due
 }
 
-// serveSubqueue delivers the due sends of s until its module is throttled.
-func (m *Machine) serveSubqueue(s subqueue) {
-	for _, send := range s.readDueSends(m) {
-		if isThrottled(m.metadata, s.getBudgetKey()) {
-			s.lowerFirstKey(send.generation, send.DueUnixNanos)
-			break
-		}
-		m.dequeueSend(s.removeSend(send), send)
-		m.dispatchSend(send.Send)
-	}
-	requeueSubqueue(m.metadata.Sends, s)
-}
-
-// dispatchSend continues with a due send or reference that has left the queue.
-func (m *Machine) dispatchSend(send *corepb.Send) {
-	if len(send.TimerRowKey) > 0 {
-		send = m.fireTimer(send)
-	}
-	switch {
-	case send == nil || m.Err() != nil:
-	case len(send.IntentKey) > 0:
-		m.resumeCallback(send)
-	case isThrottled(m.metadata, getBudgetKey(send.Command.Module, send)):
-		// Only a send of protocol 1 leaves a queue while its module is throttled.
-		m.queueSend(send)
-	case send.Failure != nil && m.isDiscarded(send.Command, send.Failure.FirstUnixNanos+1):
-		m.metadata.Sends.DiscardedCount++
-	default:
-		m.deliverSend(send)
-	}
-}
-
 // fireTimer takes the send from the row that reference names. It returns nil
 // if the timer has been cancelled or replaced, or if its entity is locked.
-func (m *Machine) fireTimer(reference *corepb.Send) *corepb.Send {
-	if m.holds.IsLocked(reference.Entity) {
-		m.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
+func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
+	if q.holds.IsLocked(reference.Entity) {
+		q.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
 		return nil
 	}
 	send := &corepb.Send{}
-	if stored := m.store.Get(reference.TimerRowKey); len(stored) > 0 {
-		m.store.decodeRecord(reference.TimerRowKey, stored[1:], send)
+	if stored := q.store.Get(reference.TimerRowKey); len(stored) > 0 {
+		q.store.decodeRecord(reference.TimerRowKey, stored[1:], send)
 	}
 	if !bytes.Equal(send.Command.GetId(), reference.Command.GetId()) {
 		stepDiscardTimer.Record()
 		return nil
 	}
 	stepFireTimer.Record()
-	m.store.Delete(reference.TimerRowKey)
+	q.store.Delete(reference.TimerRowKey)
 	return send
 }
 
-// findReceivingHandler returns the handler of receiver, which may be nil, that takes the fields of a sent command.
-func findReceivingHandler(command *wire.Command, receiver *moduleVersion) (*schema.Handler, error) {
-	if receiver == nil {
-		return nil, errors.New("the module is not deployed")
-	}
-	handler := receiver.GetHandler(command.Handler)
-	if handler == nil || handler.Kind != wire.HandlerKind_HANDLER_KIND_COMMAND {
-		return nil, errors.New("the active version has no such command")
-	}
-	return handler, handler.CheckPresence(command.FieldPresence)
-}
-
-// resolveSend sets the home of send's command. The version that accepted
-// the send serves where the active one cannot, as it may after a rollback.
-func (t *ModuleTable) resolveSend(send *corepb.Send) (call, error) {
-	command := send.Command
-	receiver := t.getActiveVersion(command.Module)
-	handler, err := findReceivingHandler(command, receiver)
-	if accepting := t.getVersion(send.AcceptingCodeHash); err != nil && accepting != nil {
-		receiver = accepting
-		handler, err = findReceivingHandler(command, receiver)
-	}
-	if err != nil {
-		return call{}, err
-	}
-	declared, err := handler.Resolve(command.Payload)
-	if err != nil {
-		return call{}, err
-	}
-	if !bytes.Equal(send.AcceptingCodeHash, receiver.codeHash[:]) {
-		send.ThrottledAttempt = nil // Another version may read other rows.
-	}
-	command.Home, send.AcceptingCodeHash = declared[0].Entity, receiver.codeHash[:]
-	return call{
-		command: command, version: receiver, handler: handler, declared: declared, isAllLocal: t.locator.areAllLocal(declared),
-	}, nil
-}
-
-func (m *Machine) deliverSend(send *corepb.Send) {
-	resolved, err := m.modules.resolveSend(send)
-	if err != nil {
-		m.blockSend(send, err)
-		return
-	}
-	if send.Failure.GetCode() == failureBlocked {
-		send.Failure = nil
-	}
-	if home := send.Command.Home; !m.locator.isLocal(home) {
-		stepForwardSend.Record()
-		send.Entity = ""
-		m.sendMessage(m.locator.getPartition(home), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}})
-		return
-	}
-	m.settleSend(send, m.runSend(send, &resolved))
-}
-
 // blockSend postpones a send that no version can take, because of cause.
-func (m *Machine) blockSend(send *corepb.Send, cause error) {
+func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 	command := send.Command
-	if m.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
-		m.metadata.Sends.DiscardedCount++
+	if q.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
+		q.metadata.Sends.DiscardedCount++
 		return
 	}
-	m.metadata.Sends.BlockedReason = fmt.Sprintf("%s/%s: %v", command.Module, command.Handler, cause)
-	if send.Blocked = true; hasSubqueues(m.metadata) {
-		recordFailure(send, failureBlocked, cause.Error(), m.metadata.LogUnixNanos)
+	q.metadata.Sends.BlockedReason = fmt.Sprintf("%s/%s: %v", command.Module, command.Handler, cause)
+	if send.Blocked = true; hasSubqueues(q.metadata) {
+		recordFailure(send, failureBlocked, cause.Error(), q.metadata.LogUnixNanos)
 	}
-	m.postponeSend(send, minBlockedDelayNanos, maxBlockedDelayNanos)
-}
-
-// runSend runs a send on its home, or begins its attempt.
-func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
-	identity := m.scratch.identifyCommand(send.Command)
-	if !hasSubqueues(m.metadata) {
-		return m.runCall(resolved, identity)
-	}
-	resolved.send = &corepb.Send{
-		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
-		ActiveCodeHash: m.modules.active[send.Command.Module].GetCodeHash(),
-	}
-	send.ActiveCodeHash = nil
-	if attempt := send.ThrottledAttempt; attempt != nil {
-		send.ThrottledAttempt = nil
-		return m.beginAttempt(resolved, identity, attempt)
-	}
-	m.scratch.workspace.consumedFuel = 0
-	result := m.runCall(resolved, identity)
-	m.entry.sendBudget.chargeFuel(m.metadata, getBudgetKey(send.Command.Module, send), m.scratch.workspace.consumedFuel)
-	return result
+	q.postponeSend(send, minBlockedDelayNanos, maxBlockedDelayNanos)
 }
 
 // settleSendAttempt is settleSend for an attempt that has ended on its home with outcome and result.
-func (m *Machine) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result Result) {
+func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result Result) {
 	send := cmp.Or(attempt.Send.CloneVT(), &corepb.Send{})
 	send.Command, send.AcceptingCodeHash = attempt.Command, attempt.CodeHash
 	// A run that throttles its own module would otherwise never get beyond its first missing read.
@@ -319,30 +201,30 @@ func (m *Machine) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Out
 			Discovered: attempt.Discovered, FirstRun: attempt.FirstRun, RestartCount: attempt.RestartCount,
 		}
 	}
-	m.settleSend(send, result)
+	q.settleSend(send, result)
 }
 
 // settleSend returns send to the queue unless result shows that it has committed, or that an attempt holds it.
-func (m *Machine) settleSend(send *corepb.Send, result Result) {
+func (q *SendQueue) settleSend(send *corepb.Send, result Result) {
 	switch {
 	case result.Record != nil:
 		stepExecuteSend.Record()
-		changeSendQueue(m.metadata).ExecutedCount++
+		changeSendQueue(q.metadata).ExecutedCount++
 		if rejection := result.Record.Rejection; rejection != nil {
-			m.metadata.Sends.RejectedCount++
-			m.notifySender(send, rejection)
+			q.metadata.Sends.RejectedCount++
+			q.notifySender(send, rejection)
 		}
 	case result.SendFailure != nil:
-		m.scheduleRetry(send, result.SendFailure)
+		q.scheduleRetry(send, result.SendFailure)
 	case result.PendingAttempt == 0:
-		m.postponeSend(send, minConflictDelayNanos, maxConflictDelayNanos)
+		q.postponeSend(send, minConflictDelayNanos, maxConflictDelayNanos)
 	}
 }
 
-func (m *Machine) postponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
+func (q *SendQueue) postponeSend(send *corepb.Send, minDelayNanos, maxDelayNanos int64) {
 	stepPostponeSend.Record()
-	now, seed := m.metadata.LogUnixNanos, m.entry.deriveSeed()
+	now, seed := q.metadata.LogUnixNanos, q.entry.deriveSeed()
 	delay := min(max((now-getIDMillis(send.Command.Id)*nanosPerMillisecond)/4, minDelayNanos), maxDelayNanos)
 	send.DueUnixNanos = now + delay - int64(binary.BigEndian.Uint64(seed[:])%uint64(delay/2))
-	m.queueSend(send)
+	q.queueSend(send)
 }

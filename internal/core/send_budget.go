@@ -105,6 +105,6 @@ func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity 
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
 	outcome := m.decide(attempt, c, identity)
-	m.entry.sendBudget.chargeFuel(m.metadata, key, m.scratch.workspace.consumedFuel)
+	m.sends.budget.chargeFuel(m.metadata, key, m.scratch.workspace.consumedFuel)
 	return outcome
 }

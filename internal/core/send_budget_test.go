@@ -49,7 +49,7 @@ func TestLoopingSendsRunOneAtATimeAndDelayNoOtherModule(t *testing.T) {
 func TestIdleLeaderWaitsForTheEndOfAThrottle(t *testing.T) {
 	c := newSendingCluster(t, 0)
 	c.run("send:a/1:script:burn send:a/1:script:burn", "a/1")
-	dueUnixNanos, isQueued := c.partitions[0].GetNextSendTime()
+	dueUnixNanos, isQueued := c.partitions[0].sends.GetNextSendTime()
 	require.True(t, isQueued)
 	require.Equal(t, c.unixNanos+(coretest.BurnFuel-entryFuelAllowance)*throttleNanosPerFuel, dueUnixNanos)
 }
@@ -72,7 +72,7 @@ func TestLoopingCallbacksRunOneAtATime(t *testing.T) {
 		c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
 	}
 	for _, expectedCounts := range [][2]uint64{{1, 2}, {2, 1}} {
-		outbox := c.partitions[0].ListOutboxes()[0]
+		outbox := c.partitions[0].outboxes.ListOutboxes()[0]
 		require.Equal(t, expectedCounts, [2]uint64{outbox.CallbackFailedCount, outbox.CallbackPendingCount})
 		c.reopen(0)
 		c.runSendsFor(loopThrottleDuration)

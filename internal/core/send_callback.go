@@ -10,10 +10,10 @@ import (
 )
 
 // newCallbackReference requires that intent is in the outbox.
-func (m *Machine) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
-	now := m.metadata.LogUnixNanos
+func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, failure *wire.SendFailure) *corepb.Send {
+	now := q.metadata.LogUnixNanos
 	return &corepb.Send{
-		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(m.entry.deriveSeed(), now)},
+		DueUnixNanos: now, Command: &wire.Command{Id: makeSentID(q.entry.deriveSeed(), now)},
 		SenderModule: module, ReceiverModule: module, IntentKey: getIntentKey(intent), Failure: failure,
 	}
 }
@@ -25,8 +25,8 @@ func (m *Machine) deferThrottledCallback(intent *wire.Intent, callback *call, fa
 		return false
 	}
 	intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
-	m.insertIntent(intent)
-	m.queueSend(m.newCallbackReference(intent, module, failure))
+	m.outboxes.insertIntent(intent)
+	m.sends.queueSend(m.sends.newCallbackReference(intent, module, failure))
 	return true
 }
 
@@ -38,9 +38,9 @@ func (m *Machine) settleCallback(
 		return
 	}
 	module := callback.version.Manifest.Module
-	m.entry.sendBudget.chargeFuel(m.metadata, budgetKey{module, failure != nil}, m.scratch.workspace.consumedFuel)
+	m.sends.budget.chargeFuel(m.metadata, budgetKey{module, failure != nil}, m.scratch.workspace.consumedFuel)
 	if execution.IsRuntimeRejection(rejection.GetCode()) {
-		m.scheduleRetry(m.newCallbackReference(intent, module, failure), rejection)
+		m.sends.scheduleRetry(m.sends.newCallbackReference(intent, module, failure), rejection)
 	}
 }
 
@@ -50,9 +50,9 @@ func (m *Machine) resumeCallback(reference *corepb.Send) {
 	switch {
 	case !m.store.readRecord(reference.IntentKey, intent) || m.Err() != nil:
 	case m.holds.IsLocked(intent.Entity):
-		m.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
+		m.sends.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
 	default:
-		m.removeIntent(intent)
+		m.outboxes.removeIntent(intent)
 		m.tryCallback(intent, reference.Failure)
 	}
 }

@@ -41,16 +41,16 @@ func recordFailure(send *corepb.Send, code, message string, unixNanos int64) {
 }
 
 // scheduleRetry queues a send whose run has failed with cause.
-func (m *Machine) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
+func (q *SendQueue) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	stepRetrySend.Record()
-	recordFailure(send, cause.Code, cause.Message, m.metadata.LogUnixNanos)
+	recordFailure(send, cause.Code, cause.Message, q.metadata.LogUnixNanos)
 	delay := min(int64(minRetryDelayNanos)<<min(send.Failure.TryCount-1, 16), maxRetryDelayNanos)
 	// A deployment during the attempt did not find this send in the queue.
-	active := m.modules.active[getReceiverModule(send)].GetCodeHash()
+	active := q.modules.active[getReceiverModule(send)].GetCodeHash()
 	if len(send.ActiveCodeHash) > 0 && !slices.Equal(send.ActiveCodeHash, active) {
 		delay = minConflictDelayNanos
 	}
-	m.postponeSend(send, delay, delay)
+	q.postponeSend(send, delay, delay)
 }
 
 // expediteRetries makes every failed or blocked send to module due in the next entry, and ends its throttles.
@@ -74,32 +74,32 @@ func makeDiscardKey(target string) []byte { return append([]byte{discardPrefix},
 // discardSends marks the sends to target that are blocked or have failed by now. Each is dropped
 // when it is next due, so no entry has to scan the queue. The target is "module/handler", and
 // "module/handler/ID" with a hexadecimal command ID selects one send.
-func (m *Machine) discardSends(target string) Result {
-	queue := m.metadata.Sends
+func (q *SendQueue) discardSends(target string) Result {
+	queue := q.metadata.Sends
 	if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
-		return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", m.config.Partition)
+		return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
 	}
-	m.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(m.metadata.LogUnixNanos)))
+	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(q.metadata.LogUnixNanos)))
 	module, _, _ := strings.Cut(target, "/")
-	expediteRetries(m.metadata, module)
+	expediteRetries(q.metadata, module)
 	return Result{}
 }
 
 // isDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
-func (m *Machine) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
+func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
 	target := command.Module + "/" + command.Handler
 	targets := []string{target}
-	if hasSubqueues(m.metadata) {
+	if hasSubqueues(q.metadata) {
 		targets = append(targets, target+"/"+hex.EncodeToString(command.Id))
 	}
 	return slices.ContainsFunc(targets, func(marked string) bool {
-		stored := m.store.Get(makeDiscardKey(marked))
+		stored := q.store.Get(makeDiscardKey(marked))
 		return len(stored) == 8 && sinceUnixNanos <= int64(binary.BigEndian.Uint64(stored))
 	})
 }
 
 // notifySender queues the command, if the sender has declared one, that receives the rejection of send.
-func (m *Machine) notifySender(send *corepb.Send, rejection *wire.Rejection) {
+func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 	notice := send.RejectionNotice
 	if notice == nil {
 		return
@@ -111,16 +111,16 @@ func (m *Machine) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 			notice.Command.Payload = protowire.AppendBytes(payload, value)
 		}
 	}
-	notice.DueUnixNanos, notice.SenderModule = m.metadata.LogUnixNanos, send.SenderModule
-	notice.Command.Id = makeSentID(m.entry.deriveSeed(), notice.DueUnixNanos)
-	m.queueSend(notice)
+	notice.DueUnixNanos, notice.SenderModule = q.metadata.LogUnixNanos, send.SenderModule
+	notice.Command.Id = makeSentID(q.entry.deriveSeed(), notice.DueUnixNanos)
+	q.queueSend(notice)
 }
 
 // ListFailedSends returns a page, from cursor on, of the sends that are blocked or have failed. Check Err afterwards.
-func (m *Machine) ListFailedSends(cursor []byte) *wire.FailedSendList {
+func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 	prefix, list := makeSubqueueClassPrefix(true), &wire.FailedSendList{}
 	recordCount, byteCount := 0, 0
-	m.store.Scan(slices.Concat(prefix, cursor), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+	q.store.Scan(slices.Concat(prefix, cursor), kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
 		if recordCount == maxListedSends || byteCount >= maxListedSendBytes {
 			list.NextCursor = slices.Clone(key[len(prefix):])
 			return false
@@ -128,14 +128,14 @@ func (m *Machine) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		recordCount, byteCount = recordCount+1, byteCount+len(value)
 		send := &corepb.Send{}
 		// A failed callback is listed with its intent.
-		if m.store.decodeRecord(key, value, send); m.Err() == nil && len(send.IntentKey) == 0 {
+		if q.store.decodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 {
 			command := send.Command
 			list.Sends = append(list.Sends, &wire.FailedSend{
 				CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module, Handler: command.Handler,
 				Home: command.Home, Failure: send.Failure, DueUnixNanos: send.DueUnixNanos,
 			})
 		}
-		return m.Err() == nil
+		return q.store.Err() == nil
 	})
 	return list
 }

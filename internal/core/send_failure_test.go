@@ -27,7 +27,7 @@ func (c *testCluster) deployReceiver(name string, controlIndex uint64) {
 func (c *testCluster) listFailedSends() (sends []*wire.FailedSend) {
 	for _, partition := range c.partitions {
 		firstIndex := len(sends)
-		for page := partition.ListFailedSends(nil); ; page = partition.ListFailedSends(page.NextCursor) {
+		for page := partition.sends.ListFailedSends(nil); ; page = partition.sends.ListFailedSends(page.NextCursor) {
 			if sends = append(sends, page.Sends...); len(page.NextCursor) == 0 {
 				break
 			}
@@ -133,7 +133,7 @@ func TestFailedSendsAreListedInPages(t *testing.T) {
 	for range 16 {
 		c.run(strings.Repeat("send:a/1:script:panic ", 64), "a/1")
 	}
-	require.Len(t, c.partitions[0].ListFailedSends(nil).Sends, maxListedSends)
+	require.Len(t, c.partitions[0].sends.ListFailedSends(nil).Sends, maxListedSends)
 	ids := map[string]bool{}
 	for _, failed := range c.listFailedSends() {
 		ids[string(failed.CommandId)] = true

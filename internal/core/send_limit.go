@@ -16,9 +16,9 @@ const (
 )
 
 // isSendQueueFull counts the sends of command's module, and those of protocol 1, whose sender is unknown.
-func (m *Machine) isSendQueueFull(command *wire.Command) bool {
-	queuedBytes := m.metadata.Sends.GetQueuedBytes()
-	for _, summary := range m.metadata.Sends.GetSubqueues() {
+func (q *SendQueue) isSendQueueFull(command *wire.Command) bool {
+	queuedBytes := q.metadata.Sends.GetQueuedBytes()
+	for _, summary := range q.metadata.Sends.GetSubqueues() {
 		if summary.SenderModule != command.Module && summary.SenderModule != "" {
 			queuedBytes -= summary.QueuedBytes
 		}
@@ -28,10 +28,10 @@ func (m *Machine) isSendQueueFull(command *wire.Command) bool {
 
 // limitSends returns outcome unless it must not commit: it has a send for this partition's
 // full queue or for one of fullPartitions, or it is the failure of a send that will be retried.
-func (m *Machine) limitSends(c *call, outcome *corepb.Outcome, fullPartitions []uint32) *corepb.Outcome {
+func (q *SendQueue) limitSends(c *call, outcome *corepb.Outcome, fullPartitions []uint32) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
-		partition := m.locator.getPartition(send.Entity)
-		return partition == m.config.Partition && m.isSendQueueFull(c.command) ||
+		partition := q.locator.getPartition(send.Entity)
+		return partition == q.partition && q.isSendQueueFull(c.command) ||
 			slices.Contains(fullPartitions, uint32(partition))
 	})
 	switch {

@@ -107,21 +107,21 @@ func (s subqueue) removeSend(send queuedSend) []byte {
 
 // readDueSends returns one entry's share of the due sends, and moves the first key past them.
 // The caller removes them in order, and calls lowerFirstKey with the first that it leaves.
-func (s subqueue) readDueSends(m *Machine) (due []queuedSend) {
+func (q *SendQueue) readDueSends(s subqueue) (due []queuedSend) {
 	// Starting at the first live key skips the deleted ones.
 	start, byteCount := s.makeKey(s.FirstGeneration, s.FirstDueUnixNanos, nil), 0
 	end := kv.GetPrefixEnd(start[:len(start)+commandIDBytes-subqueueSuffixBytes])
 	s.FirstGeneration, s.FirstDueUnixNanos = s.Generation, math.MaxInt64
-	m.store.Scan(start, end, func(key, value []byte) bool {
+	q.store.Scan(start, end, func(key, value []byte) bool {
 		suffix := key[len(key)-subqueueSuffixBytes:]
 		generation, dueUnixNanos := binary.BigEndian.Uint64(suffix), int64(binary.BigEndian.Uint64(suffix[8:]))
-		isDue := generation < s.Generation || dueUnixNanos <= m.metadata.LogUnixNanos
+		isDue := generation < s.Generation || dueUnixNanos <= q.metadata.LogUnixNanos
 		if !isDue || len(due) == maxSendsPerEntry || byteCount >= maxSendBytesPerEntry {
 			s.lowerFirstKey(generation, dueUnixNanos)
 			return false
 		}
 		send := &corepb.Send{}
-		m.store.decodeRecord(key, value, send)
+		q.store.decodeRecord(key, value, send)
 		due, byteCount = append(due, queuedSend{send, generation, len(value)}), byteCount+len(value)
 		return true
 	})

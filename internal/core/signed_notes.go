@@ -27,30 +27,37 @@ func makeCodeDescriptionKey(codeHash []byte) []byte {
 	return append([]byte{signedNotePrefix, codeSuffix}, codeHash...)
 }
 
-func (m *Machine) storeSignedNote(signed *corepb.SignedNote) {
+// NoteStore stores the signed memberships and the newest signed checkpoint.
+type NoteStore struct {
+	metadata *corepb.Metadata
+	store    *recordStore
+	scrubber *Scrubber
+}
+
+func (n *NoteStore) storeSignedNote(signed *corepb.SignedNote) {
 	if signed.IsMembership {
-		m.store.Set(makeMembershipKey(m.metadata.MembershipCount), []byte(signed.Note))
-		m.metadata.MembershipCount++
+		n.store.Set(makeMembershipKey(n.metadata.MembershipCount), []byte(signed.Note))
+		n.metadata.MembershipCount++
 	} else {
-		m.store.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
-		if !m.HasScrubSteps() {
-			m.scrubState(checkpointScrubbedKeys)
+		n.store.writeRecord([]byte{signedNotePrefix, checkpointSuffix}, signed)
+		if !n.scrubber.HasScrubSteps() {
+			n.scrubber.scrubState(checkpointScrubbedKeys)
 		}
 	}
 }
 
 // GetMembershipCount counts the logged memberships.
-func (m *Machine) GetMembershipCount() uint64 { return m.metadata.MembershipCount }
+func (n *NoteStore) GetMembershipCount() uint64 { return n.metadata.MembershipCount }
 
 // ReadMembership returns the signed note of the logged membership at index.
-func (m *Machine) ReadMembership(index uint64) string {
-	return string(m.store.Get(makeMembershipKey(index)))
+func (n *NoteStore) ReadMembership(index uint64) string {
+	return string(n.store.Get(makeMembershipKey(index)))
 }
 
 // ReadCheckpoint returns the checkpoint that was logged last, or nil.
-func (m *Machine) ReadCheckpoint() *corepb.SignedNote {
+func (n *NoteStore) ReadCheckpoint() *corepb.SignedNote {
 	signed := &corepb.SignedNote{}
-	if !m.store.readRecord([]byte{signedNotePrefix, checkpointSuffix}, signed) {
+	if !n.store.readRecord([]byte{signedNotePrefix, checkpointSuffix}, signed) {
 		return nil
 	}
 	return signed

@@ -28,8 +28,8 @@ type Summary struct {
 func (m *Machine) Summarize() Summary {
 	return Summary{
 		Position:     session.Position{Partition: m.config.Partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index},
-		OutputDigest: m.metadata.OutputDigest, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(), HaltReason: m.GetHaltReason(),
-		peerPositions: m.positions.GetToken(), allChannelsAgree: !m.IsHalted() && !m.comparison.hasUncomparedPeer,
+		OutputDigest: m.metadata.OutputDigest, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(), HaltReason: m.channels.GetHaltReason(),
+		peerPositions: m.channels.positions.GetToken(), allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
 	}
 }
 
@@ -44,6 +44,13 @@ func (s Summary) GetPositions() session.Vector {
 	return positions
 }
 
+// BuildChannelBatch returns a batch for peer with the unacknowledged messages
+// in (afterSequence, lastSequence], up to about maxBytes. Check Err afterwards.
+func (m *Machine) BuildChannelBatch(peer group.ID, afterSequence, lastSequence uint64, maxBytes int) *corepb.ChannelBatch {
+	summary := m.Summarize()
+	return m.channels.BuildEarlierBatch(&summary, m.channels.SummarizeChannel(peer), afterSequence, lastSequence, maxBytes)
+}
+
 // ChannelSummary describes one channel after one entry.
 type ChannelSummary struct {
 	Peer         group.ID
@@ -55,17 +62,17 @@ type ChannelSummary struct {
 }
 
 // SummarizeChannel describes the channel with peer after the last entry.
-func (m *Machine) SummarizeChannel(peer group.ID) ChannelSummary {
-	channel := m.channels[peer]
+func (t *ChannelTable) SummarizeChannel(peer group.ID) ChannelSummary {
+	channel := t.byPeer[peer]
 	return ChannelSummary{
 		Peer: peer, SentSequence: channel.GetSent().GetSequence(), Received: channel.GetReceived(),
-		PeerEpoch: channel.GetPeerEpoch(), Mismatch: channel.GetMismatch(), Stage: m.GetComparisonStage(peer),
+		PeerEpoch: channel.GetPeerEpoch(), Mismatch: channel.GetMismatch(), Stage: t.GetComparisonStage(peer),
 	}
 }
 
 // CopyOutboxes returns the outboxes after the last entry, sorted by gateway.
-func (m *Machine) CopyOutboxes() (outboxes []*wire.OutboxState) {
-	for _, outbox := range m.outboxes {
+func (o *OutboxTable) CopyOutboxes() (outboxes []*wire.OutboxState) {
+	for _, outbox := range o.states {
 		outboxes = append(outboxes, outbox.CloneVT())
 	}
 	return outboxes

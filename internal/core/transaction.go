@@ -73,14 +73,14 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, m.metadata.LogUnixNanos)
-	if m.isSendQueueFull(c.command) {
+	if m.sends.isSendQueueFull(c.command) {
 		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.config.Partition))
 	}
 	if attempt.SizeVT() > maxAttemptBytes {
 		attempt.Fetched = nil
 		return false, ""
 	}
-	m.sendMessage(group.ID(attempt.Route[routeIndex+1]), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}})
+	m.channels.sendMessage(group.ID(attempt.Route[routeIndex+1]), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}})
 	attempt.Fetched = nil
 	m.holds.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
 	return true, ""
@@ -132,7 +132,7 @@ func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdent
 	outcome := m.getEntryThrottle(c).executeThrottled(m, c, len(attempt.Discovered) > 0, func() *corepb.Outcome {
 		return m.executeAttempt(attempt, c, &seed)
 	})
-	outcome = m.limitSends(c, outcome, attempt.FullPartitions)
+	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
 		return outcome
 	}
@@ -190,7 +190,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		if group.ID(holder) == m.config.Partition {
 			m.applyOutcome(share)
 		} else {
-			m.sendMessage(group.ID(holder), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}})
+			m.channels.sendMessage(group.ID(holder), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}})
 		}
 	}
 }
@@ -209,7 +209,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
 		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
 		if isSent(attempt.Command.Id) {
-			m.settleSendAttempt(attempt, outcome, completion.Result)
+			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
 		}
 	} else if len(outcome.DeciderLeafHash) > 0 {
 		m.commitOutcome(&leafInput{

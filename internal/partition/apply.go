@@ -128,7 +128,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.config.Pacer.RecordItems(len(applied.Results), p.lastEntryTime)
 		p.workers.recordItems(len(applied.Results), startTime, p.lastEntryTime)
 	}
-	if entry.Epoch != nil || p.machine.IsHalted() {
+	if entry.Epoch != nil || p.machine.GetChannels().IsHalted() {
 		p.ready.Store(false)
 	}
 	if p.leader != nil && (entry.Term > p.leader.term || entry.Epoch != nil) {

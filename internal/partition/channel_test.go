@@ -20,7 +20,7 @@ func (c *testCluster) requireIdle() {
 		require.Empty(c.t, status.HaltReason)
 		require.Zero(c.t, status.LockCount+status.PendingAttemptCount)
 		for peer := range group.ID(len(c.groups)) {
-			channel := leader.machine.GetChannel(peer)
+			channel := leader.machine.GetChannels().GetChannel(peer)
 			require.Equal(c.t, channel.GetSent().GetSequence(), channel.GetAcknowledged().GetSequence())
 		}
 		for _, replica := range g.replicas {
@@ -115,7 +115,7 @@ func TestBusyPartitionDeletesAcknowledgedMessages(t *testing.T) {
 		c.start(c.newCommand("add:a/2:a", "a/2"))
 		c.RunFor(500 * time.Microsecond)
 	}
-	require.EqualValues(t, 1, c.groups[0].getLeader().machine.GetChannel(1).GetAcknowledged().GetSequence())
+	require.EqualValues(t, 1, c.groups[0].getLeader().machine.GetChannels().GetChannel(1).GetAcknowledged().GetSequence())
 }
 
 func TestRollbackOfEitherEndHaltsBothWithoutTraffic(t *testing.T) {
@@ -163,7 +163,7 @@ func TestMismatchIsProposedAgainAfterApplyHasDismissedOne(t *testing.T) {
 	c.RunFor(5 * time.Millisecond)
 	// The proposed attempt moves the cursor past this hash before apply compares it.
 	receiveBatch(&corepb.ChannelBatch{SenderEpoch: 1, Start: &corepb.ChannelCursor{Hash: []byte("other")}})
-	require.False(t, decider.machine.IsHalted())
+	require.False(t, decider.machine.GetChannels().IsHalted())
 	receiveBatch(&corepb.ChannelBatch{SenderEpoch: 1, AcknowledgedSequence: 2})
-	require.True(t, decider.machine.IsHalted())
+	require.True(t, decider.machine.GetChannels().IsHalted())
 }

@@ -66,7 +66,7 @@ func TestPeerWithAnUnappliedMessageOfLostHistoryDoesNotSettleTheComparison(t *te
 	c.RunFor(3 * time.Second)
 	c.requireNoService(0, "a/1")
 	c.RunFor(30 * time.Second)
-	require.True(t, home.getLeader().machine.IsHalted())
+	require.True(t, home.getLeader().machine.GetChannels().IsHalted())
 }
 
 func TestDeciderDoesNotAbortALostDecisionBeforeTheComparison(t *testing.T) {
@@ -101,6 +101,6 @@ func TestHomeDoesNotServeIfTheNextPartitionLostTheAttemptToo(t *testing.T) {
 	}
 	c.getDelays = getDefaultDelays
 	c.RunFor(5 * time.Second)
-	require.False(t, c.groups[0].getLeader().machine.IsHalted())
+	require.False(t, c.groups[0].getLeader().machine.GetChannels().IsHalted())
 	c.requireNoService(0, "a/1")
 }

@@ -75,7 +75,7 @@ func newLeader(p *Partition) *leader {
 	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
 	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
 	p.paymentHolds.replace(initial.paymentHolds)
-	if !p.machine.IsHalted() {
+	if !p.machine.GetChannels().IsHalted() {
 		l.executor = p.config.NewExecutor(p.loop, l)
 	}
 	return l
@@ -106,7 +106,7 @@ func (l *leader) stopExecutor() {
 }
 
 func (l *leader) notifyExecuted(entry group.Entry) {
-	if l.machine.IsHalted() {
+	if l.machine.GetChannels().IsHalted() {
 		l.stopExecutor()
 	}
 	if len(entry.Data) > 0 {
@@ -227,7 +227,7 @@ func makeItem(message *wire.Request) *corepb.Item {
 
 // proposeHousekeeping deletes acknowledged messages, scrubs, and lets an idle partition delete expired dedup records.
 func (l *leader) proposeHousekeeping() {
-	if l.status.HandingOver || l.machine.IsHalted() {
+	if l.status.HandingOver || l.machine.GetChannels().IsHalted() {
 		return
 	}
 	itemCount := len(l.internalItems)
@@ -249,7 +249,7 @@ func (l *leader) isScrubStepDue() bool {
 	if l.config.CountReplicas != nil {
 		replicaCount = l.config.CountReplicas()
 	}
-	return l.machine.HasScrubSteps() && l.getUnavailableReason() == "" &&
+	return l.machine.GetScrubber().HasScrubSteps() && l.getUnavailableReason() == "" &&
 		l.pacing.takeScrubStep(l.released.TreeSize, replicaCount)
 }
 

@@ -25,14 +25,14 @@ func (l *leader) findOutbox(gateway string) *wire.OutboxState {
 // ScanPendingIntents implements executor.Outbox. It stops before the intents of entries that are not released.
 func (l *leader) ScanPendingIntents(gateway string, firstSequence uint64, visit func(*wire.Intent) bool) {
 	lastSequence := l.findOutbox(gateway).GetLastSequence()
-	l.machine.ScanIntents(gateway, true, firstSequence, func(intent *wire.Intent) bool {
+	l.machine.GetOutboxes().ScanIntents(gateway, true, firstSequence, func(intent *wire.Intent) bool {
 		return intent.Sequence <= lastSequence && visit(intent)
 	})
 }
 
 // EncodePayload implements executor.Outbox.
 func (l *leader) EncodePayload(intent *wire.Intent) ([]byte, error) {
-	return l.machine.EncodePayload(intent)
+	return l.machine.GetOutboxes().EncodePayload(intent)
 }
 
 // ProposeResults implements executor.Outbox.
@@ -48,7 +48,7 @@ func (l *leader) GetReservedSequence(gateway string) uint64 {
 }
 
 // HasKeyScopes implements executor.Outbox.
-func (l *leader) HasKeyScopes() bool { return l.machine.HasKeyScopes() }
+func (l *leader) HasKeyScopes() bool { return l.machine.GetOutboxes().HasKeyScopes() }
 
 // ProposeScopeChange implements executor.Outbox.
 func (l *leader) ProposeScopeChange(change *wire.ScopeChange) {

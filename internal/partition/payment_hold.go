@@ -29,7 +29,7 @@ func (p *Partition) IsHoldingPayments() bool { return p.paymentHolds.isHolding.L
 func listPaymentHolds(machine *core.Machine, cluster *config.Cluster) (holds []*wire.PaymentHold) {
 	for index := range cluster.Gateways {
 		gateway := &cluster.Gateways[index]
-		loss, found := machine.FindPossibleLoss(gateway.Name)
+		loss, found := machine.GetOutboxes().FindPossibleLoss(gateway.Name)
 		isRestored := cluster.IsRestored && loss.ReleasedClusterID != cluster.ID
 		if !found || gateway.ListURL == "" && !isRestored && !loss.IsForced {
 			continue
@@ -117,7 +117,7 @@ func (p *Partition) listCurrentHolds() []*wire.PaymentHold {
 
 func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsRequest) {
 	p.runWhenCurrent(r, func() {
-		list := &wire.EffectList{Page: p.machine.ScanForMatching(operation.Gateway, operation.Scan)}
+		list := &wire.EffectList{Page: p.machine.GetOutboxes().ScanForMatching(operation.Gateway, operation.Scan)}
 		if p.checkMachine() {
 			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
 		}

@@ -152,7 +152,7 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 	}
 	p.runWhenCurrent(r, func() {
 		list, byteCount := &wire.EffectList{}, 0
-		p.machine.ScanIntents(operation.Gateway, operation.Pending, operation.FirstSequence, func(intent *wire.Intent) bool {
+		p.machine.GetOutboxes().ScanIntents(operation.Gateway, operation.Pending, operation.FirstSequence, func(intent *wire.Intent) bool {
 			list.Intents = append(list.Intents, intent)
 			byteCount += len(intent.Payload)
 			return len(list.Intents) < limit && byteCount < maxListedEffectBytes

@@ -154,11 +154,11 @@ func (p *Partition) discardOutputs(reason string) {
 func (l *leader) copyOutputs(entry *executedEntry, peers []group.ID, areOutboxesChanged bool) {
 	entry.needsRelease, entry.channels = true, make([]core.ChannelSummary, len(peers))
 	for index, peer := range peers {
-		entry.channels[index] = l.machine.SummarizeChannel(peer)
+		entry.channels[index] = l.machine.GetChannels().SummarizeChannel(peer)
 	}
 	entry.paymentHolds = l.listCurrentHolds()
 	if areOutboxesChanged {
-		entry.outboxes = l.machine.CopyOutboxes()
+		entry.outboxes = l.machine.GetOutboxes().CopyOutboxes()
 	}
 }
 

@@ -68,7 +68,7 @@ func TestUncommittedReservationPermitsNoCall(t *testing.T) {
 	c.groups[0].isStalled = true
 	leader.ProposeReservation(coretest.Gateway, 1000)
 	c.RunFor(busyTickInterval)
-	require.EqualValues(t, 1000, leader.machine.ListOutboxes()[0].ReservedSequence)
+	require.EqualValues(t, 1000, leader.machine.GetOutboxes().ListOutboxes()[0].ReservedSequence)
 	require.Less(t, leader.GetReservedSequence(coretest.Gateway), uint64(1000))
 }
 
@@ -176,7 +176,7 @@ func TestUncommittedMismatchIsNotReportedAsAHalt(t *testing.T) {
 	g.isStalled = true
 	deposed.Receive(1, payload)
 	c.RunFor(busyTickInterval)
-	require.True(t, deposed.machine.IsHalted())
+	require.True(t, deposed.machine.GetChannels().IsHalted())
 	for _, request := range []*wire.Request{newQuery("get:b/1:a", "b/1"), c.newCommand("add:b/1:a", "b/1")} {
 		response := deposed.call(request)
 		require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)

@@ -12,7 +12,7 @@ func (l *leader) proposeDueSends() {
 	if l.isStopped() || len(l.proposals) > 0 || l.status.HandingOver {
 		return
 	}
-	dueUnixNanos, isQueued := l.machine.GetNextSendTime()
+	dueUnixNanos, isQueued := l.machine.GetSends().GetNextSendTime()
 	if !isQueued || l.getUnavailableReason() != "" {
 		return
 	}
@@ -26,7 +26,7 @@ func (l *leader) proposeDueSends() {
 
 func (p *Partition) serveFailedSendList(r *request, operation *wire.ListFailedSendsRequest) {
 	p.runWhenCurrent(r, func() {
-		if list := p.machine.ListFailedSends(operation.Cursor); p.checkMachine() {
+		if list := p.machine.GetSends().ListFailedSends(operation.Cursor); p.checkMachine() {
 			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_FailedSends{FailedSends: list}})
 		}
 	})

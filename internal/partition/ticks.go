@@ -78,7 +78,7 @@ func (p *Partition) runBusyTick() {
 	if !p.checkMachine() {
 		return
 	}
-	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.IsHalted()
+	awaitsReadiness := p.status.CaughtUp && !p.IsReady() && !p.machine.GetChannels().IsHalted()
 	if leaderIsBusy || awaitsAgreement || len(p.requests.unanswered) > 0 || awaitsReadiness {
 		p.busyTick.armAtMultiple(busyTickInterval)
 	}

@@ -23,7 +23,7 @@ type checkpointChecker struct {
 
 // compareRoot follows each entry.
 func (c *checkpointChecker) compareRoot(logIndex uint64) error {
-	logged, tree := c.machine.ReadCheckpoint(), c.machine.GetTree()
+	logged, tree := c.machine.GetNotes().ReadCheckpoint(), c.machine.GetTree()
 	if logged.GetNote() == c.seenNote {
 		return nil
 	}
@@ -52,8 +52,8 @@ func (c *checkpointChecker) verifySignatures(trustRoot *audit.TrustRoot, partiti
 		return 0, errors.New("the archive has no signed checkpoint")
 	}
 	signedNotes := slices.Clone(foundingMemberships)
-	for index := range c.machine.GetMembershipCount() {
-		signedNotes = append(signedNotes, c.machine.ReadMembership(index))
+	for index := range c.machine.GetNotes().GetMembershipCount() {
+		signedNotes = append(signedNotes, c.machine.GetNotes().ReadMembership(index))
 	}
 	// A parent precedes its child, so one backward pass finds the chain.
 	var chain []string

@@ -138,7 +138,7 @@ func (m *machine) verifyReleasedBatch(batch *corepb.ChannelBatch, peer group.ID)
 	s := m.simulation
 	s.verifyCommittedPositions("a channel batch", batch.Positions)
 	if committed := m.openCommittedMachine(group.ID(batch.Sender)); committed != nil {
-		channel := committed.SummarizeChannel(peer)
+		channel := committed.GetChannels().SummarizeChannel(peer)
 		sentSequence := batch.Start.GetSequence() + uint64(len(batch.Messages))
 		s.require(sentSequence <= channel.SentSequence && batch.Received.GetSequence() <= channel.Received.GetSequence() &&
 			(channel.Mismatch || !batch.Mismatch),
@@ -154,7 +154,7 @@ func (m *machine) verifyReleasedOutbox(partition group.ID, lastSequence, reserve
 		return
 	}
 	outbox := &wire.OutboxState{}
-	if outboxes := committed.ListOutboxes(); len(outboxes) > 0 {
+	if outboxes := committed.GetOutboxes().ListOutboxes(); len(outboxes) > 0 {
 		outbox = outboxes[0]
 	}
 	m.simulation.require(lastSequence <= outbox.LastSequence && reservedSequence <= outbox.ReservedSequence,

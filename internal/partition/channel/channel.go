@@ -114,7 +114,7 @@ func NewTable(config Config) *Table {
 	t.peers, t.isIdle = make([]*peerChannel, config.PartitionCount), make([]bool, config.PartitionCount)
 	for index := range t.peers {
 		if peer := group.ID(index); peer != t.router.ID {
-			summary := t.machine.SummarizeChannel(peer)
+			summary := t.machine.GetChannels().SummarizeChannel(peer)
 			t.peers[peer] = &peerChannel{peer: peer, epoch: summary.PeerEpoch, released: summary}
 			t.markChannelChanged(peer)
 		}
@@ -167,8 +167,8 @@ func (t *Table) getPeerNode(channel *peerChannel) group.NodeID {
 
 // getSendLimit returns the last sequence that may be sent now.
 func (t *Table) getSendLimit(channel *peerChannel) uint64 {
-	state := t.machine.GetChannel(channel.peer)
-	if !channel.verified || t.machine.IsHalted() || t.released.AuditRoot == nil {
+	state := t.machine.GetChannels().GetChannel(channel.peer)
+	if !channel.verified || t.machine.GetChannels().IsHalted() || t.released.AuditRoot == nil {
 		return 0
 	}
 	acknowledged := max(channel.getAcknowledgedSequence(), state.GetAcknowledged().GetSequence())
@@ -194,7 +194,7 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 	if node != channel.node || channel.sentSequence <= acknowledged {
 		channel.node, channel.sentSequence, channel.progressTime = node, acknowledged, t.config.Loop.GetElapsed()
 	}
-	batch := t.machine.BuildEarlierBatch(&t.released, channel.released, channel.sentSequence, t.getSendLimit(channel), maxChannelBatchBytes)
+	batch := t.machine.GetChannels().BuildEarlierBatch(&t.released, channel.released, channel.sentSequence, t.getSendLimit(channel), maxChannelBatchBytes)
 	message := &corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: channel.epoch, ReplyRequested: replyRequested}
 	if !t.config.CheckMachine() || !t.sendOnPath(channel, node, message) {
 		return false
@@ -275,18 +275,18 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 
 // acceptChannelBatch notes the acknowledgement in batch, and proposes batch if the log needs it.
 func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBatch) {
-	state := t.machine.GetChannel(channel.peer)
+	state := t.machine.GetChannels().GetChannel(channel.peer)
 	received := max(channel.proposedSequence, state.GetReceived().GetSequence())
 	start := batch.Start.GetSequence()
 	end := start + uint64(len(batch.Messages))
-	mismatch := t.machine.IsMismatch(batch)
+	mismatch := t.machine.GetChannels().IsMismatch(batch)
 	if !t.config.CheckMachine() {
 		return
 	}
 	switch {
 	case t.config.CountProposed() >= maxQueuedChannelBatches:
 		return
-	case !mismatch && start <= received && end > received && len(t.machine.ListUnconfirmedPeers()) == 0:
+	case !mismatch && start <= received && end > received && len(t.machine.GetChannels().ListUnconfirmedPeers()) == 0:
 		channel.proposedSequence = end
 		t.proposeBatch(batch)
 	case mismatch && !state.GetMismatch() && t.config.Loop.GetElapsed() >= channel.nextMismatchTime:
@@ -321,8 +321,8 @@ func (t *Table) ProposeAcknowledgements() {
 		if channel == nil || channel.acknowledgement == nil {
 			continue
 		}
-		logged := max(channel.proposedAcknowledgement, t.machine.GetChannel(channel.peer).GetAcknowledged().GetSequence())
-		if channel.getAcknowledgedSequence() > logged || t.config.CountProposed() == 0 && t.machine.HasPositionBefore(channel.peer, channel.epoch) {
+		logged := max(channel.proposedAcknowledgement, t.machine.GetChannels().GetChannel(channel.peer).GetAcknowledged().GetSequence())
+		if channel.getAcknowledgedSequence() > logged || t.config.CountProposed() == 0 && t.machine.GetChannels().HasPositionBefore(channel.peer, channel.epoch) {
 			channel.proposedAcknowledgement = channel.getAcknowledgedSequence()
 			t.proposeBatch(channel.acknowledgement)
 		}
@@ -331,9 +331,9 @@ func (t *Table) ProposeAcknowledgements() {
 
 // proposeComparison logs the cursors of batch if either end waits for that after a cold start.
 func (t *Table) proposeComparison(channel *peerChannel, batch *corepb.ChannelBatch) {
-	loggedEpoch := max(channel.proposedEpoch, t.machine.GetChannel(channel.peer).GetPeerEpoch())
-	stage := t.machine.GetBatchStage(batch)
-	if stage <= max(channel.proposedStage, t.machine.GetComparisonStage(channel.peer)) && (!batch.ComparisonRequested || batch.SenderEpoch <= loggedEpoch) {
+	loggedEpoch := max(channel.proposedEpoch, t.machine.GetChannels().GetChannel(channel.peer).GetPeerEpoch())
+	stage := t.machine.GetChannels().GetBatchStage(batch)
+	if stage <= max(channel.proposedStage, t.machine.GetChannels().GetComparisonStage(channel.peer)) && (!batch.ComparisonRequested || batch.SenderEpoch <= loggedEpoch) {
 		return
 	}
 	channel.proposedEpoch = batch.SenderEpoch

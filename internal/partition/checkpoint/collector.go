@@ -161,7 +161,7 @@ func (c *Collector) Advance(mayLog bool) {
 	isGrowing := c.treeSize > c.advancedSize
 	c.advancedSize = c.treeSize
 	// In protocol 1, the logged checkpoints also pace the scrub.
-	if isGrowing && c.config.Loop.GetElapsed() < c.nextLogTime && c.verifier.machine.HasScrubSteps() {
+	if isGrowing && c.config.Loop.GetElapsed() < c.nextLogTime && c.verifier.machine.GetScrubber().HasScrubSteps() {
 		c.SignIfRequested()
 		return
 	}

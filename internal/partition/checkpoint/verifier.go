@@ -92,8 +92,8 @@ func (v *Verifier) loadMemberships() []*certifiedMembership {
 		v.addMembership(v.config.FoundingMembership)
 		v.heardKeys = map[group.NodeID]string{v.config.NodeID: v.config.Signer.GetVerifierKey()}
 	}
-	for ; len(v.memberships) > 0 && v.loadedCount < v.machine.GetMembershipCount(); v.loadedCount++ {
-		v.addMembership(v.machine.ReadMembership(v.loadedCount))
+	for ; len(v.memberships) > 0 && v.loadedCount < v.machine.GetNotes().GetMembershipCount(); v.loadedCount++ {
+		v.addMembership(v.machine.GetNotes().ReadMembership(v.loadedCount))
 	}
 	return v.memberships
 }
@@ -135,7 +135,7 @@ func (v *Verifier) findClosestMembership(nodes []group.NodeID) (closest *certifi
 // readLoggedCheckpoint returns a zero value if no certified membership has signed the logged checkpoint.
 func (v *Verifier) readLoggedCheckpoint() Signed {
 	v.loadMemberships()
-	logged := v.machine.ReadCheckpoint()
+	logged := v.machine.GetNotes().ReadCheckpoint()
 	checkpoint, err := audit.ParseCheckpoint(audit.GetNoteText(logged.GetNote()))
 	if membership := v.findMembership(logged.GetMembershipHash()); err == nil && membership != nil {
 		return Signed{checkpoint.TreeSize, logged.Note, membership}
