@@ -50,7 +50,7 @@ The leader now asks them, and waits for a majority.
 
 Staging the claims module (783 KB compressed) costs each replica's apply loop 8 ms to decompress and 3 ms for each hash.
 Answering the leader's question decompressed it a second time; that was removed after the figures in
-`docs/modules/deployment.md` were taken, and its gain is not measured. Not tried: verifying an artifact once for each node
+the first release's manual were taken, and its gain is not measured. Not tried: verifying an artifact once for each node
 instead of once for each replica, and staging fewer than 8 partitions at a time.
 
 ## Wrong guesses

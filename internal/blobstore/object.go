@@ -13,7 +13,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// An object is a header and its blocks (docs/operating/ledger.md). Each object has its own
+// An object is a header and its blocks (docs/reference/formats.md). Each object has its own
 // data key, so a change of Key rewrites only the header, and a block's nonce is its index.
 const (
 	// MaxBlockBytes bounds a block before compression.

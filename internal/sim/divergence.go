@@ -125,7 +125,8 @@ func readAllRows(store kv.Store) map[string]string {
 
 // waitForDetection waits until m has found its divergence, lost its replica to a move, or
 // had its corrupt state replaced by a snapshot.
-// If the replicas that need no snapshot hold no agreeing majority, it acts as the operator of docs/internals/divergence.md.
+// If the replicas that need no snapshot hold no agreeing majority, it acts as the operator of
+// docs/internals/divergence.md.
 func (s *simulation) waitForDetection(m *machine, previousCount uint64) {
 	partition, operatorTime := s.getDivergingPartition(), s.GetElapsed()+forcedRecoveryDelay
 	isDetected := func() bool {

@@ -79,7 +79,7 @@ func (s *simulation) scheduleNightlyCommand(number int) {
 	})
 }
 
-// operateHold acts as the operator of docs/operating/backup.md.
+// operateHold acts as the operator of docs/operating/matching.md.
 func (s *simulation) operateHold(hold *wire.PaymentHold) {
 	hasNewCredential := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	if hold.NeedsStatement || hasNewCredential {

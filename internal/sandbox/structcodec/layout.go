@@ -84,7 +84,8 @@ type Layout struct {
 	depth               int
 }
 
-// ParseLayout parses the descriptor that docs/internals/sandbox.md specifies. getLayout returns an earlier layout, or nil.
+// ParseLayout parses the descriptor that docs/internals/sandbox.md specifies.
+// getLayout returns an earlier layout, or nil.
 func ParseLayout(descriptor []byte, getLayout func(index uint32) *Layout) (*Layout, error) {
 	if len(descriptor)%descriptorFieldBytes != descriptorHeaderBytes {
 		return nil, fmt.Errorf("descriptor has %d bytes, expected 8 plus a multiple of 24", len(descriptor))
