@@ -43,6 +43,16 @@ test runs, although the parent had seen the old one end: the mapping held the lo
 The first model had two terms and a cold start, with every store a separate step on every machine, and did not finish in 100 s. Separate searches for
 the two, and separate stores only on machines whose disk can differ, take 4.7 and 0.4 million states.
 
+## A record that lagged its member
+
+Simulator seeds 101 (at `abf873c`) and 7035 (at `7dbdea3`) restarted all processes of a ready cluster, and one group began a cold start.
+A log of each store and erasure showed the same cause in both. A rejoin had just appended its two configuration entries, which
+erased the followers' records as intended. But the record was updated only *before* the work of a `Ready`, so dispatching those
+entries restored it only at the next message or tick, up to 100 ms later. Meanwhile the replica reported that it had caught up.
+
+The record is now also updated after the last `Ready`, before the status is published. With that alone, both seeds pass on their
+commits, and the erasures last 3 ms and 0 ms. Safety was never at stake: a replica without a record rejoins.
+
 ## Left open
 
 - Reverted memory restores marker and disk together. `WITH_MEMORY_REVERT` elects two leaders in the model; the expiry only narrows the window.

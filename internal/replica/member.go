@@ -128,6 +128,10 @@ func (r *Replica) processReady() {
 	if m.leadership != nil {
 		r.sendDueAppends(m)
 	}
+	// The last Ready may have dispatched a configuration entry. A replica that reports ready must be able to resume.
+	if m.node != nil {
+		r.updateRestartRecord(m, false)
+	}
 	r.publishStatus()
 	r.executeAppended(m)
 	r.postDigests(m, false)

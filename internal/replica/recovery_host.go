@@ -96,13 +96,16 @@ func (r *Replica) observeRestartState(m *member, ready *raft.Ready) {
 	m.recorder.NoteEntries(ready.Entries)
 	m.catchUp.ObserveReadStates(ready.ReadStates)
 	m.requestReadIndex(r.health.GetTickCount())
-	m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), false)
+	r.updateRestartRecord(m, false)
+}
+
+func (r *Replica) updateRestartRecord(m *member, isRefreshDue bool) {
+	m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), isRefreshDue)
 }
 
 func (r *Replica) tickRestartRecord() {
 	if m := r.member; m != nil && m.node != nil {
-		isRefreshDue := r.health.GetTickCount()%recovery.RecordRefreshTicks == 0
-		m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), isRefreshDue)
+		r.updateRestartRecord(m, r.health.GetTickCount()%recovery.RecordRefreshTicks == 0)
 		if m.requestReadIndex(r.health.GetTickCount()) {
 			r.queueReady()
 		}

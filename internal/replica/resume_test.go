@@ -225,6 +225,24 @@ func TestNoRecordWhileTheConfigurationIsTwoEntriesBehindTheLog(t *testing.T) {
 	c.waitUntil("the record", follower.hasRestartRecord)
 }
 
+func TestRecordFollowsEachDispatchedConfiguration(t *testing.T) {
+	c := startClusterWithMarkers(t, 3)
+	rebooted := c.machines[2]
+	rebooted.killProcess()
+	clear(rebooted.markerRegion)
+	rebooted.startProcess()
+	c.waitUntil("the rejoin", func() bool {
+		for _, m := range c.machines {
+			r, record := m.replica, &replicapb.RestartRecord{}
+			if r.member != nil && r.member.isCaughtUp && r.member.configuration.Index == r.dispatched.Index {
+				require.NoError(t, record.UnmarshalVT(r.config.Log.LoadRestartRecord()))
+				require.Equal(t, r.dispatched.Index, record.Configuration.GetIndex(), "node %s", m.id)
+			}
+		}
+		return rebooted.getStatus().CaughtUp
+	})
+}
+
 func TestRandomFaultsWithRestartMarkersLoseNothing(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newRandomCluster(t, seed, false)
