@@ -19,6 +19,9 @@ import (
 // patientMarker is part of every identifier and account in the test.
 const patientMarker = "Zq7Patient"
 
+// failingProviderCount exceeds the 128 entities whose failed intents open a node's circuit breaker.
+const failingProviderCount = 160
+
 func TestNoPatientDataOrTokenReachesLogsOrMetrics(t *testing.T) {
 	t.Setenv("QUORATE_LOG_LEVEL", "debug")
 	t.Setenv("QUORATE_LOG_FORMAT", "json")
@@ -32,13 +35,21 @@ func TestNoPatientDataOrTokenReachesLogsOrMetrics(t *testing.T) {
 	}
 
 	cluster.postCommand(t, "enroll_member", formatEnrollment(memberID)).requireResult(t, `{}`)
-	cluster.postCommand(t, "register_provider", fmt.Sprintf(`{"provider_id": %q, "bank_account": %q}`, providerID, patientMarker)).requireResult(t, `{}`)
+	registerProvider := func(id string) {
+		fields := fmt.Sprintf(`{"provider_id": %q, "bank_account": %q}`, id, patientMarker)
+		cluster.postCommand(t, "register_provider", fields).requireResult(t, `{}`)
+	}
+	registerProvider(providerID)
 	// The gateway fails first, so that the paths of retries and of the circuit breaker run.
 	cluster.controlGateway(t, `{"down": true}`)
-	for index := range 20 {
-		cluster.postCommand(t, "submit_claim", formatClaim(patientMarker+strconv.Itoa(index), memberID, providerID, billedCents)).requireResult(t, `{}`)
+	for index := range failingProviderCount {
+		payeeID := providerID + strconv.Itoa(index)
+		registerProvider(payeeID)
+		claim := formatClaim(patientMarker+"-"+strconv.Itoa(index), memberID, payeeID, billedCents)
+		cluster.postCommand(t, "submit_claim", claim).requireResult(t, `{}`)
 	}
 	claim := formatClaim(patientMarker+"0", memberID, providerID, billedCents)
+	cluster.postCommand(t, "submit_claim", claim).requireResult(t, `{}`)
 	require.Equal(t, "duplicate_claim", cluster.postCommand(t, "submit_claim", claim).Rejection.Code)
 	cluster.postQuery(t, "list_claims", fmt.Sprintf(`{"provider_id": %q}`, providerID)).requireResult(t, `{}`)
 	expectRefusal(cluster.postCommand(t, "submit_claim", claim[:len(claim)-9]))
@@ -74,7 +85,8 @@ func TestNoPatientDataOrTokenReachesLogsOrMetrics(t *testing.T) {
 		for index := range cluster.Nodes {
 			metrics += string(cluster.callNode(t, index, http.MethodGet, "/metrics", "").body)
 		}
-		return errors.Join(checkContains(metrics, `quorate_effects_completed_total{gateway="bank",group="1"} 20`), checkContains(actions, "/restart"))
+		completed := fmt.Sprintf(`quorate_effects_completed_total{gateway="bank",group="1"} %d`, failingProviderCount+1)
+		return errors.Join(checkContains(metrics, completed), checkContains(actions, "/restart"))
 	})
 	outputs := map[string]string{
 		"logs": readLogs(), "metrics": metrics, "operator actions": actions, "status": cluster.runClientCommand(t, 0, "status", "--json").stdout,

@@ -99,3 +99,10 @@ Two comparisons with a build of `4da200c` were run once, and are not in the repo
   No snapshot was needed while the builds were mixed. By the code, an old leader's snapshot is refused then, since it has no digest, and a new leader's waits for a majority of new replicas.
 
 The review found one bug: the Go client kept every cancelled call of a partition's backlog while a refused call was at its front.
+
+## The privacy test and the circuit breaker
+
+This section is by the author of the change. `TestNoPatientDataOrTokenReachesLogsOrMetrics` opened the breaker with 20 failing
+payouts of one provider. Since [one entity's failures delay no other](failing-intents.md), that takes 128 entities, so the test now
+pays 160 providers, each with the marker in its ID and account. It waits for the same log line and keeps every assertion.
+Its last check then found that the `sends_*` series, which an alert reads, were absent before a partition's first send. They now always exist.

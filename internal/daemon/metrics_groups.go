@@ -55,15 +55,17 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	emit("partition_audit_leaves", "Size of the audit tree.", float64(status.TreeSize), "group", name)
 	emit("partition_locks", "Entities locked by undecided transactions.", float64(status.LockCount), "group", name)
 	emit("partition_dedup_records", "Command IDs that are remembered.", float64(status.DedupRecordCount), "group", name)
-	if sends := status.Sends; sends != nil {
-		emit("sends_queued", "Sends and timers in the queue.", float64(sends.QueuedCount), "group", name)
-		emit("sends_queued_bytes", "Size of the send queue.", float64(sends.QueuedBytes), "group", name)
-		emit("sends_discarded_total", "Sends that an operator has discarded.", float64(sends.DiscardedCount), "group", name)
-		emit("sends_failed", "Sends that wait for a retry after a failed run.", float64(sends.FailedCount), "group", name)
-		emit("sends_blocked", "Sends that no deployed version can run.", float64(sends.BlockedCount), "group", name)
-		emit("sends_executed_total", "Sent commands that have run.", float64(sends.ExecutedCount), "group", name)
-		emit("sends_rejected_total", "Sent commands that their handler has rejected.", float64(sends.RejectedCount), "group", name)
-	}
+	sends := status.Sends // Nil before the first send. The alerts need these series from the start.
+	emit("sends_queued", "Sends and timers in the queue.", float64(sends.GetQueuedCount()), "group", name)
+	emit("sends_queued_bytes", "Size of the send queue.", float64(sends.GetQueuedBytes()), "group", name)
+	emit("sends_discarded_total", "Sends that an operator has discarded.",
+		float64(sends.GetDiscardedCount()), "group", name)
+	emit("sends_failed", "Sends that wait for a retry after a failed run.",
+		float64(sends.GetFailedCount()), "group", name)
+	emit("sends_blocked", "Sends that no deployed version can run.", float64(sends.GetBlockedCount()), "group", name)
+	emit("sends_executed_total", "Sent commands that have run.", float64(sends.GetExecutedCount()), "group", name)
+	emit("sends_rejected_total", "Sent commands that their handler has rejected.",
+		float64(sends.GetRejectedCount()), "group", name)
 	for _, outbox := range status.Outboxes {
 		emitOutbox := func(metric, help string, value float64) {
 			emit(metric, help, value, "group", "gateway", name, outbox.Gateway)
