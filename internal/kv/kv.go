@@ -28,6 +28,9 @@ type Store interface {
 // once and rarely read, so a store need not cache them.
 const LedgerPrefix = 'L'
 
+// RowPrefix begins the keys of entities' rows, and is followed by the entity. They are written in no order.
+const RowPrefix = 'r'
+
 // IsRecordKey reports whether key ends in a NUL byte, as that of an entity's
 // single-row table does. Most commands on the entity read such a row, so a
 // store caches it as soon as it is written.

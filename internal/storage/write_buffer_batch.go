@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/prefetch"
 	"github.com/nivara-health/quorate/internal/storage/disk"
 )
@@ -30,11 +31,21 @@ func (b *writeBuffer) addRangesToBatch(batch disk.Batch, prefix statePrefix) {
 // prefetchDistance is how many rows ahead a loop starts to load memory.
 const prefetchDistance = 8
 
-// addRowsToBatch adds the rows in ascending order.
+// getEntityInitial returns the first byte of the entity in key, or 0 if key is not that of an entity's row.
+func getEntityInitial(key []byte) byte {
+	if len(key) < 2 || key[0] != kv.RowPrefix {
+		return 0
+	}
+	return key[1]
+}
+
+// addRowsToBatch adds the rows in ascending order. Its boundaries, which are the same in every batch,
+// separate the entity types from each other and from the ledger and dedup records before them.
 func (b *writeBuffer) addRowsToBatch(batch disk.Batch, prefix statePrefix) {
 	sorter := rowSorterPool.Get().(*rowSorter)
 	defer rowSorterPool.Put(sorter)
 	var engineKey []byte
+	var lastEntityInitial byte
 	for _, class := range b.classes {
 		if class == nil {
 			continue
@@ -46,7 +57,12 @@ func (b *writeBuffer) addRowsToBatch(batch disk.Batch, prefix statePrefix) {
 				prefetchBytes(b.getRowValue(b.getRow(items[index+prefetchDistance].address)))
 			}
 			row := b.getRow(item.address)
-			if engineKey = prefix.encodeKey(engineKey, row.getKey()); row.getValueLength() > 0 {
+			engineKey = prefix.encodeKey(engineKey, row.getKey())
+			if entityInitial := getEntityInitial(row.getKey()); entityInitial > lastEntityInitial {
+				batch.MarkBoundary(engineKey)
+				lastEntityInitial = entityInitial
+			}
+			if row.getValueLength() > 0 {
 				batch.Set(engineKey, b.getRowValue(row))
 			} else {
 				batch.Delete(engineKey)

@@ -85,6 +85,8 @@ type Batch interface {
 	Set(key, value []byte)
 	Delete(key []byte)
 	DeleteRange(start, end []byte)
+	// MarkBoundary hints that a sorted batch is best compacted separately before and from nextKey, its next key.
+	MarkBoundary(nextKey []byte)
 	// Commit makes the writes visible and releases the Batch.
 	Commit() error
 }

@@ -156,6 +156,8 @@ func (b *batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
 
 func (b *batch) DeleteRange(start, end []byte) { _ = b.writes.DeleteRange(start, end, nil) }
 
+func (*batch) MarkBoundary([]byte) {}
+
 func (b *batch) Commit() error {
 	err := b.faults.runInterruptibly(func() error { return errors.Join(b.writes.Commit(pebble.NoSync), b.writes.Close()) })
 	if err != nil {

@@ -22,7 +22,7 @@ const (
 	maxMemTableCount       = 3
 	maxCompactionCount     = 3
 	// compactionSublevels is the depth of level 0 at which its compaction starts.
-	compactionSublevels = 6
+	compactionSublevels = 9
 )
 
 func newPebbleOptions(settings Options, faults *faultReporter, pacer *compactionPacer) *pebble.Options {
@@ -37,7 +37,7 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2 * compactionSublevels,
 		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               256 << 20,
+		LBaseMaxBytes:               128 << 20,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, maxCompactionCount },
 		Logger:                      faults,
 		EventListener: &pebble.EventListener{
@@ -61,9 +61,9 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 	// Without Pebble's log, a table that is queued behind a memtable would not be durable.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	// Value separation stays off. It would keep ledger bodies out of compactions,
-	// but Pebble 2.1 panics on a missing or damaged blob file, also on its own
-	// goroutines. Turn it on once that is an error (journal/storage-layout.md).
+	// Value separation stays off. Rows are too small to gain from it (journal/storage-lifetimes.md),
+	// and Pebble 2.1 panics on a missing or damaged blob file, also on its own
+	// goroutines. Turn it on for large rows once that is an error (journal/storage-layout.md).
 	options.EnsureDefaults()
 	return options
 }

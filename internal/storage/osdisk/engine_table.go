@@ -1,6 +1,7 @@
 package osdisk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,6 +19,8 @@ import (
 const (
 	// minTableBatchBytes is the size from which a table of its own costs less than the memtable.
 	minTableBatchBytes = 256 << 10
+	// minSplitTableBytes is the size from which a table ends at a boundary.
+	minSplitTableBytes = 4 << 20
 	// tableDirectoryName, inside the engine's directory, holds the tables that are not yet ingested.
 	tableDirectoryName = "ingest"
 )
@@ -28,7 +31,7 @@ func (e *engine) resetTableDirectory(engineDirectory string) error {
 	return errors.Join(e.options.FS.RemoveAll(e.tableDirectory), e.options.FS.MkdirAll(e.tableDirectory, 0o700))
 }
 
-// NewSortedBatch writes a large batch as one table, which Pebble ingests. That
+// NewSortedBatch writes a large batch as a few tables, which Pebble ingests. That
 // skips the memtable, whose skiplist costs several cache misses for each row.
 func (e *engine) NewSortedBatch(sizeHint int) disk.Batch {
 	if sizeHint < minTableBatchBytes {
@@ -52,9 +55,26 @@ func (e *engine) newTableBatch(level int) *tableBatch {
 type tableBatch struct {
 	engine *engine
 	path   string
-	// writer is nil if the file could not be created.
+	// writer is nil if the file could not be created or closed.
 	writer *sstable.Writer
 	err    error
+	// earlierPaths are those of the batch's closed tables. rangeEnd is the end of its last range deletion.
+	earlierPaths []string
+	rangeEnd     []byte
+}
+
+// MarkBoundary begins another table. Pebble stops adding tables to a compaction of level 0 once one would take it past
+// 100 MiB and grow it by half. So it would merge large tables one at a time, and rewrite the next level for each.
+func (b *tableBatch) MarkBoundary(nextKey []byte) {
+	// The tables of one ingestion must not overlap.
+	if b.err != nil || b.writer.Raw().EstimatedSize() < minSplitTableBytes || bytes.Compare(b.rangeEnd, nextKey) > 0 {
+		return
+	}
+	if b.err, b.writer = b.closeWriter(), nil; b.err == nil {
+		next := b.engine.newTableBatch(0)
+		b.earlierPaths = append(b.earlierPaths, b.path)
+		b.path, b.writer, b.err = next.path, next.writer, next.err
+	}
 }
 
 func (b *tableBatch) Set(key, value []byte) {
@@ -72,11 +92,13 @@ func (b *tableBatch) Delete(key []byte) {
 // DeleteRange does not affect the keys of this batch, which share its sequence number.
 func (b *tableBatch) DeleteRange(start, end []byte) {
 	if b.err == nil {
-		b.err = b.writer.DeleteRange(start, end)
+		b.err, b.rangeEnd = b.writer.DeleteRange(start, end), bytes.Clone(end)
 	}
 }
 
-func (b *tableBatch) Commit() error { return b.engine.ingestTables(b.closeWriter(), b.path) }
+func (b *tableBatch) Commit() error {
+	return b.engine.ingestTables(b.closeWriter(), append(b.earlierPaths, b.path)...)
+}
 
 func (b *tableBatch) closeWriter() error {
 	if b.writer == nil {

@@ -123,6 +123,8 @@ func (b *batch) DeleteRange(start, end []byte) {
 	})
 }
 
+func (*batch) MarkBoundary([]byte) {}
+
 func (b *batch) Commit() error {
 	e := b.engine
 	for _, write := range b.writes {
