@@ -37,11 +37,11 @@ func (l *localReads) addHint(entity, table, key string) {
 }
 
 // listLocalReads returns at least one read, still without rows, for each entity of attempt on this partition.
-func (m *Machine) listLocalReads(attempt *corepb.Attempt, c *call) *localReads {
-	local := &m.scratch.localReads
+func (r *handlerRunner) listLocalReads(attempt *corepb.Attempt, c *call) *localReads {
+	local := &r.scratch.localReads
 	*local = localReads{reads: local.reads[:0], keys: resetBuffer(local.keys)}
 	for _, access := range c.declared {
-		if !m.locator.isLocal(access.Entity) {
+		if !r.locator.isLocal(access.Entity) {
 			continue
 		}
 		if local.addEntity(access.Entity); len(access.Rows) == 0 {
@@ -52,7 +52,7 @@ func (m *Machine) listLocalReads(attempt *corepb.Attempt, c *call) *localReads {
 		}
 	}
 	for _, read := range attempt.Discovered {
-		if entity := getRowEntity(read.Key); m.locator.isLocal(entity) {
+		if entity := getRowEntity(read.Key); r.locator.isLocal(entity) {
 			local.addEntity(entity)
 			*extendList(&local.reads) = corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit}
 		}
@@ -62,9 +62,9 @@ func (m *Machine) listLocalReads(attempt *corepb.Attempt, c *call) *localReads {
 
 // fetchLocalRows adds this partition's reads to attempt, which must drop them before the next
 // call. It returns their entities, or else the first of them that is locked.
-func (m *Machine) fetchLocalRows(attempt *corepb.Attempt, c *call) (entities []string, lockedEntity string) {
-	local := m.listLocalReads(attempt, c)
-	if index := slices.IndexFunc(local.entities, m.holds.IsLocked); index >= 0 {
+func (r *handlerRunner) fetchLocalRows(attempt *corepb.Attempt, c *call) (entities []string, lockedEntity string) {
+	local := r.listLocalReads(attempt, c)
+	if index := slices.IndexFunc(local.entities, r.holds.IsLocked); index >= 0 {
 		return nil, local.entities[index]
 	}
 	byteCount := 0
@@ -73,7 +73,7 @@ func (m *Machine) fetchLocalRows(attempt *corepb.Attempt, c *call) (entities []s
 	}
 	attempt.Fetched = slices.Grow(attempt.Fetched, len(local.reads))
 	for index, read := range local.reads {
-		read.Rows = m.store.performRead(read)
+		read.Rows = r.store.performRead(read)
 		if size := read.SizeVT(); index >= local.hintCount || size <= maxSmallRowBytes || byteCount < maxHintBytes {
 			attempt.Fetched, byteCount = append(attempt.Fetched, read), byteCount+size
 		}

@@ -19,36 +19,50 @@ var (
 	stepDuplicateResult = probe.NewStep("core.discard_duplicate_effect_result")
 )
 
+// callbackRunner applies the results of effects, and runs their callbacks.
+type callbackRunner struct {
+	metadata  *corepb.Metadata
+	scratch   *scratchSlot
+	store     *recordStore
+	entry     *entryState
+	modules   *ModuleTable
+	holds     *HoldTable
+	outboxes  *OutboxTable
+	sends     *SendQueue
+	runner    *handlerRunner
+	committer *committer
+}
+
 // applyEffectResult takes the intent that is pending under the sequence of result, or nil.
-func (m *Machine) applyEffectResult(result *wire.EffectResult, intent *wire.Intent) {
+func (c *callbackRunner) applyEffectResult(result *wire.EffectResult, intent *wire.Intent) {
 	if intent == nil || intent.Key != result.Key {
-		if m.Err() == nil {
+		if c.store.Err() == nil {
 			stepDuplicateResult.Record()
 		}
 		return
 	}
-	m.outboxes.removeIntent(intent)
-	if m.outboxes.HasKeyScopes() {
+	c.outboxes.removeIntent(intent)
+	if c.outboxes.HasKeyScopes() {
 		intent.ResponseBody = result.ResponseBody
 	}
-	m.recordEffectOutcome(intent, result.Outcome, result.Detail)
+	c.recordEffectOutcome(intent, result.Outcome, result.Detail)
 }
 
 // recordEffectOutcome continues with an intent that has been removed from the outbox.
-func (m *Machine) recordEffectOutcome(intent *wire.Intent, outcome wire.EffectOutcome, detail string) {
+func (c *callbackRunner) recordEffectOutcome(intent *wire.Intent, outcome wire.EffectOutcome, detail string) {
 	intent.Outcome, intent.Detail = outcome, detail
 	switch outcome {
 	case wire.EffectOutcome_EFFECT_OUTCOME_APPLIED:
-		m.outboxes.changeOutbox(intent.Gateway).AppliedCount++
+		c.outboxes.changeOutbox(intent.Gateway).AppliedCount++
 	case wire.EffectOutcome_EFFECT_OUTCOME_DECLINED:
-		m.outboxes.changeOutbox(intent.Gateway).DeclinedCount++
+		c.outboxes.changeOutbox(intent.Gateway).DeclinedCount++
 	default:
 		intent.State = wire.IntentState_INTENT_STATE_NEEDS_REVIEW
-		m.outboxes.insertIntent(intent)
-		m.commitOutcome(new(callbackRun).describeResult(m, intent))
+		c.outboxes.insertIntent(intent)
+		c.committer.commitOutcome(new(callbackRun).describeResult(c, intent))
 		return
 	}
-	m.runCallback(intent)
+	c.runCallback(intent)
 }
 
 // callbackRun is the memory for one result's leaf and callback. Nothing in it may be kept beyond that.
@@ -65,9 +79,9 @@ type callbackRun struct {
 var callbackRuns = sync.Pool{New: func() any { return &callbackRun{} }}
 
 // describeResult returns the leaf of a result without a callback run.
-func (r *callbackRun) describeResult(m *Machine, intent *wire.Intent) *leafInput {
+func (r *callbackRun) describeResult(c *callbackRunner, intent *wire.Intent) *leafInput {
 	r.id = audit.MakeEffectResultID(intent)
-	digester := m.scratch.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
+	digester := c.scratch.digester.AddString(intent.Key).AddUint64(uint64(intent.Outcome)).AddString(intent.Detail)
 	if len(intent.ResponseBody) > 0 {
 		digester = digester.AddBytes(intent.ResponseBody)
 	}
@@ -76,51 +90,51 @@ func (r *callbackRun) describeResult(m *Machine, intent *wire.Intent) *leafInput
 		commandID:   r.id[:],
 		codeHash:    intent.CodeHash,
 		requestHash: digester.Sum(),
-		seed:        m.entry.deriveSeed(),
-		unixNanos:   m.metadata.LogUnixNanos,
+		seed:        c.entry.deriveSeed(),
+		unixNanos:   c.metadata.LogUnixNanos,
 	}
 	return &r.leaf
 }
 
 // runCallback gives the outcome of a removed intent to the active version of
 // its module. It returns the intent to the outbox unless the callback commits.
-func (m *Machine) runCallback(intent *wire.Intent) { m.tryCallback(intent, nil) }
+func (c *callbackRunner) runCallback(intent *wire.Intent) { c.tryCallback(intent, nil) }
 
 // tryCallback is runCallback after the failed tries that failure, which may be nil, describes.
-func (m *Machine) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
+func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFailure) {
 	run, _ := callbackRuns.Get().(*callbackRun)
 	defer callbackRuns.Put(run)
-	leaf, callback := run.describeResult(m, intent), run.resolveCallback(m, intent)
+	leaf, callback := run.describeResult(c, intent), run.resolveCallback(c, intent)
 	switch {
 	case callback == nil:
-	case m.holds.IsLocked(intent.Entity):
+	case c.holds.IsLocked(intent.Entity):
 		stepDeferCallback.Record()
 		intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
-		m.outboxes.insertIntent(intent)
-		m.store.Set(append(makeCallbackPrefix(intent.Entity), getIntentKey(intent)...), getIntentKey(intent))
-	case m.deferThrottledCallback(intent, callback, failure):
+		c.outboxes.insertIntent(intent)
+		c.store.Set(append(makeCallbackPrefix(intent.Entity), getIntentKey(intent)...), getIntentKey(intent))
+	case c.deferThrottledCallback(intent, callback, failure):
 	default:
 		stepRunCallback.Record()
 		leaf.codeHash = callback.version.codeHash[:]
-		leaf.outcome = m.execute(callback, nil, leaf.unixNanos, leaf.seed)
+		leaf.outcome = c.runner.runHandler(callback, nil, leaf.unixNanos, leaf.seed)
 		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
 			intent.State, intent.CallbackError = wire.IntentState_INTENT_STATE_CALLBACK_FAILED, leaf.outcome.Rejection.GetCode()
-			m.outboxes.insertIntent(intent)
+			c.outboxes.insertIntent(intent)
 		}
-		m.settleCallback(intent, callback, failure, leaf.outcome.Rejection)
+		c.settleCallback(intent, callback, failure, leaf.outcome.Rejection)
 	}
-	m.commitOutcome(leaf)
+	c.committer.commitOutcome(leaf)
 }
 
 // resolveCallback returns nil if the effect has no callback.
-func (r *callbackRun) resolveCallback(m *Machine, intent *wire.Intent) *call {
-	version := m.modules.getVersion(intent.CodeHash)
+func (r *callbackRun) resolveCallback(c *callbackRunner, intent *wire.Intent) *call {
+	version := c.modules.getVersion(intent.CodeHash)
 	if version == nil {
 		return nil
 	}
 	// The emitting version serves where the active one lacks the effect: after a
 	// rollback, or on a partition that a deployment has not reached yet.
-	if active := m.modules.getActiveVersion(version.Manifest.Module); active != nil && active != version &&
+	if active := c.modules.getActiveVersion(version.Manifest.Module); active != nil && active != version &&
 		active.GetEffect(intent.Effect).GetCallback() != "" {
 		version = active
 	}
@@ -151,21 +165,21 @@ func makeCallbackPrefix(entity string) []byte {
 }
 
 // runPendingCallbacks runs the callbacks that waited for a lock on entity.
-func (m *Machine) runPendingCallbacks(entity string) {
-	if m.holds.IsLocked(entity) || !slices.ContainsFunc(m.outboxes.states, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
+func (c *callbackRunner) runPendingCallbacks(entity string) {
+	if c.holds.IsLocked(entity) || !slices.ContainsFunc(c.outboxes.states, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
 		return
 	}
 	prefix := makeCallbackPrefix(entity)
 	var intentKeys [][]byte
-	m.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, intentKey []byte) bool {
+	c.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, intentKey []byte) bool {
 		intentKeys = append(intentKeys, slices.Clone(intentKey))
 		return true
 	})
 	for _, intentKey := range intentKeys {
-		m.store.Delete(slices.Concat(prefix, intentKey))
-		if intent := (&wire.Intent{}); m.store.readRecord(intentKey, intent) {
-			m.outboxes.removeIntent(intent)
-			m.runCallback(intent)
+		c.store.Delete(slices.Concat(prefix, intentKey))
+		if intent := (&wire.Intent{}); c.store.readRecord(intentKey, intent) {
+			c.outboxes.removeIntent(intent)
+			c.runCallback(intent)
 		}
 	}
 }

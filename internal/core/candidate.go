@@ -42,26 +42,26 @@ func (m *Machine) SetCandidate(artifact *wire.Artifact, report func(*Comparison)
 	if err != nil {
 		return fmt.Errorf("compile the candidate's manifest: %w", err)
 	}
-	m.candidate = &candidate{version: &moduleVersion{Module: module, codeHash: execution.ComputeCodeHash(artifact)}, report: report}
+	m.runner.candidate = &candidate{version: &moduleVersion{Module: module, codeHash: execution.ComputeCodeHash(artifact)}, report: report}
 	return nil
 }
 
-// executeWithCandidate runs the recorded version last, since its outcome lives in the workspace.
-func (m *Machine) executeWithCandidate(recorded call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
-	c := m.candidate
-	m.candidate = nil
-	defer func() { m.candidate = c }()
+// runWithCandidate runs the recorded version last, since its outcome lives in the workspace.
+func (r *handlerRunner) runWithCandidate(recorded call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	c := r.candidate
+	r.candidate = nil
+	defer func() { r.candidate = c }()
 	if recorded.isQuery() || recorded.version.Manifest.Module != c.version.Manifest.Module {
-		return m.execute(&recorded, fetched, unixNanos, seed)
+		return r.runHandler(&recorded, fetched, unixNanos, seed)
 	}
-	comparison := &Comparison{Command: recorded.command, LogIndex: m.entry.index}
+	comparison := &Comparison{Command: recorded.command, LogIndex: r.entry.index}
 	if handler := c.version.GetHandler(recorded.handler.Name); handler != nil && handler.Kind == recorded.handler.Kind {
 		repeated := recorded
 		repeated.version, repeated.handler, repeated.fuelLimit = c.version, handler, 0
-		comparison.Candidate = Run{handler, m.execute(&repeated, fetched, unixNanos, seed).CloneVT()}
+		comparison.Candidate = Run{handler, r.runHandler(&repeated, fetched, unixNanos, seed).CloneVT()}
 	}
-	outcome := m.execute(&recorded, fetched, unixNanos, seed)
-	if comparison.Recorded = (Run{recorded.handler, outcome}); outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && m.Err() == nil {
+	outcome := r.runHandler(&recorded, fetched, unixNanos, seed)
+	if comparison.Recorded = (Run{recorded.handler, outcome}); outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && r.store.Err() == nil {
 		c.report(comparison)
 	}
 	return outcome

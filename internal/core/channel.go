@@ -42,7 +42,6 @@ type ChannelTable struct {
 	lineage   *Lineage
 }
 
-// STRUCT
 func (t *ChannelTable) loadChannels() {
 	t.byPeer = map[group.ID]*corepb.Channel{}
 	for _, channel := range readAll[corepb.Channel](t.store, channelPrefix) {

@@ -112,11 +112,11 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
 	seed := m.entry.deriveSeed()
-	outcome := m.getEntryThrottle(resolved).executeThrottled(m, resolved, false, func() *corepb.Outcome {
-		if speculated := m.takeSpeculation(resolved, seed); speculated != nil {
+	outcome := m.runner.getEntryThrottle(resolved).runThrottled(&m.scratch.workspace, resolved, false, func() *corepb.Outcome {
+		if speculated := m.speculator.takeSpeculation(resolved, seed); speculated != nil {
 			return speculated
 		}
-		return m.execute(resolved, nil, m.metadata.LogUnixNanos, seed)
+		return m.runner.runHandler(resolved, nil, m.metadata.LogUnixNanos, seed)
 	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		return m.finishCall(resolved, identity, m.sends.limitSends(resolved, outcome, nil), seed, m.scratch.workspace.lockedEntity)
@@ -143,7 +143,7 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 		receipt := &wire.Receipt{CodeHash: c.version.codeHash[:]}
 		return Result{Record: &corepb.DedupRecord{Result: outcome.Result, Rejection: outcome.Rejection, Receipt: receipt}}
 	}
-	return m.commitRequest(identity, &leafInput{
+	return m.committer.commitRequest(identity, &leafInput{
 		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
 	})
 }
@@ -163,8 +163,8 @@ func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) 
 	var outcome *corepb.Outcome
 	unixNanos = max(unixNanos, m.metadata.LogUnixNanos)
 	uncheckedKeys := m.store.checksums.listUncheckedKeys(func() {
-		outcome = m.getQueryThrottle(unixNanos).executeThrottled(m, &resolved, false, func() *corepb.Outcome {
-			return m.execute(&resolved, nil, unixNanos, seed)
+		outcome = m.runner.getQueryThrottle(unixNanos).runThrottled(&m.scratch.workspace, &resolved, false, func() *corepb.Outcome {
+			return m.runner.runHandler(&resolved, nil, unixNanos, seed)
 		})
 	})
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ || len(uncheckedKeys) > 0 {

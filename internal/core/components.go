@@ -13,7 +13,7 @@ import (
 
 // newMachine returns a Machine whose components are connected and have not read the store.
 func newMachine(config Config) *Machine {
-	m := &Machine{config: config, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
+	m := &Machine{partition: config.Partition, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
 	m.scratch = scratchSlot{&scratch{}}
 	m.store = recordStore{Store: &m.store.checksums, checksums: checksumStore{Store: config.Store}, scratch: &m.scratch}
 	m.locator = locator{partition: config.Partition, placement: config.Placement}
@@ -41,6 +41,27 @@ func newMachine(config Config) *Machine {
 	}
 	m.scrubber = Scrubber{metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry}
 	m.notes = NoteStore{metadata: m.metadata, store: &m.store, scrubber: &m.scrubber}
+	m.runner = handlerRunner{
+		loader: config.Loader, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
+		entry: &m.entry, modules: &m.modules, holds: &m.holds,
+	}
+	m.speculator = speculator{
+		workers: config.Workers, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
+		modules: &m.modules, holds: &m.holds, runner: &m.runner,
+	}
+	m.committer = committer{
+		partition: config.Partition, store: &m.store, entry: &m.entry, lineage: &m.lineage, ledger: &m.ledger,
+		dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
+	}
+	m.callbacks = callbackRunner{
+		metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry, modules: &m.modules,
+		holds: &m.holds, outboxes: &m.outboxes, sends: &m.sends, runner: &m.runner, committer: &m.committer,
+	}
+	m.operations = operationRunner{
+		metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
+		lineage: &m.lineage, modules: &m.modules, dedup: &m.dedup, outboxes: &m.outboxes, sends: &m.sends,
+		runner: &m.runner, committer: &m.committer, callbacks: &m.callbacks,
+	}
 	return m
 }
 

@@ -32,22 +32,42 @@ func newRuleError(format string, arguments ...any) error {
 	return ruleError(fmt.Sprintf(format, arguments...))
 }
 
-// execute runs a handler over the local rows and those in fetched. It changes
+// handlerRunner runs handlers. It only reads the store.
+type handlerRunner struct {
+	// lastProgram is the program of lastVersion.
+	lastVersion *moduleVersion
+	lastProgram execution.Program
+	// candidate is nil except in a replay.
+	candidate *candidate
+	// queryDebts are not replicated. See getQueryThrottle.
+	queryDebts []*corepb.RunDebt
+
+	loader   execution.Loader
+	metadata *corepb.Metadata
+	scratch  *scratchSlot
+	store    *recordStore
+	locator  *locator
+	entry    *entryState
+	modules  *ModuleTable
+	holds    *HoldTable
+}
+
+// runHandler runs a handler over the local rows and those in fetched. It changes
 // nothing: the outcome holds the writes and intents of every partition.
 // Apart from its result and rejection, it is valid only until the next run.
-func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
-	if m.candidate != nil {
-		return m.executeWithCandidate(*c, fetched, unixNanos, seed)
+func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+	if r.candidate != nil {
+		return r.runWithCandidate(*c, fetched, unixNanos, seed)
 	}
-	space := &m.scratch.workspace
-	space.reset(m, c, fetched)
+	space := &r.scratch.workspace
+	space.resetForRun(r, c, fetched)
 	space.invocation = execution.Invocation{
 		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed, FuelLimit: c.fuelLimit,
 	}
 	copy(space.invocation.CommandID[:], c.command.Id)
 
 	var returned execution.Outcome
-	program, err := m.loadProgram(c.version)
+	program, err := r.loadProgram(c.version)
 	if err == nil {
 		returned, err = program.Invoke(&space.invocation, space)
 	}
@@ -59,7 +79,7 @@ func (m *Machine) execute(c *call, fetched []*corepb.Read, unixNanos int64, seed
 	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
 	switch {
 	case err != nil:
-		m.describeInterruption(outcome, err)
+		r.describeInterruption(outcome, err)
 		if outcome.MissingRead != nil {
 			outcome.MissingReadRun = &corepb.RunInputs{UnixNanos: unixNanos, Seed: bytes.Clone(seed[:])}
 		}
@@ -80,19 +100,19 @@ func (c *call) reachesFuelLimit(consumedFuel uint64) bool {
 }
 
 // loadProgram remembers the last program, since most runs use the same one.
-func (m *Machine) loadProgram(version *moduleVersion) (execution.Program, error) {
-	if m.lastVersion != version {
-		program, err := m.config.Loader.Load(version.codeHash, func() (*wire.Artifact, error) { return m.modules.readArtifact(version) })
+func (r *handlerRunner) loadProgram(version *moduleVersion) (execution.Program, error) {
+	if r.lastVersion != version {
+		program, err := r.loader.Load(version.codeHash, func() (*wire.Artifact, error) { return r.modules.readArtifact(version) })
 		if err != nil {
 			return nil, err
 		}
-		m.lastVersion, m.lastProgram = version, program
+		r.lastVersion, r.lastProgram = version, program
 	}
-	return m.lastProgram, nil
+	return r.lastProgram, nil
 }
 
 // describeInterruption fills outcome for a handler that err has ended.
-func (m *Machine) describeInterruption(outcome *corepb.Outcome, err error) {
+func (r *handlerRunner) describeInterruption(outcome *corepb.Outcome, err error) {
 	if violation, isViolation := errors.AsType[ruleError](err); isViolation {
 		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: string(violation)}
 		return
@@ -103,8 +123,8 @@ func (m *Machine) describeInterruption(outcome *corepb.Outcome, err error) {
 		stepLockConflict.Record()
 	case errors.Is(err, errMissingRead):
 		stepMissingRead.Record()
-		outcome.Status, outcome.MissingRead = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, m.scratch.workspace.missingRead
+		outcome.Status, outcome.MissingRead = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, r.scratch.workspace.missingRead
 	default:
-		m.store.recordFault(fmt.Errorf("run a handler at log index %d: %w", m.entry.index, err))
+		r.store.recordFault(fmt.Errorf("run a handler at log index %d: %w", r.entry.index, err))
 	}
 }

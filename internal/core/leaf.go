@@ -3,7 +3,6 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // leafInput is what one audit leaf binds.
@@ -52,39 +51,6 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 		copy(leaf.Decision.LeafHash[:], leafHash)
 	}
 	return l.tree.Append(&leaf)
-}
-
-// commitOutcome appends the leaf of input, applies its changes and returns the leaf's index.
-func (m *Machine) commitOutcome(input *leafInput) uint64 {
-	leafIndex, _ := m.ledger.appendLeaf(input)
-	m.applyChanges(input.outcome, input.codeHash, leafIndex)
-	return leafIndex
-}
-
-func (m *Machine) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafIndex uint64) {
-	for _, write := range outcome.GetWrites() {
-		if len(write.Value) == 0 {
-			m.store.Delete(write.Key)
-		} else {
-			m.store.Set(write.Key, write.Value)
-		}
-	}
-	for _, intent := range outcome.GetIntents() {
-		m.outboxes.addIntent(intent, codeHash, leafIndex)
-	}
-	for _, send := range outcome.GetSends() {
-		m.sends.queueSend(send)
-	}
-}
-
-// commitRequest commits a deduplicated request and returns its answer.
-func (m *Machine) commitRequest(identity requestIdentity, input *leafInput) Result {
-	input.commandID, input.requestHash = identity.id, identity.requestHash
-	leafIndex := m.commitOutcome(input)
-	added := m.dedup.addDedupRecord(identity)
-	added.receipt = wire.Receipt{Partition: uint32(m.config.Partition), Epoch: m.lineage.GetEpoch(), LogIndex: m.entry.index, LeafIndex: leafIndex, CodeHash: input.codeHash}
-	added.Result, added.Rejection, added.Receipt = input.outcome.GetResult(), input.outcome.GetRejection(), &added.receipt
-	return Result{Record: &added.DedupRecord, RequestID: [commandIDBytes]byte(identity.id)}
 }
 
 // recordParentTree precedes the first leaf of an epoch.

@@ -68,31 +68,27 @@ type Applied struct {
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
 type Machine struct {
-	config   Config
-	metadata *corepb.Metadata
-	scratch  scratchSlot
-	store    recordStore
-	locator  locator
-	entry    entryState
-	lineage  Lineage
-	ledger   Ledger
-	modules  ModuleTable
-	holds    HoldTable
-	dedup    DedupTable
-	channels ChannelTable
-	outboxes OutboxTable
-	sends    SendQueue
-	scrubber Scrubber
-	notes    NoteStore
-
+	partition  group.ID
+	metadata   *corepb.Metadata
+	scratch    scratchSlot
+	store      recordStore
+	locator    locator
+	entry      entryState
+	lineage    Lineage
+	ledger     Ledger
+	modules    ModuleTable
+	holds      HoldTable
+	dedup      DedupTable
+	channels   ChannelTable
+	outboxes   OutboxTable
+	sends      SendQueue
+	scrubber   Scrubber
+	notes      NoteStore
+	runner     handlerRunner
 	speculator speculator
-	// lastProgram is the program of lastVersion.
-	lastVersion *moduleVersion
-	lastProgram execution.Program
-	// candidate is nil except in a replay.
-	candidate *candidate
-	// queryDebts are not replicated. See getQueryThrottle.
-	queryDebts []*corepb.RunDebt
+	committer  committer
+	callbacks  callbackRunner
+	operations operationRunner
 }
 
 // Open returns the Machine whose store holds the entries up to appliedIndex.
@@ -164,7 +160,7 @@ func (m *Machine) applyItems(data []byte) {
 		if item.GetCommand() != nil {
 			if len(remaining) == 0 {
 				remaining = m.planCommands(p, entry.Items[index:])
-				m.speculateCommands(remaining, index)
+				m.speculator.speculateCommands(remaining, index)
 			}
 			planned, remaining = &remaining[0], remaining[1:]
 		}
@@ -204,7 +200,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_ChannelBatch:
 		m.channels.applyChannelBatch(operation.ChannelBatch, m.applyMessage)
 	case *corepb.Item_EffectResult:
-		m.applyEffectResult(operation.EffectResult, intent)
+		m.callbacks.applyEffectResult(operation.EffectResult, intent)
 	case *corepb.Item_Reservation:
 		m.outboxes.applyReservation(operation.Reservation.Gateway, operation.Reservation.Sequence)
 	case *corepb.Item_ScopeChange:
@@ -212,7 +208,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_SignedNote:
 		m.notes.storeSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
-		return m.applyEffectOperation(operation.EffectOperation)
+		return m.operations.applyEffectOperation(operation.EffectOperation)
 	case *corepb.Item_StageModule:
 		return m.modules.stageModule(operation.StageModule)
 	case *corepb.Item_ActivateModule:
@@ -242,7 +238,7 @@ func (m *Machine) GetTree() *audit.Tree { return m.ledger.tree }
 // GetStatus describes the replicated state.
 func (m *Machine) GetStatus() *wire.PartitionStatus {
 	status := &wire.PartitionStatus{
-		Partition:           uint32(m.config.Partition),
+		Partition:           uint32(m.partition),
 		Epoch:               m.lineage.GetEpoch(),
 		AppliedIndex:        m.entry.index,
 		ArchivedIndex:       m.metadata.Archive.ArchivedIndex,

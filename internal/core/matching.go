@@ -66,17 +66,17 @@ func (o *OutboxTable) recordMatchedTime() {
 
 // gatewayMatching applies the MatchingSteps of one gateway.
 type gatewayMatching struct {
-	machine *Machine
-	gateway string
+	operations *operationRunner
+	gateway    string
 }
 
-func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) Result {
-	g := gatewayMatching{m, operation.Gateway}
+func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation *wire.EffectOperation) Result {
+	g := gatewayMatching{o, operation.Gateway}
 	leaf := &leafInput{
 		kind:      audit.KindOperation,
 		codeHash:  make([]byte, len(audit.Hash{})),
-		seed:      m.entry.deriveSeed(),
-		unixNanos: m.metadata.LogUnixNanos,
+		seed:      o.entry.deriveSeed(),
+		unixNanos: o.metadata.LogUnixNanos,
 	}
 	var refusal Result
 	switch step := operation.Matching.GetStep().(type) {
@@ -96,11 +96,11 @@ func (m *Machine) applyMatchingStep(identity requestIdentity, operation *wire.Ef
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
-	return m.commitRequest(identity, leaf)
+	return o.committer.commitRequest(identity, leaf)
 }
 
 func (g gatewayMatching) changeState() *wire.MatchingState {
-	outbox := g.machine.outboxes.changeOutbox(g.gateway)
+	outbox := g.operations.outboxes.changeOutbox(g.gateway)
 	if outbox.Matching == nil {
 		outbox.Matching = &wire.MatchingState{}
 	}
@@ -110,7 +110,7 @@ func (g gatewayMatching) changeState() *wire.MatchingState {
 // readPayment returns nil if key has no record.
 func (g gatewayMatching) readPayment(key string) *wire.LostPayment {
 	payment := &wire.LostPayment{}
-	if !g.machine.store.readRecord(makePaymentKey(lostPaymentPrefix, g.gateway, key), payment) {
+	if !g.operations.store.readRecord(makePaymentKey(lostPaymentPrefix, g.gateway, key), payment) {
 		return nil
 	}
 	return payment
@@ -126,12 +126,12 @@ func (g gatewayMatching) replacePayment(previous, next *wire.LostPayment) {
 	}
 	if wasOpen && next.State != wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
 		state.OpenCount--
-		next.ClosedUnixNanos = g.machine.metadata.LogUnixNanos
+		next.ClosedUnixNanos = g.operations.metadata.LogUnixNanos
 	}
 	if next.IsAcknowledged && !previous.GetIsAcknowledged() {
 		state.UnacknowledgedCount--
 	}
-	g.machine.store.writeRecord(makePaymentKey(lostPaymentPrefix, g.gateway, next.Key), next)
+	g.operations.store.writeRecord(makePaymentKey(lostPaymentPrefix, g.gateway, next.Key), next)
 }
 
 func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
@@ -172,15 +172,15 @@ func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgeme
 
 // deliverPayment sets leaf.outcome. The handler's writes and the record of its run commit together.
 func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operationID []byte, leaf *leafInput) Result {
-	m, deliveredKey := g.machine, makePaymentKey(deliveredPrefix, g.gateway, step.Key)
-	if stored := m.store.Get(deliveredKey); stored != nil {
+	o, deliveredKey := g.operations, makePaymentKey(deliveredPrefix, g.gateway, step.Key)
+	if stored := o.store.Get(deliveredKey); stored != nil {
 		leaf.outcome = &corepb.Outcome{
 			Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED,
 			Result: bytes.Clone(stored[1:]),
 		}
 		return Result{}
 	}
-	active := m.modules.getActiveVersion(step.Module)
+	active := o.modules.getActiveVersion(step.Module)
 	if active == nil || active.GetEffect(step.Effect).GetLostPaymentHandler() == "" {
 		return newRefusal(
 			wire.Code_CODE_NOT_FOUND,
@@ -190,7 +190,7 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	}
 	handler := *active.GetHandler(active.GetEffect(step.Effect).LostPaymentHandler)
 	declared, err := handler.Resolve(step.Request)
-	if err != nil || !m.locator.isLocal(declared[0].Entity) {
+	if err != nil || !o.locator.isLocal(declared[0].Entity) {
 		return newRefusal(
 			wire.Code_CODE_INVALID_REQUEST,
 			"the request of %s is invalid, or is for another partition",
@@ -207,32 +207,32 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 		declared:   []schema.Access{declared[0]},
 		isAllLocal: true,
 	}
-	leaf.codeHash, leaf.outcome = active.codeHash[:], m.execute(run, nil, leaf.unixNanos, leaf.seed)
+	leaf.codeHash, leaf.outcome = active.codeHash[:], o.runner.runHandler(run, nil, leaf.unixNanos, leaf.seed)
 	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		return newRefusal(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
 	}
 	if leaf.outcome.Rejection == nil {
-		m.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
+		o.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
 	}
 	return Result{}
 }
 
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {
-	m := g.machine
-	if _, isHeld := m.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != m.lineage.GetEpoch() {
+	o := g.operations
+	if _, isHeld := o.outboxes.FindPossibleLoss(g.gateway); !isHeld || step.Epoch != o.lineage.GetEpoch() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	for _, held := range step.Intents {
-		m.applyEffectResult(&wire.EffectResult{
+		o.callbacks.applyEffectResult(&wire.EffectResult{
 			Gateway: g.gateway, Sequence: held.Sequence, Key: held.Key,
 			Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED, Detail: heldIntentDetail,
-		}, m.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key))
+		}, o.outboxes.readIntent(makeIntentKey(pendingPrefix, g.gateway, held.Sequence), held.Key))
 	}
 	return Result{}
 }
 
 func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
-	if step.Epoch != g.machine.lineage.GetEpoch() {
+	if step.Epoch != g.operations.lineage.GetEpoch() {
 		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the hold of epoch %d has ended", step.Epoch)
 	}
 	state := g.changeState()

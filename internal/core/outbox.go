@@ -27,7 +27,6 @@ type OutboxTable struct {
 	modules  *ModuleTable
 }
 
-// STRUCT
 func (o *OutboxTable) loadOutboxes() { o.states = readAll[wire.OutboxState](o.store, outboxPrefix) }
 
 // storeOutboxes reports whether the current entry has changed an outbox, and then stores them all.

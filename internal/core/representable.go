@@ -8,7 +8,7 @@ import (
 // checkRepresentable refuses a result or a payload that JSON would change, while the handler's writes can
 // still be discarded.
 func (w *workspace) checkRepresentable(result []byte) error {
-	if w.machine.metadata.Version < version.Second {
+	if w.runner.metadata.Version < version.Second {
 		return nil
 	}
 	if err := schema.CheckRepresentable(w.call.handler.Result, result); err != nil {

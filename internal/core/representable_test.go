@@ -43,7 +43,7 @@ func TestUnrepresentableOutputIsRejectedFromProtocolTwo(t *testing.T) {
 		for _, workers := range []Workers{nil, twoSerialWorkers{}} {
 			c := newTestClusterAtVersion(t, version.First, 0)
 			machine := c.partitions[0].Machine
-			machine.config.Loader, machine.config.Workers = binaryProgram{machine.config.Loader, isPayload}, workers
+			machine.runner.loader, machine.speculator.workers = binaryProgram{machine.runner.loader, isPayload}, workers
 			module, fields := machine.modules.getActiveVersion("script"), []*wire.Field{schematest.NewString(1, "cursor")}
 			module.GetHandler("run1").Result, module.GetEffect("payout").Payload = fields, fields
 			submitPair := func() *wire.Rejection {

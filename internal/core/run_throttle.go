@@ -42,16 +42,16 @@ type runThrottle struct {
 
 // getEntryThrottle returns the replicated throttle. Its debts are nil under
 // protocol 1, and for a send, which has a sendBudget.
-func (m *Machine) getEntryThrottle(c *call) runThrottle {
-	if m.metadata.Version < version.Second || c.send != nil {
+func (r *handlerRunner) getEntryThrottle(c *call) runThrottle {
+	if r.metadata.Version < version.Second || c.send != nil {
 		return runThrottle{}
 	}
-	return runThrottle{&m.metadata.RunDebts, m.metadata.LogUnixNanos, len(m.modules.active) > 1}
+	return runThrottle{&r.metadata.RunDebts, r.metadata.LogUnixNanos, len(r.modules.active) > 1}
 }
 
 // getQueryThrottle returns this replica's own throttle, for the queries that take no entry.
-func (m *Machine) getQueryThrottle(unixNanos int64) runThrottle {
-	return runThrottle{&m.queryDebts, unixNanos, len(m.modules.active) > 1}
+func (r *handlerRunner) getQueryThrottle(unixNanos int64) runThrottle {
+	return runThrottle{&r.queryDebts, unixNanos, len(r.modules.active) > 1}
 }
 
 func (t runThrottle) findDebt(c *call, handlerIndex int) *corepb.RunDebt {
@@ -128,15 +128,15 @@ func (t runThrottle) expireDebts() {
 	})
 }
 
-// executeThrottled calls execute, which runs c on m, unless c's handler is in debt.
-func (t runThrottle) executeThrottled(
-	m *Machine, c *call, isRestart bool, execute func() *corepb.Outcome,
+// runThrottled calls run, which runs c in space, unless c's handler is in debt.
+func (t runThrottle) runThrottled(
+	space *workspace, c *call, isRestart bool, run func() *corepb.Outcome,
 ) *corepb.Outcome {
 	if t.expireDebts(); !t.limitFuel(c, isRestart) {
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
-	outcome := execute()
-	t.chargeRun(c, outcome, m.scratch.workspace.consumedFuel)
+	outcome := run()
+	t.chargeRun(c, outcome, space.consumedFuel)
 	return outcome
 }
 

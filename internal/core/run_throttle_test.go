@@ -59,7 +59,7 @@ func TestEntryOfLoopingCommandsRunsOneOfThem(t *testing.T) {
 	for workers, maxLoopCount := range map[Workers]uint64{nil: 1, goroutineWorkers(workerCount): workerCount + 1} {
 		var consumedFuel atomic.Uint64
 		replica := c.openMachine(0, kvtest.NewStore(), 0)
-		replica.config.Workers, replica.config.Loader = workers, meteredLoader{consumedFuel: &consumedFuel}
+		replica.speculator.workers, replica.runner.loader = workers, meteredLoader{consumedFuel: &consumedFuel}
 		for _, entry := range c.partitions[0].log {
 			_, err := replica.Apply(entry)
 			require.NoError(t, err)

@@ -35,7 +35,7 @@ func (s *scratchSlot) borrowScratch() (own *scratch) {
 // returnScratch is not deferred: after a panic, the scratch may hold a part of an entry.
 func (s *scratchSlot) returnScratch(own *scratch) {
 	// The results of a run must not reach another partition, whose replicas would each see different ones.
-	s.workspace.reset(nil, &call{}, nil)
+	s.workspace.resetForRun(nil, &call{}, nil)
 	s.planner.resolver.Reset()
 	scratchPool.Put(s.scratch)
 	s.scratch = own

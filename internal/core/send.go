@@ -75,7 +75,6 @@ type SendQueue struct {
 	holds     *HoldTable
 }
 
-// STRUCT
 // GetNextSendTime returns the log time at which an entry would deliver a send, and whether any is queued.
 func (q *SendQueue) GetNextSendTime() (unixNanos int64, isQueued bool) {
 	queue := q.metadata.Sends

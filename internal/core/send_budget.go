@@ -95,16 +95,17 @@ func (t *HoldTable) isSendShareFull(module string, route []uint32) bool {
 	return attemptCount >= maxAttemptsPerRoute/2 || attemptCount > 0 && t.homeCount >= maxAttemptsPerHome/2
 }
 
-// decideWithinBudget is decide, except that a throttled module's sent command returns to its home without a run.
+// decideWithinBudget is decideAttempt, except that a throttled module's
+// sent command returns to its home without a run.
 func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	if c.send = attempt.Send; c.send == nil {
-		return m.decide(attempt, c, identity)
+		return m.decideAttempt(attempt, c, identity)
 	}
 	key := getBudgetKey(c.command.Module, c.send)
 	if isThrottled(m.metadata, key) {
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
-	outcome := m.decide(attempt, c, identity)
+	outcome := m.decideAttempt(attempt, c, identity)
 	m.sends.budget.chargeFuel(m.metadata, key, m.scratch.workspace.consumedFuel)
 	return outcome
 }

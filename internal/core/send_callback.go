@@ -19,40 +19,40 @@ func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, fai
 }
 
 // deferThrottledCallback reports whether the callback must wait for its module's throttle, and then queues it.
-func (m *Machine) deferThrottledCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure) bool {
+func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure) bool {
 	module := callback.version.Manifest.Module
-	if !isThrottled(m.metadata, budgetKey{module, failure != nil}) {
+	if !isThrottled(c.metadata, budgetKey{module, failure != nil}) {
 		return false
 	}
 	intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
-	m.outboxes.insertIntent(intent)
-	m.sends.queueSend(m.sends.newCallbackReference(intent, module, failure))
+	c.outboxes.insertIntent(intent)
+	c.sends.queueSend(c.sends.newCallbackReference(intent, module, failure))
 	return true
 }
 
 // settleCallback charges a callback's run, and schedules a retry if the runtime ended it with rejection.
-func (m *Machine) settleCallback(
+func (c *callbackRunner) settleCallback(
 	intent *wire.Intent, callback *call, failure *wire.SendFailure, rejection *wire.Rejection,
 ) {
-	if !hasSubqueues(m.metadata) {
+	if !hasSubqueues(c.metadata) {
 		return
 	}
 	module := callback.version.Manifest.Module
-	m.sends.budget.chargeFuel(m.metadata, budgetKey{module, failure != nil}, m.scratch.workspace.consumedFuel)
+	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.scratch.workspace.consumedFuel)
 	if execution.IsRuntimeRejection(rejection.GetCode()) {
-		m.sends.scheduleRetry(m.sends.newCallbackReference(intent, module, failure), rejection)
+		c.sends.scheduleRetry(c.sends.newCallbackReference(intent, module, failure), rejection)
 	}
 }
 
 // resumeCallback runs the callback that reference names, unless it has committed meanwhile.
-func (m *Machine) resumeCallback(reference *corepb.Send) {
+func (c *callbackRunner) resumeCallback(reference *corepb.Send) {
 	intent := &wire.Intent{}
 	switch {
-	case !m.store.readRecord(reference.IntentKey, intent) || m.Err() != nil:
-	case m.holds.IsLocked(intent.Entity):
-		m.sends.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
+	case !c.store.readRecord(reference.IntentKey, intent) || c.store.Err() != nil:
+	case c.holds.IsLocked(intent.Entity):
+		c.sends.postponeSend(reference, minConflictDelayNanos, maxConflictDelayNanos)
 	default:
-		m.outboxes.removeIntent(intent)
-		m.tryCallback(intent, reference.Failure)
+		c.outboxes.removeIntent(intent)
+		c.tryCallback(intent, reference.Failure)
 	}
 }

@@ -54,7 +54,7 @@ func (m *Machine) dispatchSend(send *corepb.Send) {
 	switch {
 	case send == nil || m.Err() != nil:
 	case len(send.IntentKey) > 0:
-		m.resumeCallback(send)
+		m.callbacks.resumeCallback(send)
 	case isThrottled(m.metadata, getBudgetKey(send.Command.Module, send)):
 		// Only a send of protocol 1 leaves a queue while its module is throttled.
 		m.sends.queueSend(send)

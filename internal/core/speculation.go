@@ -50,46 +50,64 @@ type observedRow struct {
 	key, value []byte
 }
 
-// speculator holds a Machine's memory for speculation.
+// shadowRunner is one worker's handlerRunner. It has its own scratch, fault and cache of module versions.
+type shadowRunner struct {
+	runner  handlerRunner
+	overlay overlayStore
+	store   recordStore
+	scratch scratchSlot
+	modules ModuleTable
+}
+
+// speculator runs the handlers of planned commands on the workers.
 type speculator struct {
-	// shadows are the workers' Machines. They only execute handlers, over an overlayStore.
-	shadows    []*Machine
+	// shadows has an element for each worker.
+	shadows    []*shadowRunner
 	storeMutex sync.Mutex
+
+	workers  Workers
+	metadata *corepb.Metadata
+	scratch  *scratchSlot
+	store    *recordStore
+	entry    *entryState
+	modules  *ModuleTable
+	holds    *HoldTable
+	runner   *handlerRunner
 }
 
 // speculateCommands executes commands, the first of which has firstIndex in the entry.
-func (m *Machine) speculateCommands(commands []plannedCommand, firstIndex int) {
-	if m.config.Workers == nil {
+func (s *speculator) speculateCommands(commands []plannedCommand, firstIndex int) {
+	if s.workers == nil {
 		return
 	}
-	workerCount := m.config.Workers.GetWorkerCount(len(commands))
+	workerCount := s.workers.GetWorkerCount(len(commands))
 	if workerCount < 2 {
 		return
 	}
-	chains := m.planChains(commands, firstIndex)
+	chains := s.planChains(commands, firstIndex)
 	if workerCount = min(workerCount, len(chains)); workerCount < 2 {
 		return
 	}
-	m.prepareShadows(workerCount)
+	s.prepareShadows(workerCount)
 	var takenCount atomic.Int64
 	var isStopped atomic.Bool
-	m.config.Workers.RunWorkers(workerCount, func(workerIndex int) {
+	s.workers.RunWorkers(workerCount, func(workerIndex int) {
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
-			m.speculator.shadows[workerIndex].executeChain(chains[index], m.metadata.LogUnixNanos, &isStopped)
+			s.shadows[workerIndex].runner.runChain(chains[index], s.metadata.LogUnixNanos, &isStopped)
 		}
 	})
 }
 
 // planChains returns the first command of each chain. A command joins the chain of the last declared
 // entity that has one; if it also shares an entity with another chain, validation may discard it.
-func (m *Machine) planChains(commands []plannedCommand, firstIndex int) (chains []*speculation) {
+func (s *speculator) planChains(commands []plannedCommand, firstIndex int) (chains []*speculation) {
 	speculations, tailsByEntity := make([]speculation, len(commands)), make(map[string]**speculation, 2*len(commands))
 	for index := range commands {
 		resolved, planned := &commands[index].call, &speculations[index]
 		if !resolved.isAllLocal {
 			continue
 		}
-		resolved.speculation, planned.call, planned.seed = planned, resolved, m.entry.computeSeed(getFirstSeedNumber(firstIndex+index))
+		resolved.speculation, planned.call, planned.seed = planned, resolved, s.entry.computeSeed(getFirstSeedNumber(firstIndex+index))
 		var tail **speculation
 		for _, access := range resolved.declared {
 			if found := tailsByEntity[access.Entity]; found != nil {
@@ -109,41 +127,49 @@ func (m *Machine) planChains(commands []plannedCommand, firstIndex int) (chains 
 	return chains
 }
 
-func (m *Machine) prepareShadows(workerCount int) {
-	s := &m.speculator
+// newShadow returns a shadowRunner without modules. It only reads the dependencies that it shares with s.runner.
+func (s *speculator) newShadow() *shadowRunner {
+	shadow := &shadowRunner{scratch: scratchSlot{&scratch{}}}
+	shadow.overlay = overlayStore{Store: s.store.Store, mutex: &s.storeMutex, written: map[string][]byte{}}
+	shadow.store = recordStore{Store: &shadow.overlay, scratch: &shadow.scratch}
+	shadow.runner = handlerRunner{
+		loader: s.runner.loader, metadata: s.metadata, locator: s.runner.locator, entry: s.entry, holds: s.holds,
+		scratch: &shadow.scratch, store: &shadow.store, modules: &shadow.modules,
+	}
+	return shadow
+}
+
+func (s *speculator) prepareShadows(workerCount int) {
 	for len(s.shadows) < workerCount {
-		overlay := &overlayStore{Store: m.store.Store, mutex: &s.storeMutex, written: map[string][]byte{}}
-		shadow := newMachine(m.config)
-		shadow.store.Store = overlay
-		s.shadows = append(s.shadows, shadow)
+		s.shadows = append(s.shadows, s.newShadow())
 	}
 	for _, shadow := range s.shadows[:workerCount] {
-		shadow.holds, shadow.modules, shadow.metadata = m.holds, m.modules, m.metadata
-		shadow.modules.store, shadow.modules.versions = &shadow.store, maps.Clone(m.modules.versions)
+		shadow.modules = *s.modules
+		shadow.modules.store, shadow.modules.versions = &shadow.store, maps.Clone(s.modules.versions)
 	}
 }
 
-// executeChain runs on a shadow. A fault leaves no outcome, so the Machine itself meets it again.
+// runChain runs on a shadowRunner. A fault leaves no outcome, so the Machine itself meets it again.
 // A run that may throttle its module stops every worker, since the throttle would have prevented their runs.
-func (m *Machine) executeChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
-	overlay := m.store.Store.(*overlayStore)
+func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
+	overlay := r.store.Store.(*overlayStore)
 	clear(overlay.written)
 	for current := first; current != nil && !isStopped.Load(); current = current.next {
-		throttle := m.getEntryThrottle(current.call)
+		throttle := r.getEntryThrottle(current.call)
 		if !throttle.limitFuel(current.call, false) {
 			continue
 		}
-		overlay.reads, overlay.hasScanned, m.store.fault = make([]observedRow, 0, 4), false, nil
-		outcome := m.execute(current.call, nil, unixNanos, current.seed)
-		if current.consumedFuel = m.scratch.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
+		overlay.reads, overlay.hasScanned, r.store.fault = make([]observedRow, 0, 4), false, nil
+		outcome := r.runHandler(current.call, nil, unixNanos, current.seed)
+		if current.consumedFuel = r.scratch.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
 			isStopped.Store(true)
 		}
-		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || m.store.fault != nil {
+		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || r.store.fault != nil {
 			continue
 		}
 		current.outcome, current.reads = outcome.CloneVT(), overlay.reads
-		current.entities = make([]string, len(m.scratch.workspace.entities))
-		for index, entity := range m.scratch.workspace.entities {
+		current.entities = make([]string, len(r.scratch.workspace.entities))
+		for index, entity := range r.scratch.workspace.entities {
 			current.entities[index] = entity.name
 		}
 		if current.next != nil {
@@ -155,24 +181,24 @@ func (m *Machine) executeChain(first *speculation, unixNanos int64, isStopped *a
 }
 
 // takeSpeculation returns what executing c with seed would return now, or nil if that is not known.
-func (m *Machine) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
+func (s *speculator) takeSpeculation(c *call, seed audit.Hash) *corepb.Outcome {
 	speculated := c.speculation
 	if speculated == nil || speculated.outcome == nil {
 		return nil
 	}
 	isValid := speculated.seed == seed && !c.reachesFuelLimit(speculated.consumedFuel)
 	for _, entity := range speculated.entities {
-		isValid = isValid && !m.holds.IsLocked(entity)
+		isValid = isValid && !s.holds.IsLocked(entity)
 	}
 	for _, read := range speculated.reads {
-		isValid = isValid && bytes.Equal(m.store.Get(read.key), read.value)
+		isValid = isValid && bytes.Equal(s.store.Get(read.key), read.value)
 	}
 	if !isValid {
 		stepDiscardSpeculation.Record()
 		return nil
 	}
 	stepUseSpeculation.Record()
-	m.scratch.workspace.consumedFuel = speculated.consumedFuel
+	s.scratch.workspace.consumedFuel = speculated.consumedFuel
 	return speculated.outcome
 }
 

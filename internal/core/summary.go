@@ -27,7 +27,7 @@ type Summary struct {
 // Summarize describes the Machine after its last entry.
 func (m *Machine) Summarize() Summary {
 	return Summary{
-		Position:     session.Position{Partition: m.config.Partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index},
+		Position:     session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index},
 		OutputDigest: m.metadata.OutputDigest, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(), HaltReason: m.channels.GetHaltReason(),
 		peerPositions: m.channels.positions.GetToken(), allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
 	}

@@ -67,14 +67,14 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 	// A home that also decides reads its entities when the attempt returns.
 	if attempt.Route[routeIndex] != attempt.Route[len(attempt.Route)-1] {
 		var lockedEntity string
-		if entities, lockedEntity = m.fetchLocalRows(attempt, c); lockedEntity != "" {
+		if entities, lockedEntity = m.runner.fetchLocalRows(attempt, c); lockedEntity != "" {
 			stepLockConflict.Record()
 			return false, lockedEntity
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, m.metadata.LogUnixNanos)
 	if m.sends.isSendQueueFull(c.command) {
-		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.config.Partition))
+		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.partition))
 	}
 	if attempt.SizeVT() > maxAttemptBytes {
 		attempt.Fetched = nil
@@ -88,7 +88,7 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
 func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
-	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.config.Partition))
+	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
 	resolved, refusal := resolveCall(&m.scratch.planner.resolver, attempt.Command, m.modules.getVersion(attempt.CodeHash))
@@ -112,25 +112,25 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	m.distributeOutcome(attempt, attempt.Route[:routeIndex], outcome)
 }
 
-// executeAttempt runs the handler on the decider. It replaces seed if the run used another.
-func (m *Machine) executeAttempt(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
-	outcome := m.execute(c, attempt.Fetched, max(attempt.UnixNanos, m.metadata.LogUnixNanos), *seed)
+// runAttempt runs the handler on the decider. It replaces seed if the run used another.
+func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
+	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, r.metadata.LogUnixNanos), *seed)
 	// If a row key depends on the time or the seed, each fresh run misses another
 	// row, and only the first run's inputs lead to the rows that were fetched.
 	if first := attempt.FirstRun; first != nil && outcome.MissingRead != nil {
-		earlierFuel := m.scratch.workspace.consumedFuel
+		earlierFuel := r.scratch.workspace.consumedFuel
 		copy(seed[:], first.Seed)
-		outcome = m.execute(c, attempt.Fetched, first.UnixNanos, *seed)
-		m.scratch.workspace.consumedFuel += earlierFuel
+		outcome = r.runHandler(c, attempt.Fetched, first.UnixNanos, *seed)
+		r.scratch.workspace.consumedFuel += earlierFuel
 	}
 	return outcome
 }
 
-// decide runs the handler and commits the decider's share of its changes.
-func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
+// decideAttempt runs the handler and commits the decider's share of its changes.
+func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	seed := m.entry.deriveSeed()
-	outcome := m.getEntryThrottle(c).executeThrottled(m, c, len(attempt.Discovered) > 0, func() *corepb.Outcome {
-		return m.executeAttempt(attempt, c, &seed)
+	outcome := m.runner.getEntryThrottle(c).runThrottled(&m.scratch.workspace, c, len(attempt.Discovered) > 0, func() *corepb.Outcome {
+		return m.runner.runAttempt(attempt, c, &seed)
 	})
 	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
@@ -141,10 +141,10 @@ func (m *Machine) decide(attempt *corepb.Attempt, c *call, identity requestIdent
 		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
 		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
 	})
-	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(m.config.Partition), leafIndex, leafHash[:]
+	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(m.partition), leafIndex, leafHash[:]
 	// A home that also decides applies its share with the outcome, later in this item.
-	if group.ID(attempt.Route[0]) != m.config.Partition {
-		m.applyChanges(m.selectShare(outcome, m.config.Partition), attempt.CodeHash, leafIndex)
+	if group.ID(attempt.Route[0]) != m.partition {
+		m.committer.applyChanges(m.selectShare(outcome, m.partition), attempt.CodeHash, leafIndex)
 	}
 	return outcome
 }
@@ -187,7 +187,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 			share.Result, share.Rejection = outcome.Result, outcome.Rejection
 			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
 		}
-		if group.ID(holder) == m.config.Partition {
+		if group.ID(holder) == m.partition {
 			m.applyOutcome(share)
 		} else {
 			m.channels.sendMessage(group.ID(holder), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}})
@@ -205,20 +205,20 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 	stepApplyOutcome.Record()
 	m.holds.removeHold(held)
 	attempt := held.Attempt
-	if group.ID(outcome.Home) == m.config.Partition {
+	if group.ID(outcome.Home) == m.partition {
 		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
 		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
 		if isSent(attempt.Command.Id) {
 			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
 		}
 	} else if len(outcome.DeciderLeafHash) > 0 {
-		m.commitOutcome(&leafInput{
+		m.committer.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash, requestHash: held.identity.requestHash,
 			seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos, outcome: outcome,
 		})
 	}
 	for _, entity := range held.LockedEntities {
-		m.runPendingCallbacks(entity)
+		m.callbacks.runPendingCallbacks(entity)
 	}
 }
 

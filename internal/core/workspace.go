@@ -35,7 +35,7 @@ type touchedEntity struct {
 
 // workspace is the execution.Host of one handler run. It buffers writes and intents.
 type workspace struct {
-	machine    *Machine
+	runner     *handlerRunner
 	call       call
 	invocation execution.Invocation
 	// fetched are the reads that other partitions made under their locks.
@@ -74,13 +74,13 @@ func resetBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// reset reuses the memory of the previous run, whose outcome it therefore invalidates.
-func (w *workspace) reset(m *Machine, c *call, fetched []*corepb.Read) {
+// resetForRun reuses the memory of the previous run, whose outcome it therefore invalidates.
+func (w *workspace) resetForRun(r *handlerRunner, c *call, fetched []*corepb.Read) {
 	if cap(w.buffer) > maxReusedBufferBytes {
 		w.buffer, w.writes, w.intents = nil, nil, nil
 	}
 	*w = workspace{
-		machine: m, call: *c, fetched: fetched,
+		runner: r, call: *c, fetched: fetched,
 		entities: w.entities[:0], writes: w.writes[:0], intents: w.intents[:0], key: w.key, buffer: w.buffer[:0],
 	}
 }
@@ -107,12 +107,12 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 	for _, access := range w.call.declared {
 		if access.Entity == string(name) {
 			entityType, _ := placement.ParseEntity(access.Entity)
-			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), w.call.isAllLocal || w.machine.locator.isLocal(access.Entity)}, nil
+			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)}, nil
 		}
 	}
 	entity.name = string(name)
 	entityType, id := placement.ParseEntity(entity.name)
-	entity.tables, entity.local = w.call.version.GetTables(entityType), w.machine.locator.isLocal(entity.name)
+	entity.tables, entity.local = w.call.version.GetTables(entityType), w.runner.locator.isLocal(entity.name)
 	if err := placement.ValidateEntityID(id); err != nil {
 		return entity, ruleError(err.Error())
 	}
@@ -138,7 +138,7 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 	case w.call.handler.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.command.Home:
 		return entity, newRuleError("a callback may access only the entity of its intent")
 	}
-	if entity.local && w.machine.holds.IsLocked(entity.name) {
+	if entity.local && w.runner.holds.IsLocked(entity.name) {
 		w.lockedEntity = entity.name
 		return entity, errLocked
 	}
@@ -193,7 +193,7 @@ func (w *workspace) readKey(entity touchedEntity, declared bool) ([]byte, error)
 	}
 	var stored []byte
 	if entity.local {
-		stored = w.machine.store.Get(w.key)
+		stored = w.runner.store.Get(w.key)
 	} else if rows, err := w.findFetchedRows(&corepb.Read{Key: w.key}); err != nil {
 		return nil, err
 	} else if len(rows) > 0 {
@@ -276,7 +276,7 @@ func (w *workspace) readRange(entity touchedEntity, read *corepb.Read) ([]*corep
 	var stored []*corepb.Row
 	var err error
 	if entity.local {
-		stored = w.machine.store.performRead(read)
+		stored = w.runner.store.performRead(read)
 	} else if stored, err = w.findFetchedRows(read); err != nil {
 		return nil, err
 	}
@@ -373,7 +373,7 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 	case len(payload) > maxValueBytes:
 		return newRuleError("payload has %d bytes, limit is %d", len(payload), maxValueBytes)
 	}
-	keyHash := w.machine.scratch.digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
+	keyHash := w.runner.scratch.digester.AddBytes(effectName).AddBytes(entityName).AddBytes(businessKey).Sum()
 	w.key = appendRowKey(w.key[:0], entityName, []byte(effectKeyTable), keyHash[:effectKeyHashBytes])
 	stored, err := w.readKey(entity, false)
 	if err != nil {

@@ -88,16 +88,16 @@ func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 		return nil, newRuleError("sent request has %d bytes, limit is %d", len(request), limits.MaxValueBytes)
 	}
 	dueUnixNanos := w.invocation.UnixNanos + delayNanos
-	random := w.machine.scratch.digester.AddString("send").AddBytes(w.invocation.Seed[:]).AddUint64(uint64(len(w.sends))).Sum()
+	random := w.runner.scratch.digester.AddString("send").AddBytes(w.invocation.Seed[:]).AddUint64(uint64(len(w.sends))).Sum()
 	send := &corepb.Send{DueUnixNanos: dueUnixNanos, Command: &wire.Command{
 		Id: makeSentID(random, dueUnixNanos), Module: target.Module, Handler: target.Handler,
 		Payload: bytes.Clone(request), FieldPresence: target.Presence,
 	}}
-	if sender := w.call.version; hasSubqueues(w.machine.metadata) {
+	if sender := w.call.version; hasSubqueues(w.runner.metadata) {
 		send.SenderModule, send.RejectionNotice = sender.Manifest.Module, buildRejectionNotice(sender, targetName)
 	}
 	if target.Module != receiver.Manifest.Module {
-		receiver = w.machine.modules.getActiveVersion(target.Module)
+		receiver = w.runner.modules.getActiveVersion(target.Module)
 	}
 	// A request that can never run is refused now, while the sender's writes can still be discarded.
 	if handler, err := findReceivingHandler(send.Command, receiver); err == nil {

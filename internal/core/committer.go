@@ -1,0 +1,52 @@
+package core
+
+import (
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// committer gives each outcome its leaf, and passes its changes to the components that store them.
+type committer struct {
+	partition group.ID
+	store     *recordStore
+	entry     *entryState
+	lineage   *Lineage
+	ledger    *Ledger
+	dedup     *DedupTable
+	outboxes  *OutboxTable
+	sends     *SendQueue
+}
+
+// commitOutcome appends the leaf of input, applies its changes and returns the leaf's index.
+func (c *committer) commitOutcome(input *leafInput) uint64 {
+	leafIndex, _ := c.ledger.appendLeaf(input)
+	c.applyChanges(input.outcome, input.codeHash, leafIndex)
+	return leafIndex
+}
+
+func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafIndex uint64) {
+	for _, write := range outcome.GetWrites() {
+		if len(write.Value) == 0 {
+			c.store.Delete(write.Key)
+		} else {
+			c.store.Set(write.Key, write.Value)
+		}
+	}
+	for _, intent := range outcome.GetIntents() {
+		c.outboxes.addIntent(intent, codeHash, leafIndex)
+	}
+	for _, send := range outcome.GetSends() {
+		c.sends.queueSend(send)
+	}
+}
+
+// commitRequest commits a deduplicated request and returns its answer.
+func (c *committer) commitRequest(identity requestIdentity, input *leafInput) Result {
+	input.commandID, input.requestHash = identity.id, identity.requestHash
+	leafIndex := c.commitOutcome(input)
+	added := c.dedup.addDedupRecord(identity)
+	added.receipt = wire.Receipt{Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: leafIndex, CodeHash: input.codeHash}
+	added.Result, added.Rejection, added.Receipt = input.outcome.GetResult(), input.outcome.GetRejection(), &added.receipt
+	return Result{Record: &added.DedupRecord, RequestID: [commandIDBytes]byte(identity.id)}
+}
