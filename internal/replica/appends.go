@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
@@ -31,10 +30,24 @@ var stepDelayAppend = probe.NewStep("replica.delay_append")
 type appendQueue struct {
 	pending      *raftpb.Message
 	pendingBytes int
+	send         func(*raftpb.Message)
 	// last describes the newest append of this tick, whether it is pending or sent.
 	last appendEnd
 	// isThrottled is true while the peer catches up, and only ticks send to it.
 	isThrottled bool
+}
+
+// appendScheduler decides when a leader sends each appendQueue.
+type appendScheduler struct {
+	member   *member
+	tasks    *guardedLoop
+	throttle *Throttle // May be nil.
+	send     func(*raftpb.Message)
+	// selectedNodes is the last argument of SelectFollowers.
+	selectedNodes []group.NodeID
+	// announcedIndex is the last commit index that the application has asked to be announced.
+	announcedIndex uint64
+	isTimerArmed   bool
 }
 
 type appendEnd struct{ to, lastIndex, commitIndex uint64 }
@@ -43,23 +56,24 @@ type appendEnd struct{ to, lastIndex, commitIndex uint64 }
 func (r *Replica) SelectFollowers(term uint64, nodes []group.NodeID) {
 	r.config.RaftLoop.Post(func() {
 		if m := r.member; m != nil && m.leadership != nil && m.term == term {
-			m.leadership.selectedNodes = nodes
+			m.leadership.appends.selectedNodes = nodes
 			r.queueReady()
 		}
 	})
 }
 
-// queueAppend takes a MsgApp, which sendDueAppends, the delay timer or the next tick sends.
-func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message) {
+// addAppend takes a MsgApp, which sendDue, the delay timer or the next tick sends.
+func (q *appendQueue) addAppend(message *raftpb.Message) {
 	end := appendEnd{message.GetTo(), message.GetIndex() + uint64(len(message.Entries)), message.GetCommit()}
 	switch {
 	case len(message.Entries) == 0 && end == q.last:
 		return
 	case q.pending != nil && q.last.to == end.to && q.last.lastIndex == message.GetIndex():
 		// Entries may share its array with Raft's log.
-		q.pending.Entries, q.pending.Commit = append(slices.Clip(q.pending.Entries), message.Entries...), message.Commit
+		q.pending.Entries = append(slices.Clip(q.pending.Entries), message.Entries...)
+		q.pending.Commit = message.Commit
 	default:
-		r.sendPendingAppend(m, q) // If q is throttled, its append is lost: Raft has gone back or skipped it.
+		q.sendPending() // If q is throttled, its append is lost: Raft has gone back or skipped it.
 		q.pending, q.pendingBytes = message, 0
 	}
 	q.last = end
@@ -67,34 +81,35 @@ func (r *Replica) queueAppend(m *member, q *appendQueue, message *raftpb.Message
 		q.pendingBytes += len(entry.Data)
 	}
 	if q.pendingBytes >= maxDelayedBytes || len(q.pending.Entries) >= maxDelayedEntries {
-		r.sendPendingAppend(m, q)
+		q.sendPending()
 	}
 }
 
-func (r *Replica) sendPendingAppend(m *member, q *appendQueue) {
+func (q *appendQueue) sendPending() {
 	if message := q.pending; message != nil && !q.isThrottled {
 		q.pending, q.pendingBytes = nil, 0
-		r.sendRaftMessage(m, network.LaneNormal, message)
+		q.send(message)
 	}
 }
 
-func (r *Replica) sendDueAppends(m *member) {
-	l := m.leadership
+func (s *appendScheduler) sendDue() {
+	l := s.member.leadership
 	for _, peer := range l.peers {
 		pending := peer.appends.pending
-		switch isSelected := l.selectedNodes == nil || slices.Contains(l.selectedNodes, peer.node); {
+		switch isSelected := s.selectedNodes == nil || slices.Contains(s.selectedNodes, peer.node); {
 		case pending == nil || peer.appends.isThrottled:
-		case l.handover != nil || isSelected && !m.isDeferrableNotice(pending):
-			r.sendPendingAppend(m, &peer.appends)
-		case !l.isAppendTimerArmed && len(pending.Entries) > 0:
-			r.armAppendTimer(m, l)
+		case l.handover != nil || isSelected && !s.isDeferrableNotice(pending):
+			peer.appends.sendPending()
+		case !s.isTimerArmed && len(pending.Entries) > 0:
+			s.armTimer(l)
 		}
 	}
 }
 
-// tickAppends precedes a heartbeat, which announces the commit of the entries that p is known to hold.
-func (r *Replica) tickAppends(m *member, p *peer) {
-	q, budget := &p.appends, r.getCatchUpBudget(m, p)
+// tickPeer precedes a heartbeat, which announces the commit of the entries that p is known to hold.
+func (s *appendScheduler) tickPeer(p *peer) {
+	m := s.member
+	q, budget := &p.appends, s.throttle.getCatchUpBudget(m, p, s.tasks.loop.GetElapsed())
 	q.isThrottled = false
 	switch {
 	case q.pending == nil:
@@ -102,41 +117,59 @@ func (r *Replica) tickAppends(m *member, p *peer) {
 	case len(q.pending.Entries) == 0 && getMatchIndex(m.node, q.last.to) >= q.last.lastIndex:
 		q.pending = nil
 	case budget > 0 && len(q.pending.Entries) > budget:
-		r.sendAppendPrefix(m, q, budget)
+		q.sendPrefix(budget)
 	default:
-		r.sendPendingAppend(m, q)
+		q.sendPending()
 	}
 	q.isThrottled = budget > 0
 }
 
-// isDeferrableNotice reports whether message only announces the commit of entries that followers have already executed.
-func (m *member) isDeferrableNotice(message *raftpb.Message) bool {
-	commitIndex := message.GetCommit()
+// isDeferrableNotice reports whether message only announces
+// the commit of entries that followers have already executed.
+func (s *appendScheduler) isDeferrableNotice(message *raftpb.Message) bool {
+	m, commitIndex := s.member, message.GetCommit()
 	return len(message.Entries) == 0 && m.speculation != nil && m.speculation.covers(commitIndex) &&
-		commitIndex > m.leadership.announcedIndex
+		commitIndex > s.announcedIndex
 }
 
 // AnnounceCommit implements group.Replica.
 func (r *Replica) AnnounceCommit() {
-	r.post(func() {
+	r.tasks.post(func() {
 		if m := r.member; m != nil && m.leadership != nil {
-			m.leadership.announcedIndex = r.config.Log.GetLastPosition().Index
+			m.leadership.appends.announcedIndex = r.config.Log.GetLastPosition().Index
 			r.queueReady()
 		}
 	})
 }
 
-// armAppendTimer is aligned, like the tick, so that a node's groups share a write to each peer and a sync there.
-func (r *Replica) armAppendTimer(m *member, l *leadership) {
+// armTimer is aligned, like the tick, so that a node's groups share a write to each peer and a sync there.
+func (s *appendScheduler) armTimer(l *leadership) {
+	m := s.member
 	stepDelayAppend.Record()
-	l.isAppendTimerArmed = true
-	r.postAfter(maxAppendDelay-r.config.RaftLoop.GetElapsed()%maxAppendDelay, func() {
-		if l.isAppendTimerArmed = false; m.leadership == l {
+	s.isTimerArmed = true
+	s.tasks.postAfter(maxAppendDelay-s.tasks.loop.GetElapsed()%maxAppendDelay, func() {
+		if s.isTimerArmed = false; m.leadership == l {
 			for _, peer := range l.peers {
-				if q := &peer.appends; len(q.pending.GetEntries()) >= minTimedEntries || q.last.lastIndex > m.commitIndex {
-					r.sendPendingAppend(m, q)
+				q := &peer.appends
+				if len(q.pending.GetEntries()) >= minTimedEntries || q.last.lastIndex > m.commitIndex {
+					q.sendPending()
 				}
 			}
 		}
 	})
+}
+
+// sendPrefix sends the first entryCount entries of q's pending append, which must have more.
+func (q *appendQueue) sendPrefix(entryCount int) {
+	rest := q.pending
+	prefix := &raftpb.Message{
+		Type: rest.Type, From: rest.From, To: rest.To, Term: rest.Term, Index: rest.Index, LogTerm: rest.LogTerm,
+		Commit: rest.Commit, Entries: slices.Clip(rest.Entries[:entryCount]),
+	}
+	for _, entry := range prefix.Entries {
+		q.pendingBytes -= len(entry.Data)
+	}
+	last := prefix.Entries[entryCount-1]
+	rest.Index, rest.LogTerm, rest.Entries = new(last.GetIndex()), new(last.GetTerm()), rest.Entries[entryCount:]
+	q.send(prefix)
 }

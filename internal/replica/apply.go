@@ -38,13 +38,13 @@ func (a *applier) initialize(r *Replica) {
 	a.queueReads = loop.NewTrigger(r.config.ApplyLoop, func() {
 		reads := a.reads
 		a.reads = nil
-		r.postInline(func() { r.enqueueReads(reads) })
+		r.tasks.postInline(func() { r.enqueueReads(reads) })
 	})
 }
 
 // Propose implements group.Replica.
 func (r *Replica) Propose(term uint64, data []byte) {
-	r.postInline(func() {
+	r.tasks.postInline(func() {
 		if m := r.member; m != nil && m.leadership != nil && m.term == term {
 			m.leadership.proposals = append(m.leadership.proposals, &raftpb.Entry{Data: data})
 			r.queueReady()
@@ -67,7 +67,7 @@ func (r *Replica) Rebuild(reason string) {
 	}
 	if !r.applier.isStateWrong {
 		r.applier.isStateWrong = true
-		r.post(func() { r.recovery.ScheduleRebuild(reason) })
+		r.tasks.post(func() { r.recovery.ScheduleRebuild(reason) })
 	}
 }
 
@@ -95,7 +95,7 @@ func (a *applier) HandleDivergence(index uint64, agreeingNodes []group.NodeID) {
 func (a *applier) fail(err error) {
 	if !a.hasFailed {
 		a.hasFailed = true
-		a.replica.post(func() { a.replica.fail(err) })
+		a.replica.tasks.post(func() { a.replica.fail(err) })
 	}
 }
 
@@ -134,7 +134,10 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 		if epoch := record.Epoch; epoch != nil {
-			committed.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: committed.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
+			committed.Epoch = &group.Epoch{
+				ID: epoch.Id, FirstIndex: committed.Index, UnixNanos: epoch.UnixNanos,
+				Genesis: epoch.Genesis, Forced: epoch.Forced,
+			}
 		}
 	} else if len(entry.Data) > 0 {
 		committed.Data = entry.Data
@@ -152,7 +155,8 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 		state.FinishEntry(position)
 		a.speculator.CommitExecuted()
 	default:
-		return fmt.Errorf("its term is %d, but entry %d of term %d was executed", committed.Term, a.executed[0].Index, a.executed[0].Term)
+		return fmt.Errorf("its term is %d, but entry %d of term %d was executed",
+			committed.Term, a.executed[0].Index, a.executed[0].Term)
 	}
 	if a.observer != nil {
 		a.observer.ObserveEntry(committed)

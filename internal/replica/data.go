@@ -27,7 +27,7 @@ func (r *Replica) open(position storage.Position) {
 		r.fail(err)
 		return
 	}
-	loop.PostEvery(r.config.RaftLoop, tickPeriod, func() { r.runGuarded(r.handleTick) })
+	loop.PostEvery(r.config.RaftLoop, tickPeriod, func() { r.tasks.runGuarded(r.handleTick) })
 	if position.Index == 0 && r.config.Create && isBlank {
 		r.createState()
 		return
@@ -80,7 +80,7 @@ func (r *Replica) replaceState(position storage.Position, replace func(done func
 	// The barrier makes Metadata.Incomplete durable before the state that it qualifies.
 	r.writeLog(storage.Update{}, func() {
 		r.config.ApplyLoop.Post(func() {
-			replace(func() { r.post(resetLog) })
+			replace(func() { r.tasks.post(resetLog) })
 			r.applier.restore(position.Index)
 		})
 	})
@@ -110,6 +110,9 @@ type pendingWrite struct {
 	responses []*raftpb.Message
 }
 
+// pendingWrites are in the order of the log.
+type pendingWrites []*pendingWrite
+
 // writeLog appends update. When it and every earlier write are durable, it calls done, which may be nil.
 func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
 	write := &pendingWrite{Write: health.Write{StartTime: r.config.RaftLoop.GetElapsed()}}
@@ -120,7 +123,7 @@ func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
 	r.config.Log.Append(update, func() {
 		r.writes[0] = nil
 		r.writes = r.writes[1:]
-		r.runGuarded(func() {
+		r.tasks.runGuarded(func() {
 			r.deliverResponses(write.node, write.responses)
 			if done != nil {
 				done()
@@ -130,14 +133,14 @@ func (r *Replica) writeLog(update storage.Update, done func()) *pendingWrite {
 	return write
 }
 
-// markCommittedWrites records the time at which unfinished writes were overtaken by commitIndex.
-func (r *Replica) markCommittedWrites(commitIndex uint64) {
-	for _, write := range slices.Backward(r.writes) {
+// markCommitted records the time at which unfinished writes were overtaken by commitIndex.
+func (writes pendingWrites) markCommitted(commitIndex uint64, clock loop.Loop) {
+	for _, write := range slices.Backward(writes) {
 		if write.CommitTime != 0 {
 			return
 		}
 		if write.lastIndex != 0 && write.lastIndex <= commitIndex {
-			write.CommitTime = r.config.RaftLoop.GetElapsed()
+			write.CommitTime = clock.GetElapsed()
 		}
 	}
 }

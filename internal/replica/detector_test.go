@@ -15,7 +15,7 @@ func TestPunctualLeaderIsReplacedBeforeItsLeaseEnds(t *testing.T) {
 	c.getLeader().process.Pause()
 	elapsed := c.waitForCommit()
 	t.Log("committed after", elapsed)
-	require.Less(t, elapsed, (leaderLeaseTicks-1)*tickPeriod)
+	require.Less(t, elapsed, (health.LeaseTicks-1)*tickPeriod)
 }
 
 func TestLeaderWithFrequentStallsCausesNoElection(t *testing.T) {

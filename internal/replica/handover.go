@@ -34,7 +34,7 @@ func (r *Replica) acceptsLeadership(m *member) bool {
 // chooseSuccessor returns the peer that should lead instead of this replica, or nil.
 func (r *Replica) chooseSuccessor(m *member) *peer {
 	peers := m.leadership.peers
-	if isOutgoing := r.isOutgoing(m); isOutgoing || !r.isWillingToLead() {
+	if isOutgoing := m.isOutgoing(); isOutgoing || !r.isWillingToLead() {
 		var lastResort *peer
 		for _, peer := range peers {
 			if peer.acceptsLeadership && m.isCurrent(peer) {
@@ -45,7 +45,7 @@ func (r *Replica) chooseSuccessor(m *member) *peer {
 		}
 		return lastResort
 	}
-	if len(r.recovery.GetTarget()) == 0 || r.recovery.GetTarget()[0] == r.config.NodeID {
+	if target := r.recovery.GetTarget(); len(target) == 0 || target[0] == r.config.NodeID {
 		return nil
 	}
 	if preferred := peers[0]; r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
@@ -72,7 +72,7 @@ func (r *Replica) advanceHandover(m *member) {
 		// The transfer timed out. Raft accepts the held proposals again.
 		l.markSilent(h.target.node)
 		l.handover = nil
-		r.submitWork(m)
+		m.submitWork()
 	}
 }
 
@@ -86,12 +86,12 @@ func (r *Replica) beginHandover(l *leadership, target *peer) {
 	l.handover = h
 	r.publishStatus()
 	r.config.ApplyLoop.Post(func() {
-		r.post(func() {
+		r.tasks.post(func() {
 			h.isAnnounced = true
 			r.queueReady()
 		})
 	})
-	r.postAfter(drainTimeout, func() {
+	r.tasks.postAfter(drainTimeout, func() {
 		h.isOverdue = true
 		r.queueReady()
 	})

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -8,17 +9,16 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/membership"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/replica/snapshot"
 )
 
-const (
-	// responsiveTicks is the longest silence of a peer that still counts as running.
-	responsiveTicks = 2
-	// currentTicks is how long a peer counts as current after it last was.
-	currentTicks = 5
-)
+// currentTicks is how long a peer counts as current after it last was.
+const currentTicks = health.LeaseTicks
 
 var stepBecomeLeader = probe.NewStep("replica.become_leader")
 
@@ -27,18 +27,16 @@ type leadership struct {
 	// proposals have been accepted from the application, but not yet by Raft.
 	proposals []*raftpb.Entry
 	reads     readQueue
-	// peers has one element for each other machine, sorted by sortByTarget.
+	// peers has one element for each other machine, sorted by Recovery.SortByTarget.
 	peers        []*peer
 	currentNodes []group.NodeID
 	// configurationChangeIndex must be applied before the next change is proposed.
 	configurationChangeIndex uint64
 	sender                   *snapshot.Sender
 	handover                 *handover
-	// selectedNodes is the last argument of SelectFollowers.
-	selectedNodes      []group.NodeID
-	isAppendTimerArmed bool
-	// announcedIndex is the last commit index that the application has asked to be announced.
-	announcedIndex uint64
+	appends                  appendScheduler
+	// hasCaughtUp is that of the member, bound once.
+	hasCaughtUp func(learner uint64) bool
 	// digests have not been posted to the application.
 	digests []group.FollowerDigest
 }
@@ -67,8 +65,14 @@ func (r *Replica) beginLeadership(m *member) {
 	m.leadership = &leadership{
 		currentNodes: []group.NodeID{r.config.NodeID},
 		sender:       snapshot.NewSender(r.comparer, transferHost{r, m}),
+		reads:        readQueue{finish: r.finishReads},
+		hasCaughtUp:  m.hasCaughtUp,
+		appends: appendScheduler{
+			member: m, tasks: &r.tasks, throttle: r.config.Throttle,
+			send: func(message *raftpb.Message) { r.sendRaftMessage(m, network.LaneNormal, message) },
+		},
 	}
-	m.election = election{generation: m.election.generation + 1}
+	m.election.Reset()
 	m.receiver.Abort()
 	r.updatePeers(m)
 }
@@ -79,7 +83,7 @@ func (r *Replica) endLeadership() {
 		return
 	}
 	r.member.leadership = nil
-	r.refuseReads(&l.reads)
+	l.reads.refuseReads()
 	l.sender.SetPeers(nil)
 }
 
@@ -117,7 +121,7 @@ func getMatchIndex(node *raft.RawNode, raftID uint64) (matchIndex uint64) {
 
 // isCurrent reports whether peer is a running voter that holds what was committed at the last tick.
 func (m *member) isCurrent(peer *peer) bool {
-	return peer.silentTicks <= responsiveTicks && membership.IsVoter(m.configuration, peer.raftID) &&
+	return peer.silentTicks <= health.ResponsiveTicks && membership.IsVoter(m.configuration, peer.raftID) &&
 		getMatchIndex(m.node, peer.raftID) >= m.commitIndexAtLastTick
 }
 
@@ -126,7 +130,7 @@ func (r *Replica) tickLeader(m *member) {
 	var buffer [8]group.NodeID
 	currentNodes := append(buffer[:0], r.config.NodeID)
 	for _, peer := range l.peers {
-		r.tickAppends(m, peer)
+		l.appends.tickPeer(peer)
 		peer.silentTicks++
 		peer.laggingTicks++
 		peer.readyTicks++
@@ -141,11 +145,38 @@ func (r *Replica) tickLeader(m *member) {
 			currentNodes = append(currentNodes, peer.node)
 		}
 		l.sender.TickPeer(peer.node, isCurrent, peer.silentTicks)
-		r.inviteMachine(m, peer.node)
+		if !membership.HasMachine(m.configuration, peer.node) {
+			r.recovery.InviteMachine(peer.node)
+		}
 	}
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
 		l.currentNodes = append([]group.NodeID(nil), currentNodes...)
 	}
 	r.postDigests(m, true)
 	m.node.Tick()
+}
+
+// announceResignation spares the followers their timeout when a leader that can
+// still send has stepped down because it receives nothing.
+func (r *Replica) announceResignation(m *member) {
+	for _, voter := range membership.ListVoters(m.configuration) {
+		r.send(voter, network.LaneUrgent, &replicapb.Envelope{Resignation: &replicapb.Resignation{Term: m.term}})
+	}
+}
+
+// updatePeers gives the leader a peer for each other machine of its configuration and of the target.
+func (r *Replica) updatePeers(m *member) {
+	l, c := m.leadership, m.configuration
+	targetIDs := membership.NewGenesisConfiguration(r.recovery.GetTarget()).Voters
+	nodes := membership.ListMachines(c.Voters, c.OutgoingVoters, c.Learners, targetIDs)
+	nodes = slices.DeleteFunc(r.recovery.SortByTarget(nodes), func(n group.NodeID) bool { return n == r.config.NodeID })
+	peers := make([]*peer, len(nodes))
+	for index, node := range nodes {
+		peers[index] = cmp.Or(l.getPeer(node), &peer{
+			node: node, silentTicks: currentTicks, laggingTicks: currentTicks,
+			appends: appendQueue{send: l.appends.send},
+		})
+	}
+	l.peers = peers
+	l.sender.SetPeers(nodes)
 }

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/election"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
@@ -44,7 +46,7 @@ func TestDisconnectHintElectsBeforeLeaseEnds(t *testing.T) {
 	leader.closeConnections()
 	elapsed := c.waitForCommit()
 	t.Log("committed after", elapsed)
-	require.Less(t, elapsed, (leaderLeaseTicks-1)*tickPeriod)
+	require.Less(t, elapsed, (health.LeaseTicks-1)*tickPeriod)
 }
 
 func TestWrongHintOrStallCausesNoElection(t *testing.T) {
@@ -143,7 +145,7 @@ func TestUnfitReplicaWithTheLongestLogCampaignsEarly(t *testing.T) {
 	c.waitForCommit()
 	c.dropMessage = nil
 	c.isolateMachines(leader, other)
-	require.Less(t, c.waitForCommit(), (leaderLeaseTicks+unhealthyDelayTicks)*tickPeriod)
+	require.Less(t, c.waitForCommit(), (health.LeaseTicks+election.MaxDelayTicks)*tickPeriod)
 	c.waitUntil("a fit leader", func() bool { return c.getLeader() != nil && c.getLeader().id > unfit.id })
 }
 

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/election"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/replica/snapshot"
@@ -20,7 +21,7 @@ import (
 
 const (
 	// maxAppendBytes bounds the entries of one message; a larger entry travels alone.
-	maxAppendBytes = 256 << 10
+	maxAppendBytes = maxInflightBytes / 4
 	// maxInflightAppends and maxInflightBytes bound what a follower has not acknowledged. The appends
 	// of one that catches up share the leader's link with new entries, and delay them by their length.
 	maxInflightAppends = 256
@@ -28,12 +29,12 @@ const (
 	// maxApplyingBytes bounds the entries queued on the apply loop.
 	maxApplyingBytes = 4 << 20
 	// maxHeldResponses bounds the messages that wait for one log write.
-	maxHeldResponses = 1024
+	maxHeldResponses = 4 * maxInflightAppends
 )
 
 // member is the state of one Raft ID in one epoch.
 type member struct {
-	epoch uint64
+	raftID, epoch uint64
 	// admissionIndex is the index of an entry that was appended after this ID was
 	// chosen. Everything that the machine acknowledged under older IDs precedes it.
 	admissionIndex uint64
@@ -55,7 +56,7 @@ type member struct {
 	// lastAckTerm and lastAckIndex are those of the last acknowledgement sent since a heartbeat.
 	lastAckTerm, lastAckIndex uint64
 
-	election   election
+	election   *election.Timer
 	leadership *leadership // Set while node is the leader.
 	receiver   *snapshot.Receiver
 	recorder   recovery.Recorder
@@ -65,12 +66,23 @@ type member struct {
 	speculation *speculation
 }
 
+// newMember returns the member of the current Raft ID. resumed is its restart record, or nil.
+func newMember(r *Replica, configuration *replicapb.Configuration, resumed *replicapb.RestartRecord) *member {
+	m := &member{raftID: r.recovery.GetRaftID()}
+	m.recorder = recovery.NewRecorder(r.config.Log, r.config.RaftLoop, resumed)
+	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, electionHost{r, m})
+	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
+	m.setConfiguration(configuration)
+	return m
+}
+
 // startNode creates a RawNode over the log. Its commit index is the last dispatched entry.
 func (r *Replica) startNode() {
 	m := r.member
+	errorLogger := slog.NewLogLogger(r.logger.Handler(), slog.LevelError)
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        r.recovery.GetRaftID(),
-		ElectionTick:              quorumCheckTicks,
+		ID:                        m.raftID,
+		ElectionTick:              health.LeaseTicks,
 		HeartbeatTick:             1,
 		Storage:                   raftStorage{Log: r.config.Log, replica: r},
 		Applied:                   r.dispatched.Index,
@@ -83,13 +95,14 @@ func (r *Replica) startNode() {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    raftLogger{&raft.DefaultLogger{Logger: slog.NewLogLogger(r.logger.Handler(), slog.LevelError)}},
+		Logger:                    raftLogger{&raft.DefaultLogger{Logger: errorLogger}},
 	})
 	if err != nil {
 		r.fail(fmt.Errorf("start Raft: %w", err))
 		return
 	}
-	m.node, m.commitIndex, m.election = node, r.dispatched.Index, election{}
+	m.node, m.commitIndex = node, r.dispatched.Index
+	m.election.Reset()
 	r.queueReady()
 }
 
@@ -104,6 +117,7 @@ func (r *Replica) suspendNode() {
 	}
 	r.endLeadership()
 	r.endSpeculation(m)
+	m.election.Reset()
 	m.node, m.leaderID, m.isCaughtUp = nil, 0, false
 	r.publishStatus()
 }
@@ -115,7 +129,7 @@ func (r *Replica) processReady() {
 		return
 	}
 	if m.leadership != nil {
-		r.submitWork(m)
+		m.submitWork()
 	}
 	r.drainReady(m)
 	if m.leadership != nil {
@@ -126,32 +140,22 @@ func (r *Replica) processReady() {
 		r.drainReady(m)
 	}
 	if m.leadership != nil {
-		r.sendDueAppends(m)
+		m.leadership.appends.sendDue()
 	}
 	// The last Ready may have dispatched a configuration entry. A replica that reports ready must be able to resume.
 	if m.node != nil {
-		r.updateRestartRecord(m, false)
+		m.updateRestartRecord(r.dispatched.Index, false)
 	}
 	r.publishStatus()
 	r.executeAppended(m)
 	r.postDigests(m, false)
 }
 
-func (r *Replica) submitWork(m *member) {
-	l := m.leadership
-	// Raft drops proposals during a transfer and after a loss of leadership. They
-	// stay queued, in order, until the transfer fails or the term's end is reported.
-	if len(l.proposals) > 0 && m.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.recovery.GetRaftID()), Entries: l.proposals}) == nil {
-		l.proposals = nil
-	}
-	l.reads.startRound(m.node)
-}
-
 func (r *Replica) drainReady(m *member) {
 	for m.node != nil && m.node.HasReady() {
 		ready := m.node.Ready()
 		r.observeRole(m, &ready)
-		r.observeRestartState(m, &ready)
+		m.observeRestartState(&ready, r.health.GetTickCount(), r.dispatched.Index)
 		r.sendRaftMessages(m, ready.Messages)
 		for _, message := range ready.Messages {
 			switch message.GetType() {
@@ -163,7 +167,7 @@ func (r *Replica) drainReady(m *member) {
 			}
 		}
 		if l := m.leadership; l != nil {
-			r.releaseReads(&l.reads, ready.ReadStates)
+			l.reads.releaseReads(ready.ReadStates, r.dispatched.Index)
 			l.reads.startRound(m.node)
 		}
 	}
@@ -174,7 +178,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	term, leaderID := m.term, m.leaderID
 	if ready.HardState != nil {
 		term, m.commitIndex = ready.GetTerm(), ready.GetCommit()
-		r.markCommittedWrites(m.commitIndex)
+		r.writes.markCommitted(m.commitIndex, r.config.RaftLoop)
 	}
 	if ready.SoftState != nil {
 		leaderID = ready.Lead
@@ -188,7 +192,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	r.endLeadership()
 	r.endSpeculation(m)
 	m.term, m.leaderID = term, leaderID
-	if leaderID == r.recovery.GetRaftID() {
+	if leaderID == m.raftID {
 		r.beginLeadership(m)
 	}
 	r.publishStatus()
@@ -206,7 +210,9 @@ func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
 			write.responses = append(write.responses, request.Responses...)
 		}
 	default:
-		r.learnFromEntries(request.Entries)
+		if err := r.recovery.LearnFromEntries(request.Entries); err != nil {
+			panic(logFault{err})
+		}
 		update := storage.Update{Entries: request.Entries}
 		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
 			update.Metadata = r.recovery.EncodeMetadata()
@@ -223,7 +229,7 @@ func (r *Replica) deliverResponses(node *raft.RawNode, responses []*raftpb.Messa
 		return
 	}
 	for _, response := range responses {
-		if response.GetTo() == r.recovery.GetRaftID() {
+		if response.GetTo() == m.raftID {
 			_ = node.Step(response) // Fails only for a sender outside the configuration.
 		}
 	}
@@ -242,7 +248,7 @@ func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
 		r.applier.applyEntries(entries)
 		// The entry that was appended with this commit is executed first.
 		r.config.ApplyLoop.Post(func() {
-			r.postInline(func() {
+			r.tasks.postInline(func() {
 				r.applied = position
 				r.allowCompaction()
 				r.deliverResponses(node, request.Responses)
@@ -303,11 +309,6 @@ func (raftLogger) Infof(string, ...any)    {}
 func (raftLogger) Warning(...any)          {}
 func (raftLogger) Warningf(string, ...any) {}
 
-// getRandomDelay returns a duration in [0, limit).
-func (r *Replica) getRandomDelay(limit time.Duration) time.Duration {
-	return time.Duration(r.config.RaftLoop.GetRandom().Int64N(int64(limit)))
-}
-
 // verifyPrefix checks the applied entries against the position (index, term) of
 // a leader's log. It returns false if they have diverged and are being discarded.
 //
@@ -319,7 +320,7 @@ func (r *Replica) verifyPrefix(m *member, index, term uint64) bool {
 	if m.isPrefixVerified {
 		return true
 	}
-	m.isPrefixVerified = index >= r.dispatched.Index && r.hasEntry(index, term)
+	m.isPrefixVerified = index >= r.dispatched.Index && hasEntry(r.config.Log, index, term)
 	if !m.isPrefixVerified && index <= r.dispatched.Index {
 		r.discardDivergedData()
 		return false
@@ -327,13 +328,37 @@ func (r *Replica) verifyPrefix(m *member, index, term uint64) bool {
 	return true
 }
 
-func (r *Replica) hasEntry(index, term uint64) bool {
-	storedTerm, err := r.config.Log.Term(index)
-	return err == nil && storedTerm == term
-}
-
 func (r *Replica) discardDivergedData() {
 	r.logger.Error("applied entries are not in the group's history; rebuilding",
 		"applied_index", r.dispatched.Index, "applied_term", r.dispatched.Term, "epoch", r.member.epoch)
 	r.wipeData()
+}
+
+func (r *Replica) tickMember() {
+	m := r.member
+	if m.leadership != nil {
+		r.tickLeader(m)
+	} else {
+		m.receiver.Tick(m.term)
+		m.election.Tick()
+	}
+	r.allowCompaction()
+	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
+	m.commitIndexBeforeLastTick, m.commitIndexAtLastTick = m.commitIndexAtLastTick, m.commitIndex
+}
+
+func (m *member) submitWork() {
+	l := m.leadership
+	// Raft drops proposals during a transfer and after a loss of leadership. They
+	// stay queued, in order, until the transfer fails or the term's end is reported.
+	if len(l.proposals) > 0 &&
+		m.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &m.raftID, Entries: l.proposals}) == nil {
+		l.proposals = nil
+	}
+	l.reads.startRound(m.node)
+}
+
+func hasEntry(log *storage.Log, index, term uint64) bool {
+	storedTerm, err := log.Term(index)
+	return err == nil && storedTerm == term
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
 )
 
 // sendToNode sends envelope to whichever replica runs on node.
@@ -19,10 +20,11 @@ func (r *Replica) sendToNode(node group.NodeID, lane network.Lane, envelope *rep
 	}
 	payload := replicapb.Encode(envelope)
 	if node == r.config.NodeID {
-		r.post(func() { r.handlePayload(node, payload) })
+		r.tasks.post(func() { r.handlePayload(node, payload) })
 		return true
 	}
-	return r.config.Network.Send(node, lane, network.Message{Kind: network.KindReplica, Group: r.config.Group, Payload: payload})
+	message := network.Message{Kind: network.KindReplica, Group: r.config.Group, Payload: payload}
+	return r.config.Network.Send(node, lane, message)
 }
 
 // send sends envelope to the Raft ID to.
@@ -33,13 +35,16 @@ func (r *Replica) send(to uint64, lane network.Lane, envelope *replicapb.Envelop
 
 func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	envelope := &replicapb.Envelope{}
-	if r.recovery.GetRaftID() == 0 || envelope.UnmarshalVTUnsafe(payload) != nil || membership.GetNodeID(envelope.From) != from {
+	if r.recovery.GetRaftID() == 0 || envelope.UnmarshalVTUnsafe(payload) != nil ||
+		membership.GetNodeID(envelope.From) != from {
 		return
 	}
 	m := r.member
 	isForMember := m != nil && envelope.To == r.recovery.GetRaftID() && envelope.Epoch == m.epoch
-	if executed := envelope.ExecutedEntry; isForMember && executed != nil && m.leadership != nil && executed.Term == m.term {
-		m.leadership.digests = append(m.leadership.digests, group.FollowerDigest{Node: from, Index: executed.Index, Digest: executed.Digest})
+	executed := envelope.ExecutedEntry
+	if isForMember && executed != nil && m.leadership != nil && executed.Term == m.term {
+		m.leadership.digests = append(m.leadership.digests,
+			group.FollowerDigest{Node: from, Index: executed.Index, Digest: executed.Digest})
 		r.queueReady()
 	}
 	switch {
@@ -82,12 +87,13 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 			m.leadership.sender.StartUpload(message.GetTo())
 		}
 		lane, isForPeer := getLane(message.GetType())
-		if !isForPeer || message.GetTo() == r.recovery.GetRaftID() || isSuperseded(message, messages[index+1:]) || m.isRepeatedAck(message) {
+		if !isForPeer || message.GetTo() == m.raftID || isSuperseded(message, messages[index+1:]) ||
+			m.isRepeatedAck(message) {
 			continue
 		}
 		if l := m.leadership; l != nil && message.GetType() == raftpb.MsgApp && message.GetTerm() == m.term {
 			if peer := l.getPeer(membership.GetNodeID(message.GetTo())); peer != nil {
-				r.queueAppend(m, &peer.appends, message)
+				peer.appends.addAppend(message)
 				continue
 			}
 		}
@@ -99,7 +105,8 @@ func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.
 	encoded := encodeRaftMessage(message)
 	encoded.AcceptsLeadership = r.acceptsLeadership(m)
 	envelope := &replicapb.Envelope{Raft: encoded}
-	if s := m.speculation; s != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == s.term {
+	isAck := message.GetType() == raftpb.MsgAppResp && !message.GetReject()
+	if s := m.speculation; s != nil && isAck && message.GetTerm() == s.term {
 		envelope.ExecutedEntry = s.takeDigest(message.GetIndex())
 	}
 	if !r.send(message.GetTo(), lane, envelope) && message.GetType() == raftpb.MsgApp {
@@ -142,14 +149,21 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		if isCurrent && !r.verifyPrefix(m, message.GetIndex(), message.GetLogTerm()) {
 			return
 		}
-		r.recordLeaderContact(m, isCurrent)
+		if isCurrent {
+			m.election.ObserveLeaderContact()
+		}
 	case raftpb.MsgHeartbeat:
 		m.lastAckIndex = 0
-		r.recordLeaderContact(m, isCurrent)
+		if isCurrent {
+			m.election.ObserveLeaderContact()
+		}
 	case raftpb.MsgPreVote:
-		r.recordPreVote(m, message.GetLogTerm(), message.GetIndex())
+		candidate := storage.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
+		m.election.ObservePreVote(candidate, r.config.Log.GetLastPosition())
 	case raftpb.MsgVote:
-		m.election.recordVoteRequest(message.GetTerm() > m.term)
+		if message.GetTerm() > m.term {
+			m.election.ObserveCandidate()
+		}
 	case raftpb.MsgTimeoutNow:
 		if !r.canCampaign(m) {
 			return
@@ -172,7 +186,9 @@ func encodeRaftMessage(message *raftpb.Message) *replicapb.RaftMessage {
 		Entries: make([]*replicapb.RaftEntry, len(message.Entries)),
 	}
 	for index, entry := range message.Entries {
-		encoded.Entries[index] = &replicapb.RaftEntry{Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data}
+		encoded.Entries[index] = &replicapb.RaftEntry{
+			Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data,
+		}
 	}
 	return encoded
 }

@@ -22,6 +22,8 @@ type readQueue struct {
 	waiting     []func(confirmed bool)
 	rounds      []readRound
 	lastRoundID uint64
+	// finish posts reads to the apply loop.
+	finish func(reads []func(confirmed bool), confirmed bool)
 }
 
 func (r *Replica) enqueueReads(reads []func(confirmed bool)) {
@@ -51,7 +53,7 @@ func (q *readQueue) startRound(node *raft.RawNode) {
 }
 
 // releaseReads records states, and posts the confirmed reads behind the entries that they must see.
-func (r *Replica) releaseReads(q *readQueue, states []raft.ReadState) {
+func (q *readQueue) releaseReads(states []raft.ReadState, dispatchedIndex uint64) {
 	for _, state := range states {
 		for index := range q.rounds {
 			if q.rounds[index].id == binary.LittleEndian.Uint64(state.RequestCtx) {
@@ -59,15 +61,15 @@ func (r *Replica) releaseReads(q *readQueue, states []raft.ReadState) {
 			}
 		}
 	}
-	for len(q.rounds) > 0 && q.rounds[0].index != 0 && q.rounds[0].index <= r.dispatched.Index {
-		r.finishReads(q.rounds[0].reads, true)
+	for len(q.rounds) > 0 && q.rounds[0].index != 0 && q.rounds[0].index <= dispatchedIndex {
+		q.finish(q.rounds[0].reads, true)
 		q.rounds = q.rounds[1:]
 	}
 }
 
-func (r *Replica) refuseReads(q *readQueue) {
+func (q *readQueue) refuseReads() {
 	for _, round := range q.rounds {
-		r.finishReads(round.reads, false)
+		q.finish(round.reads, false)
 	}
-	r.finishReads(q.waiting, false)
+	q.finish(q.waiting, false)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
-	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
@@ -38,12 +37,8 @@ func (h recoveryHost) DeleteData() {
 
 func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replicapb.Configuration) {
 	r := h.replica
-	r.member = &member{
-		epoch: epoch, term: term, admissionIndex: configuration.Index,
-		recorder: recovery.NewRecorder(r.config.Log, r.config.RaftLoop, nil),
-	}
-	r.member.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, r.member})
-	r.member.setConfiguration(configuration)
+	r.member = newMember(r, configuration, nil)
+	r.member.epoch, r.member.term, r.member.admissionIndex = epoch, term, configuration.Index
 	switch {
 	case r.recovery.IsRebuildPending():
 		r.wipeData()
@@ -57,24 +52,19 @@ func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replica
 
 func (h recoveryHost) ResumeMembership(record *replicapb.RestartRecord, catchUp *recovery.CatchUp) {
 	r := h.replica
-	m := &member{
-		epoch: record.Epoch, term: record.Term, vote: record.Vote, admissionIndex: record.AdmissionIndex,
-		isPrefixVerified: true, catchUp: catchUp,
-		recorder: recovery.NewRecorder(r.config.Log, r.config.RaftLoop, record),
-	}
-	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
-	m.setConfiguration(record.Configuration)
+	m := newMember(r, record.Configuration, record)
+	m.epoch, m.term, m.vote, m.admissionIndex = record.Epoch, record.Term, record.Vote, record.AdmissionIndex
+	m.isPrefixVerified, m.catchUp = true, catchUp
 	r.member = m
 	r.startNode()
 	// If every member has restarted, none needs to wait for a leader's silence. Otherwise the pre-vote fails.
-	m.election.silentTicks = leaderLeaseTicks - 1
+	m.election.SkipLease()
 }
 
 func (h recoveryHost) CampaignAsWinner() {
 	if m := h.replica.member; m != nil {
 		m.isPrefixVerified = true
-		m.election.silentTicks, m.election.retryTicks = leaderLeaseTicks, campaignRetryTicks
-		h.replica.campaign(m)
+		m.election.CampaignNow()
 	}
 }
 
@@ -88,38 +78,31 @@ func (h recoveryHost) EndMembership() {
 	r.publishStatus()
 }
 
-// observeRestartState must precede the messages and the log write of ready.
-func (r *Replica) observeRestartState(m *member, ready *raft.Ready) {
-	if ready.HardState != nil {
-		m.vote = ready.GetVote()
-	}
-	m.recorder.NoteEntries(ready.Entries)
-	m.catchUp.ObserveReadStates(ready.ReadStates)
-	m.requestReadIndex(r.health.GetTickCount())
-	r.updateRestartRecord(m, false)
-}
-
-func (r *Replica) updateRestartRecord(m *member, isRefreshDue bool) {
-	m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), isRefreshDue)
-}
-
-func (r *Replica) tickRestartRecord() {
-	if m := r.member; m != nil && m.node != nil {
-		r.updateRestartRecord(m, r.health.GetTickCount()%recovery.RecordRefreshTicks == 0)
-		if m.requestReadIndex(r.health.GetTickCount()) {
-			r.queueReady()
-		}
-	}
-}
-
 // requestReadIndex reports whether it has queued a resumed follower's request for the commit index.
 func (m *member) requestReadIndex(tick int) bool {
 	return m.leaderID != 0 && m.leadership == nil && m.catchUp.RequestReadIndex(m.node, tick)
 }
 
-func (m *member) getRestartState(raftID, dispatchedIndex uint64) recovery.MemberState {
-	return recovery.MemberState{
-		RaftID: raftID, Epoch: m.epoch, Term: m.term, Vote: m.vote, AdmissionIndex: m.admissionIndex,
-		DispatchedIndex: dispatchedIndex, Configuration: m.configuration, IsPrefixVerified: m.isPrefixVerified,
+// observeRestartState must precede the messages and the log write of ready.
+func (m *member) observeRestartState(ready *raft.Ready, tick int, dispatchedIndex uint64) {
+	if ready.HardState != nil {
+		m.vote = ready.GetVote()
 	}
+	m.recorder.NoteEntries(ready.Entries)
+	m.catchUp.ObserveReadStates(ready.ReadStates)
+	m.requestReadIndex(tick)
+	m.updateRestartRecord(dispatchedIndex, false)
+}
+
+// tickRestartState reports whether it has given the RawNode work.
+func (m *member) tickRestartState(tick int, dispatchedIndex uint64) bool {
+	m.updateRestartRecord(dispatchedIndex, tick%recovery.RecordRefreshTicks == 0)
+	return m.requestReadIndex(tick)
+}
+
+func (m *member) updateRestartRecord(dispatchedIndex uint64, isRefreshDue bool) {
+	m.recorder.UpdateRecord(recovery.MemberState{
+		RaftID: m.raftID, Epoch: m.epoch, Term: m.term, Vote: m.vote, AdmissionIndex: m.admissionIndex,
+		DispatchedIndex: dispatchedIndex, Configuration: m.configuration, IsPrefixVerified: m.isPrefixVerified,
+	}, isRefreshDue)
 }

@@ -201,7 +201,7 @@ func TestCompetingProposersBeginOneEpoch(t *testing.T) {
 	startMachines(c.machines...)
 	c.RunFor(50 * time.Millisecond)
 	for _, m := range c.machines[3:] {
-		m.replica.post(m.replica.recovery.BeginProposal)
+		m.replica.tasks.post(m.replica.recovery.BeginProposal)
 	}
 	c.healNetwork()
 	c.waitUntilHealthy()

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/election"
 	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
@@ -116,6 +117,7 @@ type Details struct {
 type Replica struct {
 	config  Config
 	logger  *slog.Logger
+	tasks   guardedLoop
 	applier applier
 	details atomic.Pointer[Details]
 	// voterGate and speculator are nil unless the application is one.
@@ -123,8 +125,7 @@ type Replica struct {
 	speculator group.Speculator
 
 	// The remaining fields belong to the raft loop.
-	recovery  *recovery.Recovery
-	hasFailed bool
+	recovery *recovery.Recovery
 	// isReplacingState is true while the apply loop creates, installs or wipes the state.
 	isReplacingState bool
 	// dispatched is the last entry handed to the apply loop, and applied the last that it finished.
@@ -132,7 +133,7 @@ type Replica struct {
 	publishedStatus     group.Status
 
 	member         *member // Set in PhaseMember.
-	writes         []*pendingWrite
+	writes         pendingWrites
 	health         health.Monitor
 	shutdown       shutdown
 	snapshotConfig snapshot.Config
@@ -155,6 +156,7 @@ func New(config Config) *Replica {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
+	r.tasks = guardedLoop{loop: config.RaftLoop, runInline: config.RunInline, onLogFault: r.fail}
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
@@ -169,7 +171,7 @@ func New(config Config) *Replica {
 		ReadTrustedClock: config.ReadTrustedClock,
 	}, recoveryHost{r})
 	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})
-	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.runGuarded(r.processReady) })
+	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.tasks.runGuarded(r.processReady) })
 	return r
 }
 
@@ -179,19 +181,19 @@ func (r *Replica) Start(application group.Application) {
 	r.voterGate, _ = application.(group.VoterGate)
 	r.speculator, _ = application.(group.Speculator)
 	r.config.ApplyLoop.Post(func() { r.applier.application, r.applier.speculator = application, r.speculator })
-	r.post(func() { r.open(position) })
+	r.tasks.post(func() { r.open(position) })
 }
 
 // Receive accepts a message of network.KindReplica. It retains payload.
 func (r *Replica) Receive(from group.NodeID, payload []byte) {
 	if r.config.RaftLoop.GetQueueLength() < maxQueuedTasks {
-		r.config.RaftLoop.Post(func() { r.runGuarded(func() { r.handlePayload(from, payload) }) })
+		r.config.RaftLoop.Post(func() { r.tasks.runGuarded(func() { r.handlePayload(from, payload) }) })
 	}
 }
 
 // NotifyDisconnect is a hint that peer's process has ended.
 func (r *Replica) NotifyDisconnect(peer group.NodeID) {
-	r.postAfter(disconnectDelay, func() { r.suspectNode(peer) })
+	r.tasks.postAfter(election.MessageDelay, func() { r.suspectNode(peer) })
 }
 
 // GetStatus returns what the application was last told. Do not modify its slices.
@@ -221,52 +223,19 @@ func (r *Replica) SetLeaderEligible(eligible bool) {
 // ForceRecovery lets this replica begin a cold start with a bare majority during
 // the next 30 seconds. It can lose acknowledged entries if one of those disks is
 // old. A leader instead sends its snapshots without a comparison for that time.
-func (r *Replica) ForceRecovery() { r.post(r.recovery.Force) }
+func (r *Replica) ForceRecovery() { r.tasks.post(r.recovery.Force) }
 
 var _ group.EpochLeaver = (*Replica)(nil)
 
 // LeaveEpoch implements group.EpochLeaver.
 func (r *Replica) LeaveEpoch(lostEpoch uint64) {
-	r.post(func() { r.recovery.LeaveEpochBefore(lostEpoch) })
-}
-
-// logFault is the panic value that carries a log read error through the Raft library.
-type logFault struct{ err error }
-
-// runGuarded runs task unless the replica has failed, and turns a logFault into a failure.
-func (r *Replica) runGuarded(task func()) {
-	if r.hasFailed {
-		return
-	}
-	defer func() {
-		switch value := recover().(type) {
-		case nil:
-		case logFault:
-			r.fail(fmt.Errorf("read log: %w", value.err))
-		default:
-			panic(value)
-		}
-	}()
-	task()
-}
-
-func (r *Replica) post(task func()) {
-	r.config.RaftLoop.Post(func() { r.runGuarded(task) })
-}
-
-// postInline is post from the end of a task of the apply loop, whose thread may then run task itself.
-func (r *Replica) postInline(task func()) {
-	r.config.RunInline(func() { r.post(task) })
-}
-
-func (r *Replica) postAfter(delay time.Duration, task func()) {
-	r.config.RaftLoop.PostAfter(delay, func() { r.runGuarded(task) })
+	r.tasks.post(func() { r.recovery.LeaveEpochBefore(lostEpoch) })
 }
 
 // fail stops the replica for good.
 func (r *Replica) fail(err error) {
 	r.recovery.Stop()
-	r.hasFailed = true
+	r.tasks.hasFailed = true
 	r.publishDetails()
 	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
 	r.logger.Error("replica stopped", "error", err)
@@ -287,7 +256,9 @@ func (r *Replica) handleTick() {
 	}
 	r.comparer.Tick()
 	r.resolveComparisonDeadlock()
-	r.tickRestartRecord()
+	if m := r.member; m != nil && m.node != nil && m.tickRestartState(r.health.GetTickCount(), r.dispatched.Index) {
+		r.queueReady()
+	}
 	r.recovery.Tick()
 	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
 	r.publishDetails()
@@ -301,7 +272,7 @@ func (r *Replica) checkHealth(now time.Duration) {
 	r.health.CheckDisk(oldest, now)
 	switch isProbeDue, hasStalled := r.health.CheckApplyLoop(); {
 	case isProbeDue:
-		r.config.ApplyLoop.Post(func() { r.post(r.health.ObserveApplyProbe) })
+		r.config.ApplyLoop.Post(func() { r.tasks.post(r.health.ObserveApplyProbe) })
 	case hasStalled:
 		r.logger.Warn("the apply loop is stalled; this replica declines leadership until it continues")
 	}
@@ -320,13 +291,16 @@ func (r *Replica) reportStalledStatus(status group.Status) {
 func (r *Replica) publishStatus() {
 	var status group.Status
 	if m := r.member; m != nil {
-		status = group.Status{Leader: membership.GetNodeID(m.leaderID), Term: m.term, Voters: m.voterNodes, ReplacingVoter: m.isReplacingVoter}
+		status = group.Status{
+			Leader: membership.GetNodeID(m.leaderID), Term: m.term,
+			Voters: m.voterNodes, ReplacingVoter: m.isReplacingVoter,
+		}
 		if l := m.leadership; l != nil {
 			status.Leading = r.dispatched.Term == m.term
 			status.HandingOver = l.handover != nil
 			status.CurrentNodes = l.currentNodes
 		}
-		m.isCaughtUp = m.isCaughtUp || status.Leading || r.hasRejoined()
+		m.isCaughtUp = m.isCaughtUp || status.Leading || m.hasRejoined(r.dispatched.Index)
 		status.CaughtUp = m.isCaughtUp
 	}
 	if !isStatusEqual(status, r.publishedStatus) {
@@ -345,7 +319,7 @@ func isStatusEqual(a, b group.Status) bool {
 
 func (r *Replica) getPhase() Phase {
 	switch {
-	case r.hasFailed:
+	case r.tasks.hasFailed:
 		return PhaseFailed
 	case r.member != nil:
 		return PhaseMember

@@ -219,7 +219,7 @@ func TestNoRecordWhileTheConfigurationIsTwoEntriesBehindTheLog(t *testing.T) {
 	for offset, expected := range []bool{true, false} {
 		index := r.dispatched.Index + 100 + uint64(offset)
 		m.recorder.NoteEntries([]*raftpb.Entry{{Index: &index, Type: raftpb.EntryConfChangeV2.Enum()}})
-		m.recorder.UpdateRecord(m.getRestartState(r.recovery.GetRaftID(), r.dispatched.Index), false)
+		m.updateRestartRecord(r.dispatched.Index, false)
 		require.Equal(t, expected, follower.hasRestartRecord())
 	}
 	c.waitUntil("the record", follower.hasRestartRecord)

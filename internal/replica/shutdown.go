@@ -1,9 +1,12 @@
 package replica
 
+import "github.com/nivara-health/quorate/internal/replica/health"
+
 const (
-	// shutdownSearchTicks bounds a stopping leader's wait for a successor, and shutdownTicks the whole handover.
-	shutdownSearchTicks = 3
-	shutdownTicks       = 15
+	// shutdownSearchTicks bounds a stopping leader's wait for a successor.
+	shutdownSearchTicks = health.ResponsiveTicks + 1
+	// shutdownTicks bounds the whole handover: a lease each for the search, the transfer and the election.
+	shutdownTicks = 3 * health.LeaseTicks
 )
 
 // shutdown is the state of Replica.HandOver.

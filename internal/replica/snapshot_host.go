@@ -16,7 +16,7 @@ import (
 // It then calls done with that state's storage.StateDigest once a majority has it too, or
 // with an error, possibly without onPosition. Both run on the apply loop, unless the replica stops.
 func (r *Replica) CompareState(onPosition func(), done func(digest uint64, err error)) {
-	r.post(func() { r.comparer.CompareState(onPosition, done) })
+	r.tasks.post(func() { r.comparer.CompareState(onPosition, done) })
 }
 
 // snapshotHost implements snapshot.Host.
@@ -24,7 +24,7 @@ type snapshotHost struct{ replica *Replica }
 
 func (h snapshotHost) GetTickCount() int         { return h.replica.health.GetTickCount() }
 func (h snapshotHost) GetVoters() []group.NodeID { return h.replica.recovery.GetNodes() }
-func (h snapshotHost) Post(task func())          { h.replica.post(task) }
+func (h snapshotHost) Post(task func())          { h.replica.tasks.post(task) }
 func (h snapshotHost) Fail(err error)            { h.replica.fail(err) }
 
 func (h snapshotHost) GetMajority() int {
@@ -48,10 +48,6 @@ func (h snapshotHost) GetCommitPosition() storage.Position {
 
 func (h snapshotHost) Send(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope) {
 	h.replica.sendToNode(node, lane, envelope)
-}
-
-func (h snapshotHost) ScheduleChunk(logIndex uint64, isUpload bool, start func()) {
-	h.replica.scheduleChunk(logIndex, isUpload, start)
 }
 
 // transferHost implements snapshot.Leader and snapshot.Follower.
@@ -88,7 +84,7 @@ func (h transferHost) GetNeed(term uint64, position storage.Position) snapshot.N
 		return snapshot.NeedUnknown
 	case !r.verifyPrefix(m, position.Index, position.Term):
 		return snapshot.NeedUnknown
-	case position.Index <= m.commitIndex || r.hasEntry(position.Index, position.Term):
+	case position.Index <= m.commitIndex || hasEntry(r.config.Log, position.Index, position.Term):
 		// Installing would drop later entries that this replica may have acknowledged.
 		return snapshot.NeedNone
 	}
@@ -108,7 +104,7 @@ func (h transferHost) InstallSnapshot(s snapshot.Completed, acknowledge func()) 
 		if s.Configuration.Index > m.configuration.Index {
 			m.setConfiguration(s.Configuration)
 		}
-		if !membership.HasRaftID(m.configuration, r.recovery.GetRaftID()) {
+		if !membership.HasRaftID(m.configuration, m.raftID) {
 			r.recovery.LeaveObsoleteEpoch()
 			return
 		}

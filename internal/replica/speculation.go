@@ -31,7 +31,8 @@ var (
 // speculation is the state of execution on append under one leader in one term.
 type speculation struct {
 	term uint64
-	// The entries from firstIndex to postedIndex were posted for execution before their commit. These belong to the raft loop.
+	// The entries from firstIndex to postedIndex were posted for execution before their commit.
+	// These belong to the raft loop.
 	firstIndex, postedIndex uint64
 
 	// mutex guards the fields below, which pass a follower's digest from the apply loop to its acknowledgement.
@@ -74,12 +75,14 @@ func (r *Replica) executeAppended(m *member) {
 	}
 	// A follower that trails the commit index is not awaited, and saves the overlay's second copy of each write.
 	isTrailing := firstIndex < m.commitIndex
-	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries || m.node == nil || m.leaderID == 0 ||
-		!m.isCaughtUp || r.dispatched.Term != m.term || r.speculator == nil || !r.speculator.MayExecuteOnAppend() {
+	if firstIndex > lastIndex || isTrailing || lastIndex-r.dispatched.Index > maxUncommittedEntries ||
+		m.node == nil || m.leaderID == 0 || !m.isCaughtUp || r.dispatched.Term != m.term ||
+		r.speculator == nil || !r.speculator.MayExecuteOnAppend() {
 		return
 	}
 	entries, _ := raftStorage{r.config.Log, r}.Entries(firstIndex, lastIndex+1, math.MaxUint64) // None is compacted.
-	if index := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal }); index >= 0 {
+	index := slices.IndexFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	if index >= 0 {
 		entries = entries[:index]
 	}
 	if len(entries) == 0 {
@@ -95,8 +98,9 @@ func (r *Replica) executeAppended(m *member) {
 	}
 	s.postedIndex = postedIndex
 	r.config.ApplyLoop.Post(func() {
-		if digest, isExecuted := r.applier.executeEntries(entries); isExecuted && isFollower && s.storeDigest(postedIndex, digest) {
-			r.postInline(func() { r.sendLateDigest(m, s) })
+		digest, isExecuted := r.applier.executeEntries(entries)
+		if isExecuted && isFollower && s.storeDigest(postedIndex, digest) {
+			r.tasks.postInline(func() { r.sendLateDigest(m, s) })
 		}
 	})
 }

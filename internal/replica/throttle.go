@@ -5,13 +5,10 @@ package replica
 // To Raft, all of this is only a slow network. See journal/catch-up-throttle.md.
 
 import (
-	"slices"
 	"sync"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/snapshot"
 )
 
@@ -24,7 +21,8 @@ const (
 	// These are a node's bytes a second at speed 1. A node hashes for the uploads of several others.
 	uploadBytesPerSecond = 16 << 20
 	hashBytesPerSecond   = 48 << 20
-	// maxThrottledEntries after a snapshot's position end its throttling, well before the log that it needs is released.
+	// maxThrottledEntries after a snapshot's position end its throttling,
+	// well before the log that it needs is released.
 	maxThrottledEntries = snapshot.MaxRetainedEntries / 4
 )
 
@@ -66,12 +64,12 @@ func (t *Throttle) getSpeed(now time.Duration) int {
 	return t.speed
 }
 
-// getThrottleSpeed is Throttle.getSpeed for this group.
-func (r *Replica) getThrottleSpeed() int {
-	if m := r.member; m == nil || m.commitIndex == m.commitIndexBeforeLastTick {
+// getGroupSpeed is getSpeed for the group of m, which may be nil.
+func (t *Throttle) getGroupSpeed(m *member, now time.Duration) int {
+	if m == nil || m.commitIndex == m.commitIndexBeforeLastTick {
 		return 0
 	}
-	return r.config.Throttle.getSpeed(r.config.RaftLoop.GetElapsed())
+	return t.getSpeed(now)
 }
 
 // chunkSchedule spaces the chunks of the states that a node reads for one purpose.
@@ -88,9 +86,10 @@ func (s *chunkSchedule) reserveDelay(now, spacing time.Duration) time.Duration {
 	return startTime - now
 }
 
-// scheduleChunk calls start when the next chunk of the state at logIndex is due. Both run on the raft loop.
-func (r *Replica) scheduleChunk(logIndex uint64, isUpload bool, start func()) {
-	speed := r.getThrottleSpeed()
+// ScheduleChunk calls start when the next chunk of the state at logIndex is due. Both run on the raft loop.
+func (h snapshotHost) ScheduleChunk(logIndex uint64, isUpload bool, start func()) {
+	r := h.replica
+	speed := r.config.Throttle.getGroupSpeed(r.member, r.config.RaftLoop.GetElapsed())
 	if speed == 0 || r.applied.Index > logIndex+maxThrottledEntries {
 		start()
 		return
@@ -105,32 +104,17 @@ func (r *Replica) scheduleChunk(logIndex uint64, isUpload bool, start func()) {
 
 // getCatchUpBudget runs at each tick, and returns how many entries p may be sent until the next, or 0 for
 // no limit. That is at least twice the entries of the last tick, so p gains at least as fast as it fell behind.
-func (r *Replica) getCatchUpBudget(m *member, p *peer) int {
-	if p.laggingTicks < currentTicks || m.commitIndex <= m.commitIndexAtLastTick || !r.config.Throttle.isEnabled() {
+func (t *Throttle) getCatchUpBudget(m *member, p *peer, now time.Duration) int {
+	if p.laggingTicks < currentTicks || m.commitIndex <= m.commitIndexAtLastTick || !t.isEnabled() {
 		return 0
 	}
 	speed := 1 // A silent peer returns at the floor.
-	if p.silentTicks <= responsiveTicks {
-		speed = r.getThrottleSpeed()
+	if p.silentTicks <= health.ResponsiveTicks {
+		speed = t.getGroupSpeed(m, now)
 	}
 	budget := uint64(1+speed) * (m.commitIndex - m.commitIndexAtLastTick)
 	if speed == 0 || getMatchIndex(m.node, p.raftID)+budget >= m.commitIndexAtLastTick {
 		return 0
 	}
 	return int(budget)
-}
-
-// sendAppendPrefix sends the first entryCount entries of q's pending append, which must have more.
-func (r *Replica) sendAppendPrefix(m *member, q *appendQueue, entryCount int) {
-	rest := q.pending
-	prefix := &raftpb.Message{
-		Type: rest.Type, From: rest.From, To: rest.To, Term: rest.Term, Index: rest.Index, LogTerm: rest.LogTerm,
-		Commit: rest.Commit, Entries: slices.Clip(rest.Entries[:entryCount]),
-	}
-	for _, entry := range prefix.Entries {
-		q.pendingBytes -= len(entry.Data)
-	}
-	last := prefix.Entries[entryCount-1]
-	rest.Index, rest.LogTerm, rest.Entries = new(last.GetIndex()), new(last.GetTerm()), rest.Entries[entryCount:]
-	r.sendRaftMessage(m, network.LaneNormal, prefix)
 }

@@ -57,7 +57,7 @@ func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
 	var startTimes []time.Duration
 	recordStart := func() { startTimes = append(startTimes, c.GetElapsed()) }
 	for range 3 {
-		leader.replica.scheduleChunk(c.history.lastIndex, true, recordStart)
+		snapshotHost{leader.replica}.ScheduleChunk(c.history.lastIndex, true, recordStart)
 	}
 	c.RunFor(time.Second)
 	require.InDelta(t, 2*tickPeriod, startTimes[2]-startTimes[0], float64(5*time.Millisecond))

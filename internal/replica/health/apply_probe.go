@@ -13,12 +13,12 @@ import (
 
 const (
 	// applyProbeIntervalTicks separates two probes of the apply loop.
-	applyProbeIntervalTicks = 5
+	applyProbeIntervalTicks = LeaseTicks
 	// applyStallTicks without an answer make the replica unhealthy.
-	applyStallTicks = 10
+	applyStallTicks = 2 * LeaseTicks
 	// applyLateTicks without an answer make it decline a transfer. Probes are not aligned across
 	// machines, so this must precede by a whole interval the stall of a leader that began at the same time.
-	applyLateTicks = applyStallTicks - applyProbeIntervalTicks - 2
+	applyLateTicks = applyStallTicks - applyProbeIntervalTicks - ResponsiveTicks
 )
 
 var stepApplyStall = probe.NewStep("replica.apply_loop_stalled")

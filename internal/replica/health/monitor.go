@@ -8,10 +8,19 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 )
 
+// Most timeouts of leadership derive from the first three constants.
 const (
+	// TickPeriod is the heartbeat interval and the unit of every timeout. Timeouts
+	// count ticks, not time, so a stall of this process is not blamed on a peer.
+	TickPeriod = 100 * time.Millisecond
+	// ResponsiveTicks is the longest silence of a peer that still counts as running.
+	ResponsiveTicks = 2
+	// LeaseTicks is the silence after which a follower grants votes, a leader checks its quorum, and a transfer fails.
+	LeaseTicks = 5
+
 	// FastTimeout is the silence after which a follower suspects a leader, if the leader's messages
 	// and the follower's ticks have been punctual. A busy machine keeps the longer timeout of the lease.
-	FastTimeout = 250 * time.Millisecond
+	FastTimeout = ResponsiveTicks*TickPeriod + TickPeriod/2
 	// maxHarmlessDelay is how late a leader's tick may be for its heartbeat to precede FastTimeout.
 	maxHarmlessDelay = FastTimeout - TickPeriod
 	// maxPunctualDelay allows for equal delays at the leader and at the follower.
@@ -21,8 +30,8 @@ const (
 	preferredReadyTicks = 20
 	// maxBackoffShift bounds the doubling of slowDiskTicks and preferredReadyTicks.
 	maxBackoffShift = 6
-	// backoffResetTicks without a handover clear that doubling.
-	backoffResetTicks = 9000
+	// backoffResetTicks without a handover clear that doubling. They outlast the longest wait.
+	backoffResetTicks = 2 * slowDiskTicks << maxBackoffShift
 )
 
 // Monitor belongs to one replica's raft loop.

@@ -3,20 +3,17 @@ package health
 import "time"
 
 const (
-	// TickPeriod is the heartbeat interval and the unit of every timeout. Timeouts
-	// count ticks, not time, so a stall of this process is not blamed on a peer.
-	TickPeriod = 100 * time.Millisecond
 	// ProcessProbePeriod is the period of the timer with which a node observes its whole process.
 	ProcessProbePeriod = 25 * time.Millisecond
 	// DistrustPeriod is how long stalls count against a process after they have ended.
 	DistrustPeriod = 5 * time.Second
 	// One stall counts for at most maxCountedStall, so that only repeated ones reach maxExcessStallTime.
-	maxCountedStall    = 100 * time.Millisecond
+	maxCountedStall    = TickPeriod
 	maxExcessStallTime = 120 * time.Millisecond
 	// Stalls may take 1/stallShareDivisor of the time without adding to excessStallTime.
 	stallShareDivisor = 3
 	// stallFreePeriod is how long a process must have had no stall to take over from a stalling one.
-	stallFreePeriod = 500 * time.Millisecond
+	stallFreePeriod = LeaseTicks * TickPeriod
 )
 
 // StallDetector observes an event that is due once in each period: a node's timer, a replica's tick

@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/membership"
@@ -135,4 +137,26 @@ func (r *Recovery) listPollTargets() []group.NodeID {
 		}
 	}
 	return nodes
+}
+
+// LearnFromEntries must precede the write of entries.
+func (r *Recovery) LearnFromEntries(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryNormal {
+			continue
+		}
+		change, record, err := membership.DecodeEntry(entry)
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+		}
+		if isLeavingJoint := len(change.Changes) == 0 && record.Epoch == nil; !isLeavingJoint {
+			r.LearnConfiguration(record.Configuration)
+		}
+	}
+	return nil
+}
+
+// InviteMachine tells a machine of the target whom to ask for admission.
+func (r *Recovery) InviteMachine(node group.NodeID) {
+	r.host.Send(node, &replicapb.Envelope{Poll: &replicapb.Poll{Known: r.metadata.Configuration}})
 }

@@ -168,8 +168,8 @@ func countComplete(inventories []*replicapb.Inventory) (count int) {
 // hasQuorum reports whether inventories, one or nil for each of r.nodes, suffice for a cold start.
 func (r *Recovery) hasQuorum(inventories []*replicapb.Inventory) bool {
 	incoming, outgoing := membership.ListHalves(r.metadata.Configuration)
-	return r.isQuorum(selectMachines(inventories, r.nodes, incoming)) &&
-		r.isQuorum(selectMachines(inventories, r.nodes, outgoing))
+	return isQuorum(selectMachines(inventories, r.nodes, incoming), r.IsForced()) &&
+		isQuorum(selectMachines(inventories, r.nodes, outgoing), r.IsForced())
 }
 
 // selectMachines returns the elements for selected of values, which has one for each of nodes.
@@ -183,11 +183,11 @@ func selectMachines[T any](values []T, nodes, selected []group.NodeID) []T {
 
 // isQuorum judges one half of a configuration. A committed entry was on a majority of its
 // machines, so it is among them if the absent, silent and old machines together are a minority.
-func (r *Recovery) isQuorum(inventories []*replicapb.Inventory) bool {
+func isQuorum(inventories []*replicapb.Inventory, isForced bool) bool {
 	majority := len(inventories)/2 + 1
 	completeCount := countComplete(inventories)
 	hasAll := !slices.Contains(inventories, nil)
-	if r.IsForced() {
+	if isForced {
 		hasData := slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool {
 			return inventory.GetLastIndex() > 0
 		})

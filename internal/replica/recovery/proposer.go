@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
@@ -179,30 +180,30 @@ func (r *Recovery) handleConfirmation(from, ballot uint64) {
 	}
 	p.isConfirmed[slices.Index(p.raftIDs, from)] = true
 	if !slices.Contains(p.isConfirmed, false) {
-		p.begin, p.ticks = r.decideEpoch(p), 0
+		p.begin, p.ticks = p.decideEpoch(r.nodes), 0
 		p.begin.Epoch.Forced = r.IsForced()
 		r.poll.forcedUntilTick = 0
 		r.sendProposal(p)
 	}
 }
 
-// decideEpoch chooses the most advanced log; among equals, the first of r.nodes. A replacement in progress continues.
-func (r *Recovery) decideEpoch(p *proposal) *replicapb.Begin {
+// decideEpoch chooses the most advanced log; among equals, the first of nodes. A replacement in progress continues.
+func (p *proposal) decideEpoch(nodes []group.NodeID) *replicapb.Begin {
 	best := slices.MaxFunc(p.inventories, func(a, b *replicapb.Inventory) int {
 		return cmp.Or(cmp.Compare(a.GetLastTerm(), b.GetLastTerm()), cmp.Compare(a.GetLastIndex(), b.GetLastIndex()))
 	})
 	voters := slices.Clone(p.raftIDs)
-	for index, node := range r.nodes {
+	for index, node := range nodes {
 		if voters[index] == 0 {
 			voters[index] = membership.GetPlaceholderID(node)
 		}
 	}
 	incoming, outgoing := membership.ListHalves(p.configuration)
 	configuration := &replicapb.Configuration{
-		Term: p.ballot, Index: best.LastIndex + 1, Voters: selectMachines(voters, r.nodes, incoming),
+		Term: p.ballot, Index: best.LastIndex + 1, Voters: selectMachines(voters, nodes, incoming),
 	}
 	if !slices.Equal(incoming, outgoing) {
-		configuration.OutgoingVoters = selectMachines(voters, r.nodes, outgoing)
+		configuration.OutgoingVoters = selectMachines(voters, nodes, outgoing)
 	}
 	return &replicapb.Begin{
 		Ballot:        p.ballot,
