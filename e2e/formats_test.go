@@ -57,7 +57,8 @@ func (f fixtureCluster) startNode(address string, overrides map[string]any) (*ba
 		require.NoError(f, err)
 	}
 	require.NoError(f, config.WriteJSONFile(f.getPath("n1.json"), fields))
-	process := startInBackground(f.T, newCommand(f.T, "node", "--config", f.getPath("n1.json")))
+	command := newCommand(f.T, "node", "--config", f.getPath("n1.json"), "--allow-fault-injection")
+	process := startInBackground(f.T, command)
 	return process, f.connect([]string{address}, process)
 }
 

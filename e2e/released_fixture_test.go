@@ -61,7 +61,9 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		fields["listen_address"], fields["dial_addresses"], fields["cache_directory"] = address, dialAddresses, cacheDirectory
 		fields["wall_offset_file"], fields["use_huge_pages"] = "offset", false
 		gateway := fields["cluster"].(map[string]any)["gateways"].([]any)[0].(map[string]any)
+		arguments := []string{"node", "--config", path}
 		if binaryPath == executable {
+			arguments = append(arguments, "--allow-fault-injection")
 			// The node's first start on the unedited config, whose ports may be in use, would record this.
 			node, err := config.LoadNode(path)
 			require.NoError(f, err)
@@ -70,7 +72,7 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		}
 		gateway["url"], gateway["lookup_url"] = gatewayURL+gatewaystub.PayoutsPath, gatewayURL+gatewaystub.PayoutsPath
 		require.NoError(f, config.WriteJSONFile(path, fields))
-		processes = append(processes, f.startBinary(binaryPath, "node", "--config", path))
+		processes = append(processes, f.startBinary(binaryPath, arguments...))
 	}
 	return processes
 }

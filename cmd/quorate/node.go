@@ -17,6 +17,8 @@ import (
 type nodeCommand struct {
 	Config     string `required:"" placeholder:"FILE" help:"The node's config file, such as n1.json, that 'cluster create' or 'dev' wrote."`
 	HandlerLog string `placeholder:"FILE" help:"Append the messages and panics of handlers to this file. They may contain patient data."`
+
+	AllowFaultInjection bool `help:"Accept a config that names fault injectors. Only for test clusters."`
 	logFlags
 }
 
@@ -27,6 +29,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	executable, _ := exec.LookPath(os.Args[0])
 	logger := c.newLogger()
 	options := daemon.Options{ConfigPath: c.Config, Executable: executable, CompilerArguments: []string{"compiler"}, Logger: logger}
+	options.AllowFaultInjection = c.AllowFaultInjection
 	if c.HandlerLog != "" {
 		file, err := os.OpenFile(c.HandlerLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 		if err != nil {

@@ -97,6 +97,20 @@ func LoadNode(path string) (*Node, error) {
 	return node, nil
 }
 
+// ListFaultInjectors returns the names of the fields for fault tests that are set.
+func (n *Node) ListFaultInjectors() (fieldNames []string) {
+	for _, field := range []struct{ name, value string }{
+		{"wall_offset_file", n.WallOffsetFile},
+		{"disk_fault_file", n.DiskFaultFile},
+		{"row_fault_directory", n.RowFaultDirectory},
+	} {
+		if field.value != "" {
+			fieldNames = append(fieldNames, field.name)
+		}
+	}
+	return fieldNames
+}
+
 // Save writes the config to path atomically, with mode 0600.
 func (n *Node) Save(path string) error {
 	return WriteJSONFile(path, n)

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
@@ -34,6 +35,8 @@ type Options struct {
 	Executable string
 	// CompilerArguments are those of sandbox.Options.
 	CompilerArguments []string
+	// AllowFaultInjection must be true if the config names a fault injector.
+	AllowFaultInjection bool
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// WriteHandlerLog, if set, receives the messages and panics of handlers.
@@ -47,6 +50,10 @@ func Run(ctx context.Context, options Options) error {
 	nodeConfig, err := config.LoadNode(options.ConfigPath)
 	if err != nil {
 		return err
+	}
+	if fieldNames := nodeConfig.ListFaultInjectors(); len(fieldNames) > 0 && !options.AllowFaultInjection {
+		return fmt.Errorf("node config %s sets %s, which only fault tests may use: remove that from the config, "+
+			"or pass --allow-fault-injection on a test cluster", options.ConfigPath, strings.Join(fieldNames, " and "))
 	}
 	logger := cmp.Or(options.Logger, slog.Default()).With("node", nodeConfig.ID.String())
 	heapContext, stopHeapTuning := context.WithCancel(ctx)

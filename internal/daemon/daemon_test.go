@@ -57,7 +57,8 @@ func createNodesWithScheme(t *testing.T, scheme string, nodeCount int, configure
 }
 
 func (n *testNode) run(ctx context.Context) error {
-	return Run(ctx, Options{ConfigPath: n.ConfigPath, Logger: slog.New(slog.NewTextHandler(n.t.Output(), nil))})
+	logger := slog.New(slog.NewTextHandler(n.t.Output(), nil))
+	return Run(ctx, Options{ConfigPath: n.ConfigPath, AllowFaultInjection: true, Logger: logger})
 }
 
 func (n *testNode) start() {
@@ -183,6 +184,19 @@ func TestMetricsAndProfilesNeedToken(t *testing.T) {
 		node.requireStatus(expected, http.MethodGet, "/debug/pprof/heap", node.token)
 		node.requireStatus(http.StatusOK, http.MethodGet, "/v1/partitions/0/root", node.token)
 		node.waitForMetric(`quorate_requests_total{code="ok"} 1`)
+	}
+}
+
+func TestFaultInjectorsAreRefusedWithoutTheFlag(t *testing.T) {
+	for fieldName, configure := range map[string]func(*config.Node){
+		"wall_offset_file":    func(node *config.Node) { node.WallOffsetFile = "offset" },
+		"disk_fault_file":     func(node *config.Node) { node.DiskFaultFile = "fault" },
+		"row_fault_directory": func(node *config.Node) { node.RowFaultDirectory = "faults" },
+	} {
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel() // A node that accepts the config stops at once.
+		err := Run(ctx, Options{ConfigPath: createNodes(t, 1, configure)[0].ConfigPath})
+		require.ErrorContains(t, err, "sets "+fieldName+", which only fault tests may use")
 	}
 }
 

@@ -49,7 +49,8 @@ func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (
 		node.DataDirectory = self.ID.String()
 	}
 	node.ID, node.SigningKey = self.ID, audit.GenerateNodeKey(self.ID)
-	node.ListenAddress, node.DialAddresses, node.WallOffsetFile = "", nil, ""
+	node.ListenAddress, node.DialAddresses = "", nil
+	node.WallOffsetFile, node.DiskFaultFile, node.RowFaultDirectory = "", "", ""
 	node.Cluster.Nodes, node.Cluster.PartitionReplicas, node.Cluster.ControlReplicas = append([]config.Peer{self}, seeds...), nil, nil
 	ConfigureTLS(node, self)
 	if err := node.Validate(); err != nil {

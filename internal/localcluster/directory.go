@@ -220,6 +220,9 @@ func (c *Cluster) loadNodeConfigs() ([]*config.Node, error) {
 		node := &Node{URL: peer.URL, ConfigPath: configPath, DataDirectory: nodeConfig.DataDirectory}
 		node.RestartMarkerPath = daemon.GetRestartMarkerPath(nodeConfig)
 		node.Process = c.newProcess(nodeConfig.ID.String(), "node", "--config", configPath)
+		if len(nodeConfig.ListFaultInjectors()) > 0 {
+			node.Command = append(node.Command, "--allow-fault-injection")
+		}
 		if c.options.LogHandlers {
 			if err := c.enableHandlerLog(node); err != nil {
 				return nil, err
