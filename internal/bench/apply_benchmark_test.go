@@ -258,7 +258,8 @@ func (r *logRecorder) proposeEntry(partition group.ID) error {
 func (r *logRecorder) addPayoutResults(partition group.ID) {
 	leader, machine := &r.leaders[partition], r.machines[partition]
 	for _, outbox := range machine.GetOutboxes().ListOutboxes() {
-		machine.GetOutboxes().ScanIntents(outbox.Gateway, true, leader.lastIntentSequence+1, func(intent *wire.Intent) bool {
+		firstSequence := leader.lastIntentSequence + 1
+		machine.GetOutboxes().ScanIntents(outbox.Gateway, true, firstSequence, func(intent *wire.Intent) bool {
 			leader.lastIntentSequence = intent.Sequence
 			r.addItem(partition, &corepb.Item{Operation: &corepb.Item_EffectResult{EffectResult: &wire.EffectResult{
 				Gateway: intent.Gateway, Sequence: intent.Sequence, Key: intent.Key,

@@ -118,7 +118,8 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 		leaf.codeHash = callback.version.codeHash[:]
 		leaf.outcome = c.runner.runHandler(callback, nil, leaf.unixNanos, leaf.seed)
 		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
-			intent.State, intent.CallbackError = wire.IntentState_INTENT_STATE_CALLBACK_FAILED, leaf.outcome.Rejection.GetCode()
+			intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED
+			intent.CallbackError = leaf.outcome.Rejection.GetCode()
 			c.outboxes.insertIntent(intent)
 		}
 		c.settleCallback(intent, callback, failure, leaf.outcome.Rejection)
@@ -166,7 +167,7 @@ func makeCallbackPrefix(entity string) []byte {
 
 // runPendingCallbacks runs the callbacks that waited for a lock on entity.
 func (c *callbackRunner) runPendingCallbacks(entity string) {
-	if c.holds.IsLocked(entity) || !slices.ContainsFunc(c.outboxes.states, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 }) {
+	if c.holds.IsLocked(entity) || !c.outboxes.hasPendingCallbacks() {
 		return
 	}
 	prefix := makeCallbackPrefix(entity)

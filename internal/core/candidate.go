@@ -17,7 +17,8 @@ type Run struct {
 	Outcome *corepb.Outcome
 }
 
-// Comparison holds two runs with the same request, rows, time and seed. It is valid only during the call that reports it.
+// Comparison holds two runs with the same request, rows, time and seed.
+// It is valid only during the call that reports it.
 type Comparison struct {
 	Command             *wire.Command
 	LogIndex            uint64
@@ -42,12 +43,15 @@ func (m *Machine) SetCandidate(artifact *wire.Artifact, report func(*Comparison)
 	if err != nil {
 		return fmt.Errorf("compile the candidate's manifest: %w", err)
 	}
-	m.runner.candidate = &candidate{version: &moduleVersion{Module: module, codeHash: execution.ComputeCodeHash(artifact)}, report: report}
+	version := &moduleVersion{Module: module, codeHash: execution.ComputeCodeHash(artifact)}
+	m.runner.candidate = &candidate{version: version, report: report}
 	return nil
 }
 
 // runWithCandidate runs the recorded version last, since its outcome lives in the workspace.
-func (r *handlerRunner) runWithCandidate(recorded call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+func (r *handlerRunner) runWithCandidate(
+	recorded call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash,
+) *corepb.Outcome {
 	c := r.candidate
 	r.candidate = nil
 	defer func() { r.candidate = c }()
@@ -61,7 +65,8 @@ func (r *handlerRunner) runWithCandidate(recorded call, fetched []*corepb.Read, 
 		comparison.Candidate = Run{handler, r.runHandler(&repeated, fetched, unixNanos, seed).CloneVT()}
 	}
 	outcome := r.runHandler(&recorded, fetched, unixNanos, seed)
-	if comparison.Recorded = (Run{recorded.handler, outcome}); outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && r.store.Err() == nil {
+	comparison.Recorded = Run{recorded.handler, outcome}
+	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && r.store.Err() == nil {
 		c.report(comparison)
 	}
 	return outcome

@@ -85,7 +85,8 @@ func (t *ChannelTable) GetHaltReason() string {
 	if !t.IsHalted() {
 		return ""
 	}
-	return fmt.Sprintf("partitions %d and %d disagree about their transactions because one has lost committed history; restore all partitions to one moment",
+	return fmt.Sprintf("partitions %d and %d disagree about their transactions because one has lost committed "+
+		"history; restore all partitions to one moment",
 		t.partition, slices.Min(t.mismatchedPeers))
 }
 
@@ -105,7 +106,8 @@ func (t *ChannelTable) sendMessage(peer group.ID, message *corepb.ChannelMessage
 	t.scratch.messageBuffer = wire.MarshalInto(resetBuffer(t.scratch.messageBuffer), message)
 	channel, encoded := t.changeChannel(peer), t.scratch.messageBuffer
 	channel.Sent = t.advanceCursor(channel.Sent, encoded)
-	t.store.writeRecord(t.scratch.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
+	key := t.scratch.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence)
+	t.store.writeRecord(key, &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
 }
 
 func (t *ChannelTable) readMessage(peer group.ID, sequence uint64) *corepb.StoredMessage {

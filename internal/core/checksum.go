@@ -44,7 +44,8 @@ type checksumStore struct {
 	buffer        []byte
 }
 
-// needsChecksum excludes the ledger, which the audit root covers, and the metadata, whose version every build must read.
+// needsChecksum excludes the ledger, which the audit root covers, and the metadata,
+// whose version every build must read.
 func needsChecksum(key []byte) bool { return key[0] != kv.LedgerPrefix && key[0] != metadataKey }
 
 func computeChecksum(key, value []byte) uint32 {
@@ -53,7 +54,8 @@ func computeChecksum(key, value []byte) uint32 {
 
 func (s *checksumStore) Set(key, value []byte) {
 	if s.isEnabled && needsChecksum(key) {
-		s.buffer = binary.LittleEndian.AppendUint32(append(resetBuffer(s.buffer), checksumMarker), computeChecksum(key, value))
+		s.buffer = append(resetBuffer(s.buffer), checksumMarker)
+		s.buffer = binary.LittleEndian.AppendUint32(s.buffer, computeChecksum(key, value))
 		s.buffer = append(s.buffer, value...)
 		value = s.buffer
 	}

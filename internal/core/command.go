@@ -41,7 +41,8 @@ func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
 	}
 	handler := version.GetHandler(command.Handler)
 	if handler == nil || handler.Kind != expectedKind {
-		return call{}, newRefusal(wire.Code_CODE_NOT_FOUND, "the active version of module %s has no such %s", version.Manifest.Module, kindName)
+		return call{}, newRefusal(wire.Code_CODE_NOT_FOUND,
+			"the active version of module %s has no such %s", version.Manifest.Module, kindName)
 	}
 	return call{command: command, version: version, handler: handler}, Result{}
 }
@@ -93,7 +94,10 @@ func (m *Machine) applyCommand(planned *plannedCommand) Result {
 }
 
 func (t *ModuleTable) resolveQuery(query *wire.Query) (call, Result) {
-	command := &wire.Command{Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home, FieldPresence: query.FieldPresence}
+	command := &wire.Command{
+		Module: query.Module, Handler: query.Handler, Payload: query.Payload, Home: query.Home,
+		FieldPresence: query.FieldPresence,
+	}
 	return t.resolveActiveCall(&schema.Resolver{}, command)
 }
 
@@ -112,27 +116,33 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
 	seed := m.entry.deriveSeed()
-	outcome := m.runner.getEntryThrottle(resolved).runThrottled(&m.scratch.workspace, resolved, false, func() *corepb.Outcome {
+	outcome := m.runner.runThrottled(m.runner.getEntryThrottle(resolved), resolved, false, func() *corepb.Outcome {
 		if speculated := m.speculator.takeSpeculation(resolved, seed); speculated != nil {
 			return speculated
 		}
 		return m.runner.runHandler(resolved, nil, m.metadata.LogUnixNanos, seed)
 	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		return m.finishCall(resolved, identity, m.sends.limitSends(resolved, outcome, nil), seed, m.scratch.workspace.lockedEntity)
+		outcome = m.sends.limitSends(resolved, outcome, nil)
+		return m.finishCall(resolved, identity, outcome, seed, m.scratch.workspace.lockedEntity)
 	}
-	return m.beginAttempt(resolved, identity, &corepb.Attempt{Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun})
+	return m.beginAttempt(resolved, identity, &corepb.Attempt{
+		Discovered: []*corepb.Read{outcome.MissingRead}, FirstRun: outcome.MissingReadRun,
+	})
 }
 
 // finishCall turns the final outcome of a call into its answer, on the home partition.
-func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.Outcome, seed audit.Hash, lockedEntity string) Result {
+func (m *Machine) finishCall(
+	c *call, identity requestIdentity, outcome *corepb.Outcome, seed audit.Hash, lockedEntity string,
+) Result {
 	switch {
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD:
 		// Without a record, a retry could run after a deployment had changed its decider.
 		m.dedup.addDedupRecord(identity)
 		return refuseBeforeFence()
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
-		return newRefusal(wire.Code_CODE_OVERLOADED, "the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
+		return newRefusal(wire.Code_CODE_OVERLOADED,
+			"the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
 		return Result{SendFailure: outcome.Rejection}
 	case isAborted(outcome) && !isSent(c.command.Id):
@@ -141,10 +151,12 @@ func (m *Machine) finishCall(c *call, identity requestIdentity, outcome *corepb.
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	case c.isQuery():
 		receipt := &wire.Receipt{CodeHash: c.version.codeHash[:]}
-		return Result{Record: &corepb.DedupRecord{Result: outcome.Result, Rejection: outcome.Rejection, Receipt: receipt}}
+		record := &corepb.DedupRecord{Result: outcome.Result, Rejection: outcome.Rejection, Receipt: receipt}
+		return Result{Record: record}
 	}
 	return m.committer.commitRequest(identity, &leafInput{
-		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
+		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos,
+		outcome: outcome,
 	})
 }
 
@@ -163,7 +175,7 @@ func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) 
 	var outcome *corepb.Outcome
 	unixNanos = max(unixNanos, m.metadata.LogUnixNanos)
 	uncheckedKeys := m.store.checksums.listUncheckedKeys(func() {
-		outcome = m.runner.getQueryThrottle(unixNanos).runThrottled(&m.scratch.workspace, &resolved, false, func() *corepb.Outcome {
+		outcome = m.runner.runThrottled(m.runner.getQueryThrottle(unixNanos), &resolved, false, func() *corepb.Outcome {
 			return m.runner.runHandler(&resolved, nil, unixNanos, seed)
 		})
 	})

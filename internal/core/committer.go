@@ -46,7 +46,11 @@ func (c *committer) commitRequest(identity requestIdentity, input *leafInput) Re
 	input.commandID, input.requestHash = identity.id, identity.requestHash
 	leafIndex := c.commitOutcome(input)
 	added := c.dedup.addDedupRecord(identity)
-	added.receipt = wire.Receipt{Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: leafIndex, CodeHash: input.codeHash}
-	added.Result, added.Rejection, added.Receipt = input.outcome.GetResult(), input.outcome.GetRejection(), &added.receipt
+	added.receipt = wire.Receipt{
+		Partition: uint32(c.partition), Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: leafIndex,
+		CodeHash: input.codeHash,
+	}
+	added.Result, added.Rejection = input.outcome.GetResult(), input.outcome.GetRejection()
+	added.Receipt = &added.receipt
 	return Result{Record: &added.DedupRecord, RequestID: [commandIDBytes]byte(identity.id)}
 }

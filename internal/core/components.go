@@ -5,9 +5,9 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// Each component of a Machine owns its fields and its keys in the store, and refers only to components that
-// newMachine initializes before it. They share Metadata, which is one stored record. The Machine holds them by
-// value, so that an entry on a cold partition touches adjacent cache lines.
+// Each component of a Machine owns its state in memory, and refers only to components that newMachine initializes
+// before it, never to the Machine. They share Metadata, which is one stored record. The Machine holds them by
+// value, so that they take one allocation.
 //
 // The accessors are for reading between entries. A component is valid for as long as its Machine.
 

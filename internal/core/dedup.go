@@ -106,8 +106,10 @@ func (d *DedupTable) findEarlierResult(identity requestIdentity) (Result, bool) 
 	if d.isBeforeFence(id) {
 		return refuseBeforeFence(), true
 	}
-	if aheadMillis := getIDMillis(id) - d.metadata.LogUnixNanos/nanosPerMillisecond; aheadMillis > idToleranceNanos/nanosPerMillisecond {
-		return newRefusal(wire.Code_CODE_CLOCK_SKEW, "command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
+	aheadMillis := getIDMillis(id) - d.metadata.LogUnixNanos/nanosPerMillisecond
+	if aheadMillis > idToleranceNanos/nanosPerMillisecond {
+		return newRefusal(wire.Code_CODE_CLOCK_SKEW,
+			"command ID is stamped %d ms ahead of the leader's clock", aheadMillis), true
 	}
 	return Result{}, false
 }
@@ -124,7 +126,8 @@ func refuseIDConflict() Result {
 
 func refuseBeforeFence() Result {
 	stepBeforeFence.Record()
-	return newRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the last cold start of a partition that it needs")
+	return newRefusal(wire.Code_CODE_TOO_OLD,
+		"command ID is older than the last cold start of a partition that it needs")
 }
 
 func (d *DedupTable) readDedupRecord(key dedupKey) *corepb.DedupRecord {

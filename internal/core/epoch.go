@@ -26,11 +26,13 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	m.outboxes.recordMatchedTime()
 	encoded := wire.Marshal(record)
 	m.ledger.recordEntry(ledgerEpochSuffix, encoded)
-	record.ArchivedIndex, record.ArchivedTreeSize = m.metadata.Archive.ArchivedIndex, m.metadata.Archive.ArchivedTreeSize
+	archive := m.ledger.GetArchiveState()
+	record.ArchivedIndex, record.ArchivedTreeSize = archive.ArchivedIndex, archive.ArchivedTreeSize
 	m.lineage.addEpoch(record)
 	if !epoch.Genesis {
 		metadata := m.metadata
-		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, max(epoch.UnixNanos, metadata.LogUnixNanos)+fenceMarginNanos)
+		fenceUnixNanos := max(epoch.UnixNanos, metadata.LogUnixNanos) + fenceMarginNanos
+		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, fenceUnixNanos)
 		// The outcome of a lost attempt may still arrive, so its number must not be used again.
 		metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
 		m.outboxes.beginReconciliation()
@@ -38,7 +40,9 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	}
 	m.entry.seed, m.entry.seedNumber = encoded, 0
 	requestHash := m.scratch.digester.AddUint64(epoch.ID).AddUint64(uint64(m.metadata.FenceUnixNanos)).Sum()
-	m.ledger.appendLeaf(&leafInput{kind: audit.KindEpoch, requestHash: requestHash, seed: m.entry.deriveSeed(), unixNanos: epoch.UnixNanos})
+	m.ledger.appendLeaf(&leafInput{
+		kind: audit.KindEpoch, requestHash: requestHash, seed: m.entry.deriveSeed(), unixNanos: epoch.UnixNanos,
+	})
 }
 
 // Lineage holds the epochs of the partition.

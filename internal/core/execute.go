@@ -62,7 +62,8 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 	space := &r.scratch.workspace
 	space.resetForRun(r, c, fetched)
 	space.invocation = execution.Invocation{
-		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed, FuelLimit: c.fuelLimit,
+		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed,
+		FuelLimit: c.fuelLimit,
 	}
 	copy(space.invocation.CommandID[:], c.command.Id)
 
@@ -102,7 +103,9 @@ func (c *call) reachesFuelLimit(consumedFuel uint64) bool {
 // loadProgram remembers the last program, since most runs use the same one.
 func (r *handlerRunner) loadProgram(version *moduleVersion) (execution.Program, error) {
 	if r.lastVersion != version {
-		program, err := r.loader.Load(version.codeHash, func() (*wire.Artifact, error) { return r.modules.readArtifact(version) })
+		program, err := r.loader.Load(version.codeHash, func() (*wire.Artifact, error) {
+			return r.modules.readArtifact(version)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +126,8 @@ func (r *handlerRunner) describeInterruption(outcome *corepb.Outcome, err error)
 		stepLockConflict.Record()
 	case errors.Is(err, errMissingRead):
 		stepMissingRead.Record()
-		outcome.Status, outcome.MissingRead = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, r.scratch.workspace.missingRead
+		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ
+		outcome.MissingRead = r.scratch.workspace.missingRead
 	default:
 		r.store.recordFault(fmt.Errorf("run a handler at log index %d: %w", r.entry.index, err))
 	}

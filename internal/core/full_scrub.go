@@ -23,7 +23,8 @@ func (s *Scrubber) advanceFullScrub() {
 		pass = &corepb.FullScrub{FirstIndex: s.entry.index, Cursor: []byte{kv.LedgerPrefix + 1}}
 	}
 	digest := xxhash.NewWithSeed(s.metadata.OutputDigest)
-	if pass.Cursor = s.hashRange(digest, pass.Cursor, []byte{0xFF}, maxFullScrubKeys, maxFullScrubBytes); pass.Cursor == nil {
+	pass.Cursor = s.hashRange(digest, pass.Cursor, []byte{0xFF}, maxFullScrubKeys, maxFullScrubBytes)
+	if pass.Cursor == nil {
 		pass.LastIndex = s.entry.index
 	}
 	s.metadata.OutputDigest = digest.Sum64()

@@ -133,7 +133,8 @@ func (t *HoldTable) admitAttempt(route []uint32) Result {
 		return Result{}
 	}
 	stepRouteRefused.Record()
-	return newRefusal(wire.Code_CODE_OVERLOADED, "%d transactions over partitions %v are undecided", len(undecided), route)
+	return newRefusal(wire.Code_CODE_OVERLOADED,
+		"%d transactions over partitions %v are undecided", len(undecided), route)
 }
 
 func (t *HoldTable) listLockedEntityTypes() []string {

@@ -20,7 +20,10 @@ func (t *HoldTable) ListLockHolders() (holders []*wire.LockHolder, holderCount i
 		}
 	}
 	slices.SortFunc(locking, func(a, b *hold) int {
-		return cmp.Or(cmp.Compare(a.Attempt.UnixNanos, b.Attempt.UnixNanos), cmp.Compare(a.LockedEntities[0], b.LockedEntities[0]))
+		return cmp.Or(
+			cmp.Compare(a.Attempt.UnixNanos, b.Attempt.UnixNanos),
+			cmp.Compare(a.LockedEntities[0], b.LockedEntities[0]),
+		)
 	})
 	for _, held := range locking[:min(len(locking), maxListedLockHolders)] {
 		attempt := held.Attempt

@@ -42,7 +42,8 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	}
 	for _, send := range outcome.GetSends() {
 		command := send.Command
-		l.scratch.digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).AddBytes(command.Payload)
+		l.scratch.digester.AddBytes(command.Id).AddString(command.Module).AddString(command.Handler).
+			AddBytes(command.Payload)
 	}
 	leaf.ChangeDigest = l.scratch.digester.Sum()
 
@@ -60,7 +61,10 @@ func (l *Ledger) recordParentTree() {
 
 // GetOrigin returns the origin of the current epoch's checkpoints.
 func (l *Ledger) GetOrigin(authority string) audit.Origin {
-	origin := audit.Origin{Authority: authority, Partition: l.partition, Epoch: l.lineage.GetEpoch(), ParentSize: l.metadata.ParentTreeSize}
+	origin := audit.Origin{
+		Authority: authority, Partition: l.partition, Epoch: l.lineage.GetEpoch(),
+		ParentSize: l.metadata.ParentTreeSize,
+	}
 	copy(origin.ParentRoot[:], l.metadata.ParentRoot)
 	return origin
 }

@@ -133,7 +133,8 @@ func (l *Ledger) ReadSegment() (*Segment, error) {
 
 func (l *Ledger) readSegmentEntries(segment *Segment) {
 	byteCount := 0
-	l.store.Scan(makeLedgerKey(segment.Mark.AfterIndex+1, 0), []byte{kv.LedgerPrefix, ledgerEntryPrefix + 1}, func(key, value []byte) bool {
+	start, end := makeLedgerKey(segment.Mark.AfterIndex+1, 0), []byte{kv.LedgerPrefix, ledgerEntryPrefix + 1}
+	l.store.Scan(start, end, func(key, value []byte) bool {
 		entry := group.Entry{Index: binary.BigEndian.Uint64(key[2:])}
 		if key[len(key)-1] == ledgerItemsSuffix {
 			entry.Data = bytes.Clone(value)
@@ -163,7 +164,9 @@ func (l *Ledger) readSegmentLeaves(segment *Segment) {
 		}
 		return true
 	})
-	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool { return entry.Index > lastIndex })
+	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool {
+		return entry.Index > lastIndex
+	})
 }
 
 // EncodeEpoch returns the ledger's form of epoch, or nil for nil.
@@ -171,7 +174,10 @@ func EncodeEpoch(epoch *group.Epoch) *corepb.Epoch {
 	if epoch == nil {
 		return nil
 	}
-	return &corepb.Epoch{Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
+	return &corepb.Epoch{
+		Id: epoch.ID, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos,
+		Genesis: epoch.Genesis, Forced: epoch.Forced,
+	}
 }
 
 // DecodeEpoch reverses EncodeEpoch.
@@ -179,5 +185,8 @@ func DecodeEpoch(epoch *corepb.Epoch) *group.Epoch {
 	if epoch == nil {
 		return nil
 	}
-	return &group.Epoch{ID: epoch.Id, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
+	return &group.Epoch{
+		ID: epoch.Id, FirstIndex: epoch.FirstIndex, UnixNanos: epoch.UnixNanos,
+		Genesis: epoch.Genesis, Forced: epoch.Forced,
+	}
 }

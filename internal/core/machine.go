@@ -280,6 +280,7 @@ func (m *Machine) applyMessage(encoded []byte) {
 	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
 		m.sends.queueSend(message.GetSend())
 	default:
-		m.store.recordFault(fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))
+		m.store.recordFault(
+			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))
 	}
 }

@@ -47,10 +47,8 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 	for _, epoch := range o.lineage.epochs {
 		loss.IsForced = loss.IsForced || epoch.Forced && epoch.Id > state.GetReleasedEpoch()
 	}
-	loss.SinceUnixNanos, loss.UntilUnixNanos = max(
-		since,
-		state.GetMatchedUnixNanos(),
-	), o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
+	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
+	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
 	loss.ReleasedClusterID = state.GetReleasedClusterId()
 	return loss, true
 }
@@ -136,9 +134,8 @@ func (g gatewayMatching) replacePayment(previous, next *wire.LostPayment) {
 
 func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
 	for _, payment := range payments {
-		if previous := g.readPayment(
-			payment.Key,
-		); previous.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
+		previous := g.readPayment(payment.Key)
+		if previous.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN {
 			next := payment.CloneVT()
 			// A resubmitted payment is no longer lost, so it needs no operator.
 			next.IsAcknowledged = next.State == wire.LostPaymentState_LOST_PAYMENT_STATE_RESUBMITTED

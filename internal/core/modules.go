@@ -93,7 +93,8 @@ func (t *ModuleTable) stageModule(stage *wire.StageModule) Result {
 	}
 	artifact, codeHash := decoded.Artifact, decoded.CodeHash
 	if !bytes.Equal(codeHash[:], stage.CodeHash) {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "artifact has code hash %x, expected %x", codeHash, stage.CodeHash)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"artifact has code hash %x, expected %x", codeHash, stage.CodeHash)
 	}
 	if _, err = schema.CompileShared(artifact.Manifest); err != nil {
 		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "manifest: %v", err)
@@ -119,11 +120,12 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 	module := version.Manifest.Module
 	expediteRetries(m.metadata, module)
 	m.ledger.appendLeaf(&leafInput{
-		kind:        audit.KindActivation,
-		codeHash:    activation.CodeHash,
-		requestHash: m.scratch.digester.AddString(module).AddUint64(activation.ControlEpoch).AddUint64(activation.ControlIndex).Sum(),
-		seed:        m.entry.deriveSeed(),
-		unixNanos:   m.metadata.LogUnixNanos,
+		kind:     audit.KindActivation,
+		codeHash: activation.CodeHash,
+		requestHash: m.scratch.digester.AddString(module).AddUint64(activation.ControlEpoch).
+			AddUint64(activation.ControlIndex).Sum(),
+		seed:      m.entry.deriveSeed(),
+		unixNanos: m.metadata.LogUnixNanos,
 	})
 	return Result{}
 }

@@ -33,7 +33,8 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation) 
 			AddUint64(operation.Sequence).AddString(operation.Key).AddString(operation.Note).Sum(),
 	}
 	if operation.Matching != nil && o.metadata.Version >= version.Second {
-		identity.requestHash = o.scratch.digester.AddBytes(identity.requestHash[:]).AddBytes(wire.Marshal(operation.Matching)).Sum()
+		identity.requestHash = o.scratch.digester.AddBytes(identity.requestHash[:]).
+			AddBytes(wire.Marshal(operation.Matching)).Sum()
 	}
 	if result, found := o.dedup.findEarlierResult(identity); found {
 		return result
@@ -60,14 +61,16 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation) 
 		}
 	}
 	return o.committer.commitRequest(identity, &leafInput{
-		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: o.entry.deriveSeed(), unixNanos: o.metadata.LogUnixNanos,
+		kind: audit.KindOperation, codeHash: make([]byte, len(audit.Hash{})), seed: o.entry.deriveSeed(),
+		unixNanos: o.metadata.LogUnixNanos,
 	})
 }
 
 func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) Result {
 	intent := o.outboxes.readIntent(makeIntentKey(parkedPrefix, operation.Gateway, operation.Sequence), operation.Key)
 	if intent == nil {
-		return newRefusal(wire.Code_CODE_NOT_FOUND, "no intent with sequence %d and that key awaits an operator", operation.Sequence)
+		return newRefusal(wire.Code_CODE_NOT_FOUND,
+			"no intent with sequence %d and that key awaits an operator", operation.Sequence)
 	}
 	needsReview := intent.State == wire.IntentState_INTENT_STATE_NEEDS_REVIEW
 	switch {
@@ -81,11 +84,13 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 		o.outboxes.removeIntent(intent)
 		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
 		o.outboxes.addIntent(intent, intent.CodeHash, intent.LeafIndex)
-	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED && operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:
+	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED &&
+		operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:
 		o.outboxes.removeIntent(intent)
 		o.callbacks.runCallback(intent)
 	default:
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "action %s does not apply to an intent in state %s", operation.Action, intent.State)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"action %s does not apply to an intent in state %s", operation.Action, intent.State)
 	}
 	return Result{}
 }

@@ -48,7 +48,9 @@ func (o *OutboxTable) changeOutbox(gateway string) *wire.OutboxState {
 		return strings.Compare(outbox.Gateway, name)
 	})
 	if !found {
-		created := &wire.OutboxState{Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: o.metadata.ReconcileSinceUnixNanos}
+		created := &wire.OutboxState{
+			Gateway: strings.Clone(gateway), ReconcileSinceUnixNanos: o.metadata.ReconcileSinceUnixNanos,
+		}
 		if o.HasKeyScopes() {
 			created.KeyScope = wire.ScopeUnused
 		}
@@ -149,6 +151,10 @@ func (o *OutboxTable) readIntent(storeKey []byte, effectKey string) *wire.Intent
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.
 func (o *OutboxTable) ListOutboxes() []*wire.OutboxState { return o.states }
 
+func (o *OutboxTable) hasPendingCallbacks() bool {
+	return slices.ContainsFunc(o.states, func(outbox *wire.OutboxState) bool { return outbox.CallbackPendingCount > 0 })
+}
+
 // findOutbox returns nil if gateway has had no intent.
 func (o *OutboxTable) findOutbox(gateway string) *wire.OutboxState {
 	for _, outbox := range o.states {
@@ -188,7 +194,8 @@ func (o *OutboxTable) ScanIntents(gateway string, pending bool, firstSequence ui
 	key := makeIntentKey(prefix, gateway, 0)
 	for sequence := firstSequence; sequence <= lastSequence; sequence++ {
 		key = appendIntentKey(key[:0], prefix, gateway, sequence)
-		if intent := (&wire.Intent{}); o.store.readAliasedRecord(key, intent) && (o.store.Err() != nil || !visit(intent)) {
+		intent := &wire.Intent{}
+		if o.store.readAliasedRecord(key, intent) && (o.store.Err() != nil || !visit(intent)) {
 			return
 		}
 	}

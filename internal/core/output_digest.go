@@ -39,7 +39,10 @@ func appendResult(input []byte, result *Result) []byte {
 	}
 	if record := result.Record; record != nil && (result.Replayed || record.Receipt.GetTreeSize() == 0) {
 		receipt := record.Receipt
-		for _, number := range []uint64{xxhash.Sum64(record.Result), receipt.GetEpoch(), receipt.GetLogIndex(), receipt.GetLeafIndex(), receipt.GetTreeSize()} {
+		for _, number := range []uint64{
+			xxhash.Sum64(record.Result),
+			receipt.GetEpoch(), receipt.GetLogIndex(), receipt.GetLeafIndex(), receipt.GetTreeSize(),
+		} {
 			input = binary.AppendUvarint(input, number)
 		}
 		input = append(append(input, receipt.GetAuditRoot()...), receipt.GetCodeHash()...)

@@ -6,7 +6,8 @@ import "github.com/nivara-health/quorate/internal/wire"
 // anything. It has a PendingAttempt if the command is undecided. Check Err afterwards.
 func (d *DedupTable) FindReceipt(id []byte, home string) Result {
 	if len(id) != commandIDBytes {
-		return newRefusal(wire.Code_CODE_INVALID_REQUEST, "command ID has %d bytes, expected %d", len(id), commandIDBytes)
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"command ID has %d bytes, expected %d", len(id), commandIDBytes)
 	}
 	key := makeDedupKey(id, home)
 	if pending := d.holds.byDedupKey[key]; pending != nil {

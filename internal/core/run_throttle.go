@@ -128,15 +128,15 @@ func (t runThrottle) expireDebts() {
 	})
 }
 
-// runThrottled calls run, which runs c in space, unless c's handler is in debt.
-func (t runThrottle) runThrottled(
-	space *workspace, c *call, isRestart bool, run func() *corepb.Outcome,
+// runThrottled calls run, which runs c on r, unless c's handler has a debt in t.
+func (r *handlerRunner) runThrottled(
+	t runThrottle, c *call, isRestart bool, run func() *corepb.Outcome,
 ) *corepb.Outcome {
 	if t.expireDebts(); !t.limitFuel(c, isRestart) {
 		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 	}
 	outcome := run()
-	t.chargeRun(c, outcome, space.consumedFuel)
+	t.chargeRun(c, outcome, r.scratch.workspace.consumedFuel)
 	return outcome
 }
 

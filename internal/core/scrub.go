@@ -25,7 +25,8 @@ const (
 // left out, since replicas move it to the archive at different times.
 var scrubBounds = [...][2]byte{
 	{rowPrefix, rowPrefix + 1},
-	{kv.LedgerPrefix + 1, dedupPrefix}, {dedupPrefix, dedupPrefix + 1}, {dedupPrefix + 1, rowPrefix}, {rowPrefix + 1, 0xFF},
+	{kv.LedgerPrefix + 1, dedupPrefix}, {dedupPrefix, dedupPrefix + 1},
+	{dedupPrefix + 1, rowPrefix}, {rowPrefix + 1, 0xFF},
 }
 
 // Scrubber mixes stored values into the output digest. Its cursors are in the store.
@@ -72,7 +73,8 @@ func (s *Scrubber) hashRange(digest *xxhash.Digest, start, end []byte, maxKeys, 
 			return false
 		}
 		byteCount += len(key) + len(value)
-		s.scratch.keyBuffer = binary.BigEndian.AppendUint64(append(s.scratch.keyBuffer[:0], key...), xxhash.Sum64(value))
+		s.scratch.keyBuffer = append(s.scratch.keyBuffer[:0], key...)
+		s.scratch.keyBuffer = binary.BigEndian.AppendUint64(s.scratch.keyBuffer, xxhash.Sum64(value))
 		_, _ = digest.Write(s.scratch.keyBuffer) // Never fails.
 		return true
 	})

@@ -99,7 +99,8 @@ func (t *ModuleTable) resolveSend(send *corepb.Send) (call, error) {
 	}
 	command.Home, send.AcceptingCodeHash = declared[0].Entity, receiver.codeHash[:]
 	return call{
-		command: command, version: receiver, handler: handler, declared: declared, isAllLocal: t.locator.areAllLocal(declared),
+		command: command, version: receiver, handler: handler, declared: declared,
+		isAllLocal: t.locator.areAllLocal(declared),
 	}, nil
 }
 
@@ -115,7 +116,8 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 	if home := send.Command.Home; !m.locator.isLocal(home) {
 		stepForwardSend.Record()
 		send.Entity = ""
-		m.channels.sendMessage(m.locator.getPartition(home), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}})
+		message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}}
+		m.channels.sendMessage(m.locator.getPartition(home), message)
 		return
 	}
 	m.sends.settleSend(send, m.runSend(send, &resolved))

@@ -131,8 +131,8 @@ func (q *SendQueue) ListFailedSends(cursor []byte) *wire.FailedSendList {
 		if q.store.decodeRecord(key, value, send); q.store.Err() == nil && len(send.IntentKey) == 0 {
 			command := send.Command
 			list.Sends = append(list.Sends, &wire.FailedSend{
-				CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module, Handler: command.Handler,
-				Home: command.Home, Failure: send.Failure, DueUnixNanos: send.DueUnixNanos,
+				CommandId: command.Id, SenderModule: send.SenderModule, Module: command.Module,
+				Handler: command.Handler, Home: command.Home, Failure: send.Failure, DueUnixNanos: send.DueUnixNanos,
 			})
 		}
 		return q.store.Err() == nil

@@ -38,7 +38,8 @@ func getReceiverModule(send *corepb.Send) string {
 func openSubqueue(queue *wire.SendQueueState, send *corepb.Send) subqueue {
 	receiver, isRetry := getReceiverModule(send), send.Failure != nil
 	for _, summary := range queue.Subqueues {
-		if summary.ReceiverModule == receiver && summary.SenderModule == send.SenderModule && summary.IsRetry == isRetry {
+		if summary.ReceiverModule == receiver && summary.SenderModule == send.SenderModule &&
+			summary.IsRetry == isRetry {
 			return subqueue{summary}
 		}
 	}

@@ -107,7 +107,8 @@ func (s *speculator) planChains(commands []plannedCommand, firstIndex int) (chai
 		if !resolved.isAllLocal {
 			continue
 		}
-		resolved.speculation, planned.call, planned.seed = planned, resolved, s.entry.computeSeed(getFirstSeedNumber(firstIndex+index))
+		resolved.speculation, planned.call = planned, resolved
+		planned.seed = s.entry.computeSeed(getFirstSeedNumber(firstIndex + index))
 		var tail **speculation
 		for _, access := range resolved.declared {
 			if found := tailsByEntity[access.Entity]; found != nil {
@@ -164,7 +165,8 @@ func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped 
 		if current.consumedFuel = r.scratch.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
 			isStopped.Store(true)
 		}
-		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned || r.store.fault != nil {
+		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned ||
+			r.store.fault != nil {
 			continue
 		}
 		current.outcome, current.reads = outcome.CloneVT(), overlay.reads

@@ -19,7 +19,8 @@ func (m *Machine) CheckRoute(command *wire.Command) Result {
 		return Result{}
 	}
 	// A retry joins its attempt or gets its receipt, whatever the state of its route.
-	if earlier, found := m.dedup.findEarlierResult(m.scratch.identifyCommand(command)); found && earlier.Code != wire.Code_CODE_CLOCK_SKEW {
+	earlier, found := m.dedup.findEarlierResult(m.scratch.identifyCommand(command))
+	if found && earlier.Code != wire.Code_CODE_CLOCK_SKEW {
 		return Result{}
 	}
 	return refusal

@@ -26,10 +26,15 @@ type Summary struct {
 
 // Summarize describes the Machine after its last entry.
 func (m *Machine) Summarize() Summary {
+	position := session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index}
 	return Summary{
-		Position:     session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index},
-		OutputDigest: m.metadata.OutputDigest, TreeSize: m.ledger.tree.GetSize(), AuditRoot: m.ledger.tree.GetRoot(), HaltReason: m.channels.GetHaltReason(),
-		peerPositions: m.channels.positions.GetToken(), allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
+		Position:         position,
+		OutputDigest:     m.metadata.OutputDigest,
+		TreeSize:         m.ledger.tree.GetSize(),
+		AuditRoot:        m.ledger.tree.GetRoot(),
+		HaltReason:       m.channels.GetHaltReason(),
+		peerPositions:    m.channels.positions.GetToken(),
+		allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
 	}
 }
 
@@ -46,9 +51,11 @@ func (s Summary) GetPositions() session.Vector {
 
 // BuildChannelBatch returns a batch for peer with the unacknowledged messages
 // in (afterSequence, lastSequence], up to about maxBytes. Check Err afterwards.
-func (m *Machine) BuildChannelBatch(peer group.ID, afterSequence, lastSequence uint64, maxBytes int) *corepb.ChannelBatch {
-	summary := m.Summarize()
-	return m.channels.BuildEarlierBatch(&summary, m.channels.SummarizeChannel(peer), afterSequence, lastSequence, maxBytes)
+func (m *Machine) BuildChannelBatch(
+	peer group.ID, afterSequence, lastSequence uint64, maxBytes int,
+) *corepb.ChannelBatch {
+	summary, channel := m.Summarize(), m.channels.SummarizeChannel(peer)
+	return m.channels.BuildEarlierBatch(&summary, channel, afterSequence, lastSequence, maxBytes)
 }
 
 // ChannelSummary describes one channel after one entry.

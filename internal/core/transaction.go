@@ -49,8 +49,8 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 		return refusal
 	}
 	// The hold outlives the entry, whose commands are reused.
-	attempt.Number, attempt.Command, attempt.CodeHash = m.metadata.LastAttemptNumber+1, c.command.CloneVT(), c.version.codeHash[:]
-	attempt.Send = c.send
+	attempt.Number, attempt.Command = m.metadata.LastAttemptNumber+1, c.command.CloneVT()
+	attempt.CodeHash, attempt.Send = c.version.codeHash[:], c.send
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -62,7 +62,9 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 // passAttempt locks the local entities of attempt and sends it, with their
 // rows, from the partition at routeIndex to the next. If it cannot, it changes
 // nothing and returns the locked entity that is the cause, if there is one.
-func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, identity requestIdentity) (bool, string) {
+func (m *Machine) passAttempt(
+	attempt *corepb.Attempt, routeIndex int, c *call, identity requestIdentity,
+) (bool, string) {
 	var entities []string
 	// A home that also decides reads its entities when the attempt returns.
 	if attempt.Route[routeIndex] != attempt.Route[len(attempt.Route)-1] {
@@ -80,7 +82,8 @@ func (m *Machine) passAttempt(attempt *corepb.Attempt, routeIndex int, c *call, 
 		attempt.Fetched = nil
 		return false, ""
 	}
-	m.channels.sendMessage(group.ID(attempt.Route[routeIndex+1]), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}})
+	message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}
+	m.channels.sendMessage(group.ID(attempt.Route[routeIndex+1]), message)
 	attempt.Fetched = nil
 	m.holds.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: entities}, identity})
 	return true, ""
@@ -91,7 +94,8 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	resolved, refusal := resolveCall(&m.scratch.planner.resolver, attempt.Command, m.modules.getVersion(attempt.CodeHash))
+	version := m.modules.getVersion(attempt.CodeHash)
+	resolved, refusal := resolveCall(&m.scratch.planner.resolver, attempt.Command, version)
 	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	switch {
 	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
@@ -129,7 +133,8 @@ func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit
 // decideAttempt runs the handler and commits the decider's share of its changes.
 func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	seed := m.entry.deriveSeed()
-	outcome := m.runner.getEntryThrottle(c).runThrottled(&m.scratch.workspace, c, len(attempt.Discovered) > 0, func() *corepb.Outcome {
+	isRestart := len(attempt.Discovered) > 0
+	outcome := m.runner.runThrottled(m.runner.getEntryThrottle(c), c, isRestart, func() *corepb.Outcome {
 		return m.runner.runAttempt(attempt, c, &seed)
 	})
 	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
@@ -141,7 +146,8 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
 		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
 	})
-	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(m.partition), leafIndex, leafHash[:]
+	outcome.Decider = uint32(m.partition)
+	outcome.DeciderLeafIndex, outcome.DeciderLeafHash = leafIndex, leafHash[:]
 	// A home that also decides applies its share with the outcome, later in this item.
 	if group.ID(attempt.Route[0]) != m.partition {
 		m.committer.applyChanges(m.selectShare(outcome, m.partition), attempt.CodeHash, leafIndex)
@@ -190,7 +196,8 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		if group.ID(holder) == m.partition {
 			m.applyOutcome(share)
 		} else {
-			m.channels.sendMessage(group.ID(holder), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}})
+			message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}}
+			m.channels.sendMessage(group.ID(holder), message)
 		}
 	}
 }
@@ -213,8 +220,9 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 		}
 	} else if len(outcome.DeciderLeafHash) > 0 {
 		m.committer.commitOutcome(&leafInput{
-			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash, requestHash: held.identity.requestHash,
-			seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos, outcome: outcome,
+			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
+			requestHash: held.identity.requestHash, seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos,
+			outcome: outcome,
 		})
 	}
 	for _, entity := range held.LockedEntities {
@@ -226,7 +234,8 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	attempt := held.Attempt
 	resolved, refusal := findHandler(attempt.Command, m.modules.getVersion(attempt.CodeHash))
-	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ && attempt.RestartCount < maxRestartCount
+	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ &&
+		attempt.RestartCount < maxRestartCount
 	if needsRestart {
 		resolved, refusal = resolveCall(&m.scratch.planner.resolver, attempt.Command, resolved.version)
 	}
@@ -239,7 +248,8 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 			stepRestartAttempt.Record()
 			resolved.send = attempt.Send
 			return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
-				Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun, RestartCount: attempt.RestartCount + 1,
+				Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
+				RestartCount: attempt.RestartCount + 1,
 			})
 		}
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD

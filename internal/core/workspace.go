@@ -107,7 +107,8 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 	for _, access := range w.call.declared {
 		if access.Entity == string(name) {
 			entityType, _ := placement.ParseEntity(access.Entity)
-			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)}, nil
+			isLocal := w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)
+			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), isLocal}, nil
 		}
 	}
 	entity.name = string(name)
@@ -207,7 +208,8 @@ func (w *workspace) countRead(entity touchedEntity, declared bool) error {
 		return nil
 	}
 	if w.undeclaredReadCount++; w.undeclaredReadCount > maxUndeclaredReadCount {
-		return newRuleError("handler made more than %d undeclared reads outside its last declared entity", maxUndeclaredReadCount)
+		return newRuleError("handler made more than %d undeclared reads outside its last declared entity",
+			maxUndeclaredReadCount)
 	}
 	return nil
 }
@@ -238,7 +240,8 @@ func (w *workspace) Scan(entityName, table, start, end []byte, limit int) ([]exe
 	}
 	// A cursor is the last key of a page and one more byte.
 	if limit < 1 || limit > maxScanRowCount || max(len(start), len(end)) > maxRowKeyBytes+1 {
-		return nil, newRuleError("scan has limit %d and bounds of %d and %d bytes, expected 1 to %d rows and at most %d bytes",
+		return nil, newRuleError(
+			"scan has limit %d and bounds of %d and %d bytes, expected 1 to %d rows and at most %d bytes",
 			limit, len(start), len(end), maxScanRowCount, maxRowKeyBytes+1)
 	}
 	read := &corepb.Read{Key: slices.Concat(w.key, start), End: slices.Concat(w.key, end), Limit: uint32(limit)}
@@ -289,7 +292,8 @@ func (w *workspace) readRange(entity touchedEntity, read *corepb.Read) ([]*corep
 	// The stable sort keeps each write ahead of the stored row that it replaces.
 	slices.SortStableFunc(rows, func(a, b *corepb.Row) int { return bytes.Compare(a.Key, b.Key) })
 	rows = slices.CompactFunc(rows, func(a, b *corepb.Row) bool { return bytes.Equal(a.Key, b.Key) })
-	return slices.DeleteFunc(rows, func(row *corepb.Row) bool { return len(row.Value) == 0 }), w.countReadBytes(byteCount)
+	rows = slices.DeleteFunc(rows, func(row *corepb.Row) bool { return len(row.Value) == 0 })
+	return rows, w.countReadBytes(byteCount)
 }
 
 // Put implements execution.Host.
@@ -333,7 +337,8 @@ func (w *workspace) writeKey(entity touchedEntity, stored []byte) error {
 	if err := w.countWrittenBytes(len(w.key) + len(stored)); err != nil {
 		return err
 	}
-	if !entity.local && !slices.ContainsFunc(w.fetched, func(read *corepb.Read) bool { return getRowEntity(read.Key) == entity.name }) {
+	isOfEntity := func(read *corepb.Read) bool { return getRowEntity(read.Key) == entity.name }
+	if !entity.local && !slices.ContainsFunc(w.fetched, isOfEntity) {
 		w.missingRead = &corepb.Read{Key: makeLockKey(entity.name)}
 		return errMissingRead
 	}

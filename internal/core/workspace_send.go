@@ -88,7 +88,8 @@ func (w *workspace) buildSend(targetName, request []byte, delayNanos int64) (*co
 		return nil, newRuleError("sent request has %d bytes, limit is %d", len(request), limits.MaxValueBytes)
 	}
 	dueUnixNanos := w.invocation.UnixNanos + delayNanos
-	random := w.runner.scratch.digester.AddString("send").AddBytes(w.invocation.Seed[:]).AddUint64(uint64(len(w.sends))).Sum()
+	random := w.runner.scratch.digester.AddString("send").AddBytes(w.invocation.Seed[:]).
+		AddUint64(uint64(len(w.sends))).Sum()
 	send := &corepb.Send{DueUnixNanos: dueUnixNanos, Command: &wire.Command{
 		Id: makeSentID(random, dueUnixNanos), Module: target.Module, Handler: target.Handler,
 		Payload: bytes.Clone(request), FieldPresence: target.Presence,

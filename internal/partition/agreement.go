@@ -143,7 +143,9 @@ func (p *Partition) HandleDivergence(index uint64, agreeingNodes []group.NodeID)
 
 func (p *Partition) rebuildReplica(index uint64, cause string) {
 	stepFindDivergence.Record()
-	divergence := &Divergence{Epoch: p.machine.GetLineage().GetEpoch(), LogIndex: index, Count: p.GetDivergence().Count + 1}
+	divergence := &Divergence{
+		Epoch: p.machine.GetLineage().GetEpoch(), LogIndex: index, Count: p.GetDivergence().Count + 1,
+	}
 	p.divergence.Store(divergence)
 	p.dropMachine()
 	p.config.Replica.Rebuild(fmt.Sprintf("partition %d %s at log index %d of epoch %d",

@@ -108,7 +108,9 @@ func (a *auditReader) serveEffectTrace(r *request, operation *wire.TraceEffectsR
 				operation.LeafIndex, p.config.ID, leafCount)
 			return
 		}
-		trace := &wire.EffectTrace{Intents: p.machine.GetOutboxes().ListLeafIntents(operation.LeafIndex), TreeSize: tree.GetSize()}
+		trace := &wire.EffectTrace{
+			Intents: p.machine.GetOutboxes().ListLeafIntents(operation.LeafIndex), TreeSize: tree.GetSize(),
+		}
 		if !p.checkMachine() {
 			return
 		}

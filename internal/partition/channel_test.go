@@ -115,7 +115,8 @@ func TestBusyPartitionDeletesAcknowledgedMessages(t *testing.T) {
 		c.start(c.newCommand("add:a/2:a", "a/2"))
 		c.RunFor(500 * time.Microsecond)
 	}
-	require.EqualValues(t, 1, c.groups[0].getLeader().machine.GetChannels().GetChannel(1).GetAcknowledged().GetSequence())
+	channels := c.groups[0].getLeader().machine.GetChannels()
+	require.EqualValues(t, 1, channels.GetChannel(1).GetAcknowledged().GetSequence())
 }
 
 func TestRollbackOfEitherEndHaltsBothWithoutTraffic(t *testing.T) {

@@ -238,7 +238,8 @@ func (l *leader) proposeHousekeeping() {
 	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
 	l.proposeDueSends()
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
-	isCollectionDue := l.machine.GetDedup().HasDedupRecords() && l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
+	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
+		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
 	if len(l.proposals) == 0 && (isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}

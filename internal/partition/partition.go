@@ -209,7 +209,8 @@ func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMe
 }
 
 func (p *Partition) updateReadiness() {
-	if !p.IsReady() && p.status.CaughtUp && p.getUnavailableReason() == "" && p.machine.GetModules().PreloadActiveVersions() {
+	if !p.IsReady() && p.status.CaughtUp && p.getUnavailableReason() == "" &&
+		p.machine.GetModules().PreloadActiveVersions() {
 		p.ready.Store(true)
 	}
 }

@@ -152,7 +152,8 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 	}
 	p.runWhenCurrent(r, func() {
 		list, byteCount := &wire.EffectList{}, 0
-		p.machine.GetOutboxes().ScanIntents(operation.Gateway, operation.Pending, operation.FirstSequence, func(intent *wire.Intent) bool {
+		outboxes, firstSequence := p.machine.GetOutboxes(), operation.FirstSequence
+		outboxes.ScanIntents(operation.Gateway, operation.Pending, firstSequence, func(intent *wire.Intent) bool {
 			list.Intents = append(list.Intents, intent)
 			byteCount += len(intent.Payload)
 			return len(list.Intents) < limit && byteCount < maxListedEffectBytes

@@ -161,7 +161,8 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 		}
 		state.FinishEntry(storage.Position{Index: entry.Index})
 		report.CheckpointTreeSize = checkpoints.matchedTreeSize
-		report.Epoch, report.LogIndex, report.TreeSize, report.AuditRoot = machine.GetLineage().GetEpoch(), entry.Index, entry.TreeSize, machine.GetTree().GetRoot()
+		report.Epoch, report.LogIndex = machine.GetLineage().GetEpoch(), entry.Index
+		report.TreeSize, report.AuditRoot = entry.TreeSize, machine.GetTree().GetRoot()
 	}
 	if requiredIndex := max(r.RequiredIndexes[report.Partition], 1); report.LogIndex < requiredIndex {
 		return fmt.Errorf("%w: it ends at log index %d, expected at least %d",

@@ -194,7 +194,8 @@ func (t *Table) sendBatch(channel *peerChannel, node group.NodeID, replyRequeste
 	if node != channel.node || channel.sentSequence <= acknowledged {
 		channel.node, channel.sentSequence, channel.progressTime = node, acknowledged, t.config.Loop.GetElapsed()
 	}
-	batch := t.machine.GetChannels().BuildEarlierBatch(&t.released, channel.released, channel.sentSequence, t.getSendLimit(channel), maxChannelBatchBytes)
+	batch := t.machine.GetChannels().BuildEarlierBatch(
+		&t.released, channel.released, channel.sentSequence, t.getSendLimit(channel), maxChannelBatchBytes)
 	message := &corepb.PeerMessage{ChannelBatch: batch, ReceiverEpoch: channel.epoch, ReplyRequested: replyRequested}
 	if !t.config.CheckMachine() || !t.sendOnPath(channel, node, message) {
 		return false
@@ -321,8 +322,10 @@ func (t *Table) ProposeAcknowledgements() {
 		if channel == nil || channel.acknowledgement == nil {
 			continue
 		}
-		logged := max(channel.proposedAcknowledgement, t.machine.GetChannels().GetChannel(channel.peer).GetAcknowledged().GetSequence())
-		if channel.getAcknowledgedSequence() > logged || t.config.CountProposed() == 0 && t.machine.GetChannels().HasPositionBefore(channel.peer, channel.epoch) {
+		acknowledged := t.machine.GetChannels().GetChannel(channel.peer).GetAcknowledged()
+		logged := max(channel.proposedAcknowledgement, acknowledged.GetSequence())
+		if channel.getAcknowledgedSequence() > logged ||
+			t.config.CountProposed() == 0 && t.machine.GetChannels().HasPositionBefore(channel.peer, channel.epoch) {
 			channel.proposedAcknowledgement = channel.getAcknowledgedSequence()
 			t.proposeBatch(channel.acknowledgement)
 		}
@@ -333,7 +336,8 @@ func (t *Table) ProposeAcknowledgements() {
 func (t *Table) proposeComparison(channel *peerChannel, batch *corepb.ChannelBatch) {
 	loggedEpoch := max(channel.proposedEpoch, t.machine.GetChannels().GetChannel(channel.peer).GetPeerEpoch())
 	stage := t.machine.GetChannels().GetBatchStage(batch)
-	if stage <= max(channel.proposedStage, t.machine.GetChannels().GetComparisonStage(channel.peer)) && (!batch.ComparisonRequested || batch.SenderEpoch <= loggedEpoch) {
+	if stage <= max(channel.proposedStage, t.machine.GetChannels().GetComparisonStage(channel.peer)) &&
+		(!batch.ComparisonRequested || batch.SenderEpoch <= loggedEpoch) {
 		return
 	}
 	channel.proposedEpoch = batch.SenderEpoch
