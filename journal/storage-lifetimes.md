@@ -110,3 +110,15 @@ known whether these three are all of the rise.
 
 cgo is 1 to 4% faster, and 8% when the block cache turns over, since its blocks are then no garbage. The package stays without it: it is
 static and cross-compiles. Published figures must come from that build, and `quorate bench` names the one that it measures.
+
+## Counts afterwards
+
+`CGO_ENABLED=0 go test ./internal/storage -run '^$' -cpu 6 -bench Claim -benchtime 3000000x`, for each claim. The load average was
+above 100, so compaction lagged, which flatters its bytes. Less than one byte came from the memtable.
+
+| Groups | Members, millions | Ingested bytes | Compacted bytes | Pebble reads | CPU µs, with reads and writes |
+|---|---|---|---|---|---|
+| 8 | 1 | 775 | 304 | 0.04 | 28 |
+| 64 | 1 | 951 | 543 | 0.03 | 30 |
+| 1 | 3.1 | 566 | 430 | 0.04 | 28 |
+| 1 | 12 | 528 | 559 | 0.74 | 58 |
