@@ -139,7 +139,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The ledger of partition {{ $labels.group }} has not been archived for 5 minutes."
-          runbook: docs/operating/runbook.md#archive-outage
+          runbook: docs/operating/runbook.md#archive-lag
       - alert: QuorateReplicaDiverged
         expr: increase(quorate_replica_divergences_total[1h]) > 0
         labels: {severity: critical}

@@ -380,6 +380,10 @@ CPU time of one replica's reads, writes and compactions, on 8 cores beside other
 | 8 groups, 200,000 members (three runs) | `40bcef3` | 21.2 to 21.7 µs | 0.005 |
 | 1 group, 3.1 million members (one run) | `c6e81f3` | 28.8 µs | 0.03 |
 
+### Opening a store
+
+Verifying 400 MB of cached tables took about 0.7 s on two cores.
+
 ### The log
 
 ```sh
@@ -499,3 +503,8 @@ On the simulator, with 1 ms between nodes and no gateway
 |---|---|---|---|---|
 | 60, 12 | 10 | 208 | 368 | 6 ms |
 | 300, 64 | 14 | 218 | 846 | 6 ms |
+
+## Simulator seeds
+
+Seeds 400,000 to 409,999 pass at commit `8abb1b4`: 117 simulated hours in 21 min 33 s, on a busy 32-core AMD EPYC VM
+(`explore --first-seed 400000 --seed-count 10000 --worker-count 24`). Every count was above zero.

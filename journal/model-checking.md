@@ -4,7 +4,7 @@
 
 Replica recovery and cross-partition commit are not stock protocols. Randomized tests did not notice the removal of
 phase 2 or of "absent until caught up" ([replica-recovery.md](replica-recovery.md)), so those rules rested on arguments.
-[docs/internals/models.md](../docs/internals/models.md) describes the models and has their state counts. Spin was chosen because it
+[models/README.md](../models/README.md) describes the models and has their state counts. Spin was chosen because it
 is one Debian package that needs only a C compiler; no other checker was tried.
 
 ## What it found

@@ -1,6 +1,6 @@
 /*
  * Restarts within one boot (internal/restartmarker, internal/replica/recovery/resume.go).
- * docs/internals/models.md gives the bounds and the argument for each abstraction.
+ * models/README.md gives the bounds and the argument for each abstraction.
  *
  * Three machines run Raft in terms 1 and 2. WITH_COLD_START, term 2 is a new epoch instead.
  * Each leader appends one entry. Every store to the marker or the disk is a step of its

@@ -1,6 +1,6 @@
 /*
  * The configuration with which a member resumes (internal/replica/recovery/restart_record.go).
- * docs/internals/models.md gives the bounds.
+ * models/README.md gives the bounds.
  *
  * One leader appends two configuration entries, each of which adds a voter, and then a command.
  * Configuration k has the first 3 + k machines. A member applies an entry once it knows that the

@@ -1,6 +1,6 @@
 /*
  * Execution on append (internal/replica/speculation.go, internal/partition/release.go).
- * docs/internals/models.md gives the bounds.
+ * models/README.md gives the bounds.
  *
  * Three replicas execute entries before their commit. An entry is identified by its index and term.
  * One execution on one replica may go wrong. An acknowledgement may arrive at any later time, or never.

@@ -1,5 +1,5 @@
 /*
- * Cross-partition commit (internal/core). docs/internals/models.md gives the bounds and
+ * Cross-partition commit (internal/core). models/README.md gives the bounds and
  * the argument for each abstraction.
  *
  * Each step is one log entry of one partition. A partition has one entity, whose

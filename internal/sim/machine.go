@@ -28,7 +28,7 @@ const (
 	maxClockError = 60 * time.Millisecond
 )
 
-// damage says how a machine counts in the fault model of docs/internals/recovery.md.
+// damage says how a machine counts in the fault model of docs/concepts/guarantees.md.
 type damage int
 
 const (
