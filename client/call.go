@@ -76,12 +76,12 @@ func (c *call) startAttempt() {
 
 func (c *call) routeAttempt() {
 	c.attemptStart = time.Now()
-	if c.target = c.client.route(c.partition, c.history.attemptCount, c.avoided); c.target != nil {
+	if c.target = c.client.router.selectPartitionNode(c.partition, c.history.attemptCount, c.avoided); c.target != nil {
 		c.target.enqueue(c)
 		return
 	}
 	failure := newError(CodeUnavailable, "no node is reachable")
-	if nodeFailure := c.client.seeds[0].failure.Load(); nodeFailure != nil {
+	if nodeFailure := c.client.router.seeds[0].failure.Load(); nodeFailure != nil {
 		failure = newError(nodeFailure.Code, "no node is reachable: %s", nodeFailure.Message)
 	}
 	c.failAttempt(failure)
@@ -102,7 +102,7 @@ func (c *call) markSent() *wire.Request {
 }
 
 func (c *call) handleResponse(response *wire.Response) {
-	c.client.topology.Load().learnLeader(c.partition, c.target, response)
+	c.client.router.topology.Load().learnLeader(c.partition, c.target, response)
 	if !response.AtCapacity {
 		c.getBacklog().recordAnswer()
 	}
@@ -156,7 +156,9 @@ func (c *call) failAttempt(failure *Error) {
 	}
 }
 
-func (c *call) getPacer() *partitionPacer { return &c.client.topology.Load().pacers[c.partition] }
+func (c *call) getPacer() *partitionPacer {
+	return &c.client.router.topology.Load().pacers[c.partition]
+}
 
 func (c *call) getBacklog() *backlog {
 	pacer := c.getPacer()

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/server/protocol"
@@ -75,13 +74,9 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	// slots holds one element for each unfinished call.
-	slots chan struct{}
-	clock serverClock
-
-	seeds    []*node
-	topology atomic.Pointer[topology]
-	// rotation spreads the requests that have no preferred node.
-	rotation atomic.Uint32
+	slots  chan struct{}
+	clock  serverClock
+	router router
 
 	mutex sync.Mutex
 	// nodes is indexed by URL.
@@ -109,6 +104,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:     config,
+		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting},
 		httpClient: &http.Client{Transport: transport},
 		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
@@ -119,7 +115,7 @@ func New(config Config) (*Client, error) {
 		if err := validateNodeURL(nodeURL); err != nil {
 			return nil, fmt.Errorf("client.Config: URLs[%d] %w", index, err)
 		}
-		c.seeds = append(c.seeds, c.getNode(nodeURL))
+		c.router.seeds = append(c.router.seeds, c.getNode(nodeURL))
 	}
 	c.clock.initialize()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

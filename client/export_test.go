@@ -2,7 +2,7 @@ package client
 
 // CountBackloggedCalls includes the finished calls that a backlog still holds.
 func (c *Client) CountBackloggedCalls() (callCount int) {
-	pacers := c.topology.Load().pacers
+	pacers := c.router.topology.Load().pacers
 	for index := range pacers {
 		b := &pacers[index].backlog
 		b.mutex.Lock()

@@ -65,7 +65,8 @@ func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error 
 		timeout := cmp.Or(call.timeout, attemptTimeout)
 		if call.nodeURL != "" {
 			previous = c.getNode(call.nodeURL)
-		} else if previous = cmp.Or(c.selectNode(previous), c.seeds[0]); call.id.IsZero() && !c.config.DisableRetries {
+		} else if previous = cmp.Or(c.router.selectNode(previous), c.router.seeds[0]); call.id.IsZero() &&
+			!c.config.DisableRetries {
 			timeout, readTimeout = readTimeout, min(2*readTimeout, attemptTimeout)
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout)

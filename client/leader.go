@@ -15,7 +15,7 @@ func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
 	if len(notices) == 0 {
 		return
 	}
-	current := c.topology.Load()
+	current := c.router.topology.Load()
 	deposedPartitions := map[*node]map[int]bool{}
 	var elected []*wire.LeaderNotice
 	c.mutex.Lock()

@@ -63,11 +63,11 @@ func (r *Result) GetJSON() ([]byte, error) {
 			return nil, fmt.Errorf("decode the result of %s: %v", r.handler, err)
 		}
 	}
-	return r.client.topology.Load().catalog.DecodeResult(r.codeHash, r.handler, r.value)
+	return r.client.router.topology.Load().catalog.DecodeResult(r.codeHash, r.handler, r.value)
 }
 
 func (r *Result) hasManifest() bool {
-	return r.client.topology.Load().catalog.GetVersion(r.codeHash) != nil
+	return r.client.router.topology.Load().catalog.GetVersion(r.codeHash) != nil
 }
 
 func (r *Result) loadManifest(ctx context.Context) *Error {

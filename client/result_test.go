@@ -18,7 +18,7 @@ func newCommittedResult(t *testing.T, value []byte) *Result {
 	modules, err := catalog.Compile(schematest.NewCatalog(manifest))
 	require.NoError(t, err)
 	client := &Client{}
-	client.topology.Store(&topology{catalog: modules})
+	client.router.topology.Store(&topology{catalog: modules})
 	receipt := &wire.Receipt{CodeHash: schematest.GetCodeHash(0), LogIndex: 812}
 	return newResult(client, "submit", &wire.Response{Result: value, Receipt: receipt})
 }

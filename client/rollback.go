@@ -22,7 +22,7 @@ func (c *Client) ListHiddenNames(ctx context.Context, codeHash Hash) ([]string, 
 	if err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, c.refreshTopology); err != nil {
 		return nil, err
 	}
-	modules := c.topology.Load().catalog
+	modules := c.router.topology.Load().catalog
 	target := modules.GetVersion(codeHash[:])
 	if target == nil {
 		return nil, nil

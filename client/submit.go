@@ -160,7 +160,7 @@ func (c *Client) launchCall(ctx context.Context, pending *call, home string, sta
 	if pending.request.GetCommand() != nil && pending.history.id.IsZero() {
 		pending.history.id = c.NewCommandID()
 	}
-	pending.partition = int(c.topology.Load().placement.GetPartition(home))
+	pending.partition = int(c.router.topology.Load().placement.GetPartition(home))
 	if pending.session != nil {
 		pending.request.SessionToken = pending.session.getEncoded()
 	}
@@ -184,7 +184,7 @@ func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build reques
 			return failure
 		}
 		var err error
-		home, err = build(c.topology.Load().catalog, text)
+		home, err = build(c.router.topology.Load().catalog, text)
 		if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 			return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
 		}

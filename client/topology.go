@@ -26,9 +26,6 @@ const (
 	// A node's clock that is this close to the local one needs no second opinion.
 	clockAgreement   = 500 * time.Millisecond
 	maxResponseBytes = 128 << 20
-	// Without a leader, a call's first maxReplicaAttempts go to its partition's replicas. Each
-	// other node would need a new connection from the client, and one to the next leader.
-	maxReplicaAttempts = 4
 )
 
 // topology is the cluster's description. Only leaders and pacers change after it is published.
@@ -68,11 +65,11 @@ func (c *Client) GetPartition(ctx context.Context, entityID string) (int, error)
 }
 
 func (c *Client) getTopology(ctx context.Context) (*topology, error) {
-	if current := c.topology.Load(); current != nil {
+	if current := c.router.topology.Load(); current != nil {
 		return current, nil
 	}
 	err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, c.refreshTopology)
-	return c.topology.Load(), err
+	return c.router.topology.Load(), err
 }
 
 // startRefresh returns the refresh that has yet to begin, or nil if the client is closed.
@@ -114,7 +111,7 @@ func (c *Client) runRefresh() {
 func (c *Client) loadTopology() (failure *Error) {
 	ctx, cancel := context.WithTimeout(c.lifetime, describeTimeout)
 	defer cancel()
-	candidates, first := c.getRoutableNodes(), int(c.rotation.Add(describeFanout)%math.MaxInt16)
+	candidates, first := c.router.getRoutableNodes(), int(c.router.rotation.Add(describeFanout)%math.MaxInt16)
 	replies := make(chan describeReply, min(len(candidates), describeFanout))
 	for index := range cap(replies) {
 		go func() { replies <- c.fetchDescription(ctx, candidates[getRotationIndex(first+index, len(candidates))]) }()
@@ -148,7 +145,7 @@ func (c *Client) loadTopology() (failure *Error) {
 func (c *Client) fetchDescription(ctx context.Context, source *node) describeReply {
 	request := connect.NewRequest(&wire.DescribeRequest{})
 	c.authorize(request.Header())
-	if c.topology.Load() != nil {
+	if c.router.topology.Load() != nil {
 		request.Header().Set(protocol.HeaderRefreshCatalog, "true")
 	}
 	response, err := newServiceClient(c.httpClient, source.url).Describe(ctx, request)
@@ -191,12 +188,12 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	next := &topology{
 		clusterID: description.ClusterId,
 		placement: placement.Table{PartitionCount: int(description.PartitionCount), NamedGroups: map[string]group.ID{}},
-		routable:  slices.Clone(c.seeds),
+		routable:  slices.Clone(c.router.seeds),
 		nodesByID: map[uint32]*node{},
 		replicas:  map[int][]*node{},
 		leaders:   make([]atomic.Uint32, description.PartitionCount),
 	}
-	if previous := c.topology.Load(); previous != nil {
+	if previous := c.router.topology.Load(); previous != nil {
 		next.catalog, next.pacers = previous.catalog, previous.pacers
 	}
 	if len(next.pacers) < len(next.leaders) {
@@ -214,7 +211,7 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	for _, described := range description.Nodes {
 		target := c.getNode(described.Url)
 		target.isDescribed.Store(true)
-		if !slices.Contains(c.seeds, target) {
+		if !slices.Contains(c.router.seeds, target) {
 			if c.config.DisableDirectRouting {
 				continue
 			}
@@ -230,7 +227,7 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 			}
 		}
 	}
-	c.topology.Store(next)
+	c.router.topology.Store(next)
 	return nil
 }
 
@@ -238,50 +235,6 @@ func (t *topology) setLeader(partition int, leader uint32) {
 	if partition < len(t.leaders) && t.leaders[partition].Load() != leader {
 		t.leaders[partition].Store(leader)
 	}
-}
-
-func (c *Client) getRoutableNodes() []*node {
-	if current := c.topology.Load(); current != nil {
-		return current.routable
-	}
-	return c.seeds
-}
-
-// route returns the partition's leader or, failing that, another node, which
-// forwards. It returns avoided only as a last resort, and nil if every node is down.
-func (c *Client) route(partition, attemptCount int, avoided *node) *node {
-	current := c.topology.Load()
-	if partition < len(current.leaders) {
-		if leader := current.nodesByID[current.leaders[partition].Load()]; leader != nil && leader != avoided && !leader.isDown() {
-			return leader
-		}
-	}
-	if attemptCount < maxReplicaAttempts && !c.config.DisableDirectRouting {
-		if replica := c.selectCandidate(current.replicas[partition], avoided); replica != nil && replica != avoided {
-			return replica
-		}
-	}
-	return c.selectNode(avoided)
-}
-
-func (c *Client) selectNode(avoided *node) *node {
-	return c.selectCandidate(c.getRoutableNodes(), avoided)
-}
-
-func (c *Client) selectCandidate(candidates []*node, avoided *node) *node {
-	first := int(c.rotation.Add(1) % math.MaxInt16)
-	var fallback *node
-	for index := range candidates {
-		candidate := candidates[getRotationIndex(first+index, len(candidates))]
-		if candidate.isDown() {
-			continue
-		}
-		if candidate != avoided {
-			return candidate
-		}
-		fallback = candidate
-	}
-	return fallback
 }
 
 // runMonitor detects silent nodes and overdue attempts, and follows the servers' clock.
@@ -304,7 +257,8 @@ func (c *Client) runMonitor() {
 			}
 		}
 		c.clock.updateOffset()
-		if tickCount%int(time.Second/monitorInterval) == 0 && !c.config.DisableDirectRouting && c.topology.Load().hasUnknownLeader() {
+		if tickCount%int(time.Second/monitorInterval) == 0 && !c.config.DisableDirectRouting &&
+			c.router.topology.Load().hasUnknownLeader() {
 			c.startRefresh()
 		}
 	}

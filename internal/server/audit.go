@@ -28,7 +28,7 @@ func (s *Server) fetchProof(r *http.Request) (*wire.Proof, *problem) {
 	if failure != nil {
 		return nil, failure
 	}
-	return response.GetProof(), s.authorizeCodeHash(r.Context(), response.GetProof().GetCodeHash())
+	return response.GetProof(), s.authorizer.authorizeCodeHash(r.Context(), response.GetProof().GetCodeHash())
 }
 
 func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem) {
@@ -63,7 +63,7 @@ func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *probl
 	if failure != nil {
 		return nil, failure
 	}
-	if failure := s.authorizeCodeHash(r.Context(), response.Receipt.CodeHash); failure != nil {
+	if failure := s.authorizer.authorizeCodeHash(r.Context(), response.Receipt.CodeHash); failure != nil {
 		return nil, failure
 	}
 	return convertReceipt(response.Receipt), nil

@@ -5,109 +5,129 @@ import (
 	"crypto/sha256"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/access"
+	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+// authorizer checks the token of each request, and counts the refusals. It is safe for concurrent use.
+type authorizer struct {
+	backend     Backend
+	nodeID      group.NodeID
+	credentials *access.Registry
+	// mergedCatalog is the last catalog whose credentials were merged.
+	mergedCatalog atomic.Pointer[catalog.Catalog]
+
+	unauthenticatedCount, forbiddenCount atomic.Uint64
+}
+
 type credentialKey struct{}
 
-// getCredential returns the credential with which authenticate admitted a request.
+// getCredential returns the credential with which authenticateRequests admitted a request.
 func getCredential(ctx context.Context) *wire.Credential {
 	return ctx.Value(credentialKey{}).(*wire.Credential)
 }
 
 // mergeCatalogCredentials brings the registry up to date with the node's catalog.
-func (s *Server) mergeCatalogCredentials() {
-	if current := s.backend.GetCatalog(); current != s.mergedCatalog.Load() && current != nil {
-		s.credentials.Merge(current.GetCredentials())
-		s.mergedCatalog.Store(current)
+func (a *authorizer) mergeCatalogCredentials() {
+	if current := a.backend.GetCatalog(); current != a.mergedCatalog.Load() && current != nil {
+		a.credentials.Merge(current.GetCredentials())
+		a.mergedCatalog.Store(current)
 	}
 }
 
 // findValidCredential returns nil for an unknown, expired or revoked token.
-func (s *Server) findValidCredential(tokenHash []byte) *wire.Credential {
-	s.mergeCatalogCredentials()
-	if credential := s.credentials.Find(tokenHash); credential != nil && access.IsValidAt(credential, time.Now().UnixNano()) {
+func (a *authorizer) findValidCredential(tokenHash []byte) *wire.Credential {
+	a.mergeCatalogCredentials()
+	credential := a.credentials.Find(tokenHash)
+	if credential != nil && access.IsValidAt(credential, time.Now().UnixNano()) {
 		return credential
 	}
 	return nil
 }
 
-// authenticate passes to next only the requests with a valid bearer token.
-func (s *Server) authenticate(next http.Handler) http.Handler {
+// authenticateRequests passes to next only the requests with a valid bearer token.
+func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		hash, hasToken := sha256.Sum256([]byte(token)), strings.EqualFold(scheme, "Bearer") && token != ""
-		credential := s.findValidCredential(hash[:])
-		if hasToken && s.credentials.Find(hash[:]) == nil {
+		credential := a.findValidCredential(hash[:])
+		if hasToken && a.credentials.Find(hash[:]) == nil {
 			// The token may be newer than this node's catalog.
-			s.refreshCatalog(r.Context())
-			credential = s.findValidCredential(hash[:])
+			refreshCatalog(r.Context(), a.backend)
+			credential = a.findValidCredential(hash[:])
 		}
 		switch {
 		case hasToken && credential != nil:
 			connlimit.MarkAuthenticated(r.Context(), connlimit.RoleClient)
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
-		case hasToken && !s.credentials.IsLoaded():
-			s.newCredentialsNotLoaded().write(w)
-		case hasToken && s.credentials.Find(hash[:]) == nil && !s.backend.HasTokenLease():
-			s.newLeaseExpired().write(w)
+		case hasToken && !a.credentials.IsLoaded():
+			a.newCredentialsNotLoaded().write(w)
+		case hasToken && a.credentials.Find(hash[:]) == nil && !a.backend.HasTokenLease():
+			a.newLeaseExpired().write(w)
 		default:
-			s.unauthenticatedCount.Add(1)
+			a.unauthenticatedCount.Add(1)
 			w.Header().Set("WWW-Authenticate", "Bearer")
-			newProblem(wire.Code_CODE_UNAUTHENTICATED, "header Authorization must hold a bearer token that is known, and not expired or revoked").write(w)
+			newProblem(wire.Code_CODE_UNAUTHENTICATED,
+				"header Authorization must hold a bearer token that is known, and not expired or revoked").write(w)
 		}
 	})
 }
 
-func (s *Server) newCredentialsNotLoaded() *problem {
-	return newProblem(wire.Code_CODE_UNAVAILABLE, "node %v has not yet learned the cluster's tokens", s.nodeID)
+func (a *authorizer) newCredentialsNotLoaded() *problem {
+	return newProblem(wire.Code_CODE_UNAVAILABLE, "node %v has not yet learned the cluster's tokens", a.nodeID)
 }
 
-func (s *Server) newLeaseExpired() *problem {
-	return newProblem(wire.Code_CODE_UNAVAILABLE, "node %v reaches too few nodes to know which tokens are valid", s.nodeID)
+func (a *authorizer) newLeaseExpired() *problem {
+	return newProblem(wire.Code_CODE_UNAVAILABLE,
+		"node %v reaches too few nodes to know which tokens are valid", a.nodeID)
 }
 
-// authorize checks the role, and the module if the path has one.
-func (s *Server) authorize(r *http.Request, role access.Role, allowsScopedToken bool) *problem {
+// authorizeRequest checks the role, and the module if the path has one.
+func (a *authorizer) authorizeRequest(r *http.Request, role access.Role, allowsScopedToken bool) *problem {
 	credential := getCredential(r.Context())
 	switch {
 	case role == access.RoleAny:
 		return nil
 	case !access.HasRole(credential, role):
-		return s.refuseToken(credential, "does not have role "+string(role))
+		return a.refuseToken(credential, "does not have role "+string(role))
 	case access.IsScoped(credential) && !allowsScopedToken:
-		return s.refuseToken(credential, "is limited to some modules, and this request covers all")
-	case role != access.RoleMonitor && !s.credentials.IsLoaded():
+		return a.refuseToken(credential, "is limited to some modules, and this request covers all")
+	case role != access.RoleMonitor && !a.credentials.IsLoaded():
 		// The initial token may have been revoked before this node was added.
-		return s.newCredentialsNotLoaded()
-	case role != access.RoleMonitor && !s.backend.HasTokenLease() && r.Method+" "+r.Pattern != forceRecoveryRoute:
+		return a.newCredentialsNotLoaded()
+	case role != access.RoleMonitor && !a.backend.HasTokenLease() && r.Method+" "+r.Pattern != forceRecoveryRoute:
 		// A forced recovery may be what brings the control group back.
-		return s.newLeaseExpired()
+		return a.newLeaseExpired()
 	case r.PathValue("module") != "":
-		return s.authorizeModule(credential, r.PathValue("module"))
+		return a.authorizeModule(credential, r.PathValue("module"))
 	}
 	return nil
 }
 
-func (s *Server) authorizeModule(credential *wire.Credential, module string) *problem {
+func (a *authorizer) authorizeModule(credential *wire.Credential, module string) *problem {
 	if access.HasModule(credential, module) {
 		return nil
 	}
-	return s.refuseToken(credential, "is limited to modules "+strings.Join(credential.Modules, ", "))
+	return a.refuseToken(credential, "is limited to modules "+strings.Join(credential.Modules, ", "))
 }
 
-func (s *Server) refuseToken(credential *wire.Credential, reason string) *problem {
-	s.forbiddenCount.Add(1)
-	return newProblem(wire.Code_CODE_FORBIDDEN, "token %s (%s) %s", access.GetTokenID(credential), credential.Name, reason)
+func (a *authorizer) refuseToken(credential *wire.Credential, reason string) *problem {
+	a.forbiddenCount.Add(1)
+	return newProblem(wire.Code_CODE_FORBIDDEN,
+		"token %s (%s) %s", access.GetTokenID(credential), credential.Name, reason)
 }
 
 // authorizeStreamRequest checks a command or query. credential is nil once the stream's token is no longer valid.
-func (s *Server) authorizeStreamRequest(credential *wire.Credential, hasLease bool, request *wire.Request) *wire.Response {
+func (a *authorizer) authorizeStreamRequest(
+	credential *wire.Credential, hasLease bool, request *wire.Request,
+) *wire.Response {
 	role, module := access.RoleRead, request.GetQuery().GetModule()
 	if command := request.GetCommand(); command != nil {
 		role, module = access.RoleSubmit, command.Module
@@ -115,16 +135,16 @@ func (s *Server) authorizeStreamRequest(credential *wire.Credential, hasLease bo
 	var failure *problem
 	switch {
 	case credential == nil:
-		s.unauthenticatedCount.Add(1)
+		a.unauthenticatedCount.Add(1)
 		failure = newProblem(wire.Code_CODE_UNAUTHENTICATED, "the token has expired or been revoked")
 	case !access.HasRole(credential, role):
-		failure = s.refuseToken(credential, "does not have role "+string(role))
-	case !s.credentials.IsLoaded():
-		failure = s.newCredentialsNotLoaded()
+		failure = a.refuseToken(credential, "does not have role "+string(role))
+	case !a.credentials.IsLoaded():
+		failure = a.newCredentialsNotLoaded()
 	case !hasLease:
-		failure = s.newLeaseExpired()
+		failure = a.newLeaseExpired()
 	default:
-		if failure = s.authorizeModule(credential, module); failure == nil {
+		if failure = a.authorizeModule(credential, module); failure == nil {
 			return nil
 		}
 	}
@@ -132,7 +152,7 @@ func (s *Server) authorizeStreamRequest(credential *wire.Credential, hasLease bo
 }
 
 // authorizeArtifact checks the module that a deployment's manifest names.
-func (s *Server) authorizeArtifact(ctx context.Context, compressedArtifact []byte) *problem {
+func (a *authorizer) authorizeArtifact(ctx context.Context, compressedArtifact []byte) *problem {
 	credential := getCredential(ctx)
 	if !access.IsScoped(credential) {
 		return nil
@@ -145,26 +165,26 @@ func (s *Server) authorizeArtifact(ctx context.Context, compressedArtifact []byt
 	if err != nil {
 		return newInvalidRequest("%v", err)
 	}
-	return s.authorizeModule(credential, manifest.Module)
+	return a.authorizeModule(credential, manifest.Module)
 }
 
 // authorizeCodeHash checks the module of a leaf. A leaf without code belongs to no module.
-func (s *Server) authorizeCodeHash(ctx context.Context, codeHash []byte) *problem {
+func (a *authorizer) authorizeCodeHash(ctx context.Context, codeHash []byte) *problem {
 	credential := getCredential(ctx)
 	if !access.IsScoped(credential) {
 		return nil
 	}
-	version := s.backend.GetCatalog().GetVersion(codeHash)
+	version := a.backend.GetCatalog().GetVersion(codeHash)
 	if version == nil {
-		version = s.refreshCatalog(ctx).GetVersion(codeHash)
+		version = refreshCatalog(ctx, a.backend).GetVersion(codeHash)
 	}
 	if version == nil {
-		return s.authorizeModule(credential, "")
+		return a.authorizeModule(credential, "")
 	}
-	return s.authorizeModule(credential, version.Manifest.Module)
+	return a.authorizeModule(credential, version.Manifest.Module)
 }
 
 // GetRefusalCounts returns how many requests were refused for their token, and how many for its roles or modules.
 func (s *Server) GetRefusalCounts() (unauthenticatedCount, forbiddenCount uint64) {
-	return s.unauthenticatedCount.Load(), s.forbiddenCount.Load()
+	return s.authorizer.unauthenticatedCount.Load(), s.authorizer.forbiddenCount.Load()
 }

@@ -57,7 +57,7 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 	err := build(modules, body)
 	if err != nil {
 		// A deployment that this node has not heard of may have made the request valid.
-		if refreshed := s.refreshCatalog(ctx); refreshed != modules {
+		if refreshed := refreshCatalog(ctx, s.backend); refreshed != modules {
 			err = build(refreshed, body)
 		}
 	}
@@ -81,15 +81,15 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 	return formatResponse(w, response, result), nil
 }
 
-func (s *Server) refreshCatalog(ctx context.Context) *catalog.Catalog {
+func refreshCatalog(ctx context.Context, backend Backend) *catalog.Catalog {
 	refreshed := make(chan struct{})
-	s.backend.RefreshCatalog(func() { close(refreshed) })
+	backend.RefreshCatalog(func() { close(refreshed) })
 	select {
 	case <-refreshed:
 	case <-ctx.Done():
 	case <-time.After(catalogTimeout):
 	}
-	return s.backend.GetCatalog()
+	return backend.GetCatalog()
 }
 
 func (s *Server) decodeResult(ctx context.Context, handler string, response *wire.Response) ([]byte, error) {
@@ -100,7 +100,7 @@ func (s *Server) decodeResult(ctx context.Context, handler string, response *wir
 	if s.backend.GetCatalog().GetVersion(codeHash) == nil {
 		ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 		defer cancel()
-		for s.refreshCatalog(ctx).GetVersion(codeHash) == nil && ctx.Err() == nil {
+		for refreshCatalog(ctx, s.backend).GetVersion(codeHash) == nil && ctx.Err() == nil {
 			time.Sleep(catalogPollInterval)
 		}
 	}

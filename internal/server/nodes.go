@@ -25,7 +25,7 @@ var nodeAddressFields = []*wire.Field{
 
 func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	var current *wire.Topology
-	if loaded := s.refreshCatalog(r.Context()); loaded != nil {
+	if loaded := refreshCatalog(r.Context(), s.backend); loaded != nil {
 		current = loaded.GetWireCatalog().GetTopology()
 	}
 	if current == nil {

@@ -8,7 +8,7 @@ import (
 )
 
 func (s *Server) getOpenAPI(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	manifest, codeHash, refusal := s.refreshCatalog(r.Context()).GetActiveVersion(r.PathValue("module"))
+	manifest, codeHash, refusal := refreshCatalog(r.Context(), s.backend).GetActiveVersion(r.PathValue("module"))
 	if refusal != nil {
 		return nil, newProblem(refusal.Code, "%s", refusal.Message)
 	}

@@ -23,7 +23,7 @@ const (
 )
 
 func (s *Server) getModules(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	modules := s.refreshCatalog(r.Context())
+	modules := refreshCatalog(r.Context(), s.backend)
 	if modules == nil || modules.GetWireCatalog() == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
@@ -58,7 +58,7 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 	if input.failure != nil {
 		return nil, input.failure
 	}
-	if failure := s.authorizeArtifact(r.Context(), artifact); failure != nil {
+	if failure := s.authorizer.authorizeArtifact(r.Context(), artifact); failure != nil {
 		return nil, failure
 	}
 	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
@@ -72,7 +72,7 @@ func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any
 		return nil, failure
 	}
 	describeAction(r, "code hash %x", response.CodeHash)
-	s.refreshCatalog(r.Context())
+	refreshCatalog(r.Context(), s.backend)
 	return map[string]any{"code_hash": convertHash(response.CodeHash)}, nil
 }
 

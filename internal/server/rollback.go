@@ -18,7 +18,7 @@ func (s *Server) postActivation(_ http.ResponseWriter, r *http.Request) (any, *p
 	if input.failure != nil {
 		return nil, input.failure
 	}
-	modules := s.refreshCatalog(r.Context())
+	modules := refreshCatalog(r.Context(), s.backend)
 	if modules == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}

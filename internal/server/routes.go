@@ -96,7 +96,7 @@ func (s *Server) newRouter(config Config) http.Handler {
 			method, path, _ := strings.Cut(added.pattern, " ")
 			if paths[path] == nil {
 				paths[path] = methods{}
-				mux.Handle(path, s.authenticate(s.limitMemory(paths[path])))
+				mux.Handle(path, s.authorizer.authenticateRequests(s.limitMemory(paths[path])))
 			}
 			paths[path][method] = s.guardRoute(added, allowsScopedToken)
 		}
@@ -134,7 +134,7 @@ func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 		serve = s.auditEndpoint(serve)
 	}
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if failure := s.authorize(r, guarded.role, allowsScopedToken); failure != nil {
+		if failure := s.authorizer.authorizeRequest(r, guarded.role, allowsScopedToken); failure != nil {
 			return nil, failure
 		}
 		return serve(w, r)
@@ -142,8 +142,8 @@ func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 }
 
 func (s *Server) guardHandler(role access.Role, next http.Handler) http.Handler {
-	return s.authenticate(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if failure := s.authorize(r, role, false); failure != nil {
+	return s.authorizer.authenticateRequests(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if failure := s.authorizer.authorizeRequest(r, role, false); failure != nil {
 			failure.write(w)
 			return
 		}

@@ -61,23 +61,19 @@ type Config struct {
 
 // Server is the http.Handler of a node's clients.
 type Server struct {
-	backend     Backend
-	nodeID      group.NodeID
-	credentials *access.Registry
-	host        Host
-	processID   string
-	logger      *slog.Logger
-	router      http.Handler
+	backend    Backend
+	nodeID     group.NodeID
+	authorizer *authorizer
+	host       Host
+	processID  string
+	logger     *slog.Logger
+	router     http.Handler
 	// lifetime ends with Close.
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// reservedBytes is the memory charged to unfinished HTTP requests.
 	reservedBytes atomic.Int64
 	streamCount   atomic.Int32
-	// mergedCatalog is the last catalog whose credentials were merged.
-	mergedCatalog atomic.Pointer[catalog.Catalog]
-
-	unauthenticatedCount, forbiddenCount atomic.Uint64
 }
 
 // endpoint returns the JSON document of a successful request: encoded, or as a Go value.
@@ -89,7 +85,8 @@ type methods map[string]endpoint
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
-	s.credentials, s.host, s.processID = config.Credentials, config.Host, rand.Text()
+	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials}
+	s.host, s.processID = config.Host, rand.Text()
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)

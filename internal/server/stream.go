@@ -36,7 +36,7 @@ type streamService struct{ *Server }
 
 func (s streamService) Describe(ctx context.Context, request *connect.Request[wire.DescribeRequest]) (*connect.Response[wire.ClusterDescription], error) {
 	if request.Header().Get(protocol.HeaderRefreshCatalog) != "" {
-		s.refreshCatalog(ctx)
+		refreshCatalog(ctx, s.backend)
 	}
 	description := s.backend.Describe()
 	description.Catalog = removeCredentials(description.Catalog)
@@ -94,7 +94,7 @@ func (s *stream) receiveBatches() error {
 		if err != nil {
 			return err
 		}
-		credential, hasLease := s.server.findValidCredential(s.tokenHash), s.server.backend.HasTokenLease()
+		credential, hasLease := s.server.authorizer.findValidCredential(s.tokenHash), s.server.backend.HasTokenLease()
 		for _, request := range batch.Requests {
 			s.handleRequest(credential, hasLease, request)
 		}
@@ -104,7 +104,9 @@ func (s *stream) receiveBatches() error {
 func (s *stream) handleRequest(credential *wire.Credential, hasLease bool, request *wire.Request) {
 	tag, size, isCommand := request.Tag, request.SizeVT(), request.GetCommand() != nil
 	respond := func(response *wire.Response) { s.queueResponse(tag, size, isCommand, response) }
-	if refusal := cmp.Or(s.admitRequest(size), validateRequest(request), s.server.authorizeStreamRequest(credential, hasLease, request)); refusal != nil {
+	refusal := cmp.Or(s.admitRequest(size), validateRequest(request),
+		s.server.authorizer.authorizeStreamRequest(credential, hasLease, request))
+	if refusal != nil {
 		respond(refusal)
 		return
 	}

@@ -29,9 +29,9 @@ func (s *Server) replicateCredentials(ctx context.Context, updates ...*wire.Cred
 }
 
 func (s *Server) listCredentials(ctx context.Context) []*wire.Credential {
-	s.refreshCatalog(ctx)
-	s.mergeCatalogCredentials()
-	return s.credentials.List()
+	refreshCatalog(ctx, s.backend)
+	s.authorizer.mergeCatalogCredentials()
+	return s.authorizer.credentials.List()
 }
 
 func findCredential(credentials []*wire.Credential, tokenID string) (*wire.Credential, *problem) {
@@ -79,8 +79,8 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
 		return nil, failure
 	}
-	s.credentials.Merge(updates)
-	return convertCredential(s.credentials.Find(created.TokenHash)), nil
+	s.authorizer.credentials.Merge(updates)
+	return convertCredential(s.authorizer.credentials.Find(created.TokenHash)), nil
 }
 
 // buildCredentials returns the new credential and, for a rotation, the one that it replaces.
@@ -136,7 +136,7 @@ func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *p
 	describeAction(r, "token %s (%s)", access.GetTokenID(credential), credential.Name)
 	revoked := access.Clone(credential)
 	revoked.Revoked = true
-	s.credentials.Merge([]*wire.Credential{revoked})
+	s.authorizer.credentials.Merge([]*wire.Credential{revoked})
 	if err := s.host.SaveCredentials(); err != nil {
 		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "node %v refuses the token, but cannot store that: %v", s.nodeID, err)
 	}
