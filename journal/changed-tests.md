@@ -106,3 +106,13 @@ This section is by the author of the change. `TestNoPatientDataOrTokenReachesLog
 payouts of one provider. Since [one entity's failures delay no other](failing-intents.md), that takes 128 entities, so the test now
 pays 160 providers, each with the marker in its ID and account. It waits for the same log line and keeps every assertion.
 Its last check then found that the `sends_*` series, which an alert reads, were absent before a partition's first send. They now always exist.
+
+## Service with a single witness of a snapshot
+
+Five of 2,800 seeds at `9bb71a9` (500010, 501330, 501606, 501895, 502350) timed out in `restart_of_bare_majority`, a fault that is new since
+`10794c2`. In each, the stopped machines had been the leader's only current followers. The others trailed by 3 to 25 entries, which the
+simulator's log of a few KiB had already dropped, so only the leader could confirm their snapshots. The design refuses that on purpose
+([silent-voters.md](silent-voters.md)), and the README lists it as a limit. The test required what the system must not do.
+
+The faults, their timing and the timeout are unchanged. If a claim fails, the simulator now looks for exactly that state in the replicas'
+log indexes. Only then does it start the stopped machines, and it still requires service. Any other stall fails as before.

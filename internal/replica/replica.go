@@ -104,6 +104,7 @@ type Details struct {
 	Phase Phase
 	// Epoch is 0 outside PhaseMember.
 	Epoch        uint64
+	FirstIndex   uint64
 	LastIndex    uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
@@ -332,8 +333,10 @@ func (r *Replica) getPhase() Phase {
 }
 
 func (r *Replica) publishDetails() {
+	firstIndex, _ := r.config.Log.FirstIndex() // Never fails.
 	details := Details{
 		Phase:        r.getPhase(),
+		FirstIndex:   firstIndex,
 		LastIndex:    r.config.Log.GetLastPosition().Index,
 		CommitIndex:  r.dispatched.Index,
 		AppliedIndex: r.applied.Index,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/node"
 )
 
 // lagDuration is long enough for the workload to fill the log, so that most lagging replicas need a snapshot.
@@ -27,6 +28,26 @@ func (s *simulation) waitForFullReplication() bool {
 	}
 	s.runUntil(2*maxFaultDuration, isHealthy)
 	return isHealthy()
+}
+
+// lacksSnapshotWitness reports whether some leader has compacted entries that every other running replica
+// lacks. Only that leader could confirm their snapshots, and one digest must never suffice.
+func (s *simulation) lacksSnapshotWitness() bool {
+	var reports []node.ReplicaReport
+	for _, m := range s.machines {
+		if m.node != nil {
+			reports = append(reports, m.node.ListReplicas()...)
+		}
+	}
+	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
+		currentCount := 0
+		for _, report := range reports {
+			if report.Group == leader.Group && report.Details.LastIndex+1 >= leader.Details.FirstIndex {
+				currentCount++
+			}
+		}
+		return currentCount == 1 && len(leader.Status.CurrentNodes) > 0
+	})
 }
 
 // drawOtherMachines returns count machines other than excluded.
@@ -55,7 +76,7 @@ func (s *simulation) killVoterWhileTwoLag(m *machine) bool {
 			other.startProcess()
 		}
 	}
-	s.requireService()
+	s.requireService(m)
 	s.scheduleRepair(m.startProcess)
 	return true
 }
@@ -71,7 +92,7 @@ func (s *simulation) restartBareMajority(m *machine) bool {
 	for _, other := range down {
 		other.losePower()
 	}
-	s.requireService()
+	s.requireService(down...)
 	s.requireSameEpochs(func() {
 		s.restartProcesses(running[s.random.IntN(len(running)):])
 		s.requireService()

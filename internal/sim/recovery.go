@@ -100,13 +100,19 @@ func (s *simulation) resolveIntents(partition group.ID) {
 	}
 }
 
-// requireService requires that a new claim of each member succeeds.
-func (s *simulation) requireService() {
+// requireService requires that a new claim of each member succeeds. It starts the
+// machines in down only if a group cannot commit without them, by lacksSnapshotWitness.
+func (s *simulation) requireService(down ...*machine) {
 	for m := range member(memberCount) {
 		s.waitUntil("a new claim to succeed", func() bool {
 			created, isDone := s.createClaimFor(m, 0), false
 			s.sendClaim(created, &client{}, func(*wire.Response) { isDone = true })
 			s.runUntil(recoveryTimeout, func() bool { return isDone })
+			if created.receipt == nil && s.lacksSnapshotWitness() {
+				for _, stopped := range down {
+					stopped.startProcess()
+				}
+			}
 			return created.receipt != nil || s.mode == ModeUnevenRollback && s.waitForRecovery()
 		})
 	}
