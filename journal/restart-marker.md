@@ -53,6 +53,20 @@ entries restored it only at the next message or tick, up to 100 ms later. Meanwh
 The record is now also updated after the last `Ready`, before the status is published. With that alone, both seeds pass on their
 commits, and the erasures last 3 ms and 0 ms. Safety was never at stake: a replica without a record rejoins.
 
+## A record with the wrong time
+
+Seeds 500257 and 500357 at `9bb71a9` still failed with that fix. A clock had been wrong, by 3 minutes and by 21 hours, and was correct
+again, but the records kept its time until their next refresh and were rejected as expired. The reverse is worse: a record stamped
+an hour ahead would have been honoured an hour later.
+
+| Option | Verdict |
+|---|---|
+| Refresh when the clock is trusted again | Leaves a window after the node is ready, and still stores wrong times |
+| No record while the clock is untrusted | One wrong clock and one restart would cost the vote |
+| Continue the last trusted time with the monotonic clock | Chosen. A process that has not trusted its own clock takes the time from the poll reply, join answer or cold start that made it a member. |
+
+Only a process that has seen no trusted time, as in a new cluster, uses its wall clock. Each tick replaces a time that is off by a second.
+
 ## Left open
 
 - Reverted memory restores marker and disk together. `WITH_MEMORY_REVERT` elects two leaders in the model; the expiry only narrows the window.

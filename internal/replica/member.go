@@ -69,7 +69,7 @@ type member struct {
 // newMember returns the member of the current Raft ID. resumed is its restart record, or nil.
 func newMember(r *Replica, configuration *replicapb.Configuration, resumed *replicapb.RestartRecord) *member {
 	m := &member{raftID: r.recovery.GetRaftID()}
-	m.recorder = recovery.NewRecorder(r.config.Log, r.config.RaftLoop, resumed)
+	m.recorder = r.recovery.NewRecorder(resumed)
 	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, electionHost{r, m})
 	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
 	m.setConfiguration(configuration)

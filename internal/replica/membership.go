@@ -53,7 +53,9 @@ func (r *Replica) handleJoinRequest(from uint64) {
 
 // sendJoinAnswer uses the lane of appends, so that it precedes the first one.
 func (r *Replica) sendJoinAnswer(m *member, to uint64) {
-	answer := &replicapb.JoinAnswer{Term: m.term, Configuration: m.configuration}
+	answer := &replicapb.JoinAnswer{
+		Term: m.term, Configuration: m.configuration, UnixNanos: r.recovery.EstimateTrustedTime(),
+	}
 	r.send(to, network.LaneNormal, &replicapb.Envelope{JoinAnswer: answer})
 }
 

@@ -96,13 +96,13 @@ func (m *member) observeRestartState(ready *raft.Ready, tick int, dispatchedInde
 
 // tickRestartState reports whether it has given the RawNode work.
 func (m *member) tickRestartState(tick int, dispatchedIndex uint64) bool {
-	m.updateRestartRecord(dispatchedIndex, tick%recovery.RecordRefreshTicks == 0)
+	m.updateRestartRecord(dispatchedIndex, true)
 	return m.requestReadIndex(tick)
 }
 
-func (m *member) updateRestartRecord(dispatchedIndex uint64, isRefreshDue bool) {
+func (m *member) updateRestartRecord(dispatchedIndex uint64, mayRefresh bool) {
 	m.recorder.UpdateRecord(recovery.MemberState{
 		RaftID: m.raftID, Epoch: m.epoch, Term: m.term, Vote: m.vote, AdmissionIndex: m.admissionIndex,
 		DispatchedIndex: dispatchedIndex, Configuration: m.configuration, IsPrefixVerified: m.isPrefixVerified,
-	}, isRefreshDue)
+	}, mayRefresh)
 }

@@ -243,6 +243,35 @@ func TestRecordFollowsEachDispatchedConfiguration(t *testing.T) {
 	})
 }
 
+func TestWrongWallClockDoesNotStampTheRecord(t *testing.T) {
+	for name, restart := range map[string]func(c *testCluster, m *machine){
+		"Running": func(*testCluster, *machine) {},
+		"Resumed": func(_ *testCluster, m *machine) { m.killProcess() },
+		"Rejoined": func(_ *testCluster, m *machine) {
+			m.killProcess()
+			clear(m.markerRegion)
+		},
+		"ColdStart": func(c *testCluster, _ *machine) {
+			killMachines(c.machines...)
+			c.enableRestartMarkers()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithMarkers(t, 3)
+			m := c.machines[2]
+			m.isClockTrusted = false
+			restart(c, m)
+			startMachines(c.machines...)
+			m.process.WallOffset = time.Hour
+			c.waitUntilHealthy()
+			c.RunFor(3 * time.Second)
+			record := &replicapb.RestartRecord{}
+			require.NoError(t, record.UnmarshalVT(m.replica.config.Log.LoadRestartRecord()))
+			require.InDelta(t, time.Second, c.GetUnixNanos()-record.UnixNanos, float64(time.Second))
+		})
+	}
+}
+
 func TestRandomFaultsWithRestartMarkersLoseNothing(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newRandomCluster(t, seed, false)

@@ -116,6 +116,7 @@ func (r *Recovery) handleBegin(begin *replicapb.Begin) {
 		r.Restart()
 		return
 	}
+	r.clock.observeTrustedTime(begin.Epoch.UnixNanos)
 	if begin.Winner != r.raftID {
 		r.becomeMember(begin.Epoch.Id, begin.Ballot, begin.Configuration)
 		return

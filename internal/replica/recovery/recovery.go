@@ -89,13 +89,17 @@ type Recovery struct {
 	promise *promise
 	// resumable is the previous process's record, until the replica has resumed or erased it.
 	resumable *replicapb.RestartRecord
+	clock     recordClock
 	poll      poll
 	proposal  *proposal
 }
 
 // New returns a Recovery that has no Raft ID until Open.
 func New(config Config, host Host) *Recovery {
-	return &Recovery{config: config, host: host, metadata: &replicapb.Metadata{}, target: config.Target}
+	return &Recovery{
+		config: config, host: host, metadata: &replicapb.Metadata{}, target: config.Target,
+		clock: recordClock{loop: config.Loop, readTrustedClock: config.ReadTrustedClock},
+	}
 }
 
 // Stop ends the protocol after a fault.
@@ -185,6 +189,7 @@ func (r *Recovery) handleJoinAnswer(epoch uint64, answer *replicapb.JoinAnswer) 
 	if r.isRecovering() && !r.host.GetStatus().IsReplacingState &&
 		slices.Contains(answer.Configuration.GetLearners(), r.raftID) {
 		stepRejoin.Record()
+		r.clock.observeTrustedTime(answer.UnixNanos)
 		r.config.Logger.Debug("rejoining", "epoch", epoch, "index", answer.Configuration.Index)
 		r.becomeMember(epoch, answer.Term, answer.Configuration)
 	}

@@ -5,20 +5,21 @@ package recovery
 // so before a cold start's promise, a replacement of the state, a rebuild and a fault.
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
-// RecordRefreshTicks is the period at which an unchanged record gets the current time.
-const RecordRefreshTicks = 10
+// recordRefreshPeriod is the period at which an unchanged record gets the current time.
+const recordRefreshPeriod = time.Second
 
 // Recorder belongs to one member.
 type Recorder struct {
 	log   *storage.Log
-	clock loop.Loop
+	clock *recordClock
 	// stored is the content of the marker, or nil.
 	stored *replicapb.RestartRecord
 	// configurationIndexes are the two greatest indexes of appended configuration entries, in descending order.
@@ -34,9 +35,9 @@ type MemberState struct {
 }
 
 // NewRecorder takes the record from which the member has resumed, or nil.
-func NewRecorder(log *storage.Log, clock loop.Loop, resumed *replicapb.RestartRecord) Recorder {
+func (r *Recovery) NewRecorder(resumed *replicapb.RestartRecord) Recorder {
 	pendingIndex := resumed.GetPendingConfigurationIndex()
-	return Recorder{log: log, clock: clock, stored: resumed, configurationIndexes: [2]uint64{pendingIndex}}
+	return Recorder{log: r.config.Log, clock: &r.clock, stored: resumed, configurationIndexes: [2]uint64{pendingIndex}}
 }
 
 // NoteEntries takes the entries that are about to be appended.
@@ -56,11 +57,11 @@ func (w *Recorder) EraseRecord() {
 	}
 }
 
-// UpdateRecord does nothing if the record is unchanged and isRefreshDue is false.
+// UpdateRecord leaves an unchanged record alone, unless mayRefresh is true and its time is outdated.
 //
 // Raft is safe only if a candidate's configuration is at most one entry behind its log. A running member
 // knows from its commit index when it is not, but a resumed one would not, so there is no record meanwhile.
-func (w *Recorder) UpdateRecord(m MemberState, isRefreshDue bool) {
+func (w *Recorder) UpdateRecord(m MemberState, mayRefresh bool) {
 	settledIndex := max(m.DispatchedIndex, m.Configuration.Index)
 	if !m.IsPrefixVerified || w.configurationIndexes[1] > settledIndex {
 		w.EraseRecord()
@@ -70,14 +71,15 @@ func (w *Recorder) UpdateRecord(m MemberState, isRefreshDue bool) {
 	if pendingIndex <= settledIndex {
 		pendingIndex = 0
 	}
-	if old := w.stored; old != nil && !isRefreshDue && old.Term == m.Term && old.Vote == m.Vote &&
-		old.Configuration == m.Configuration && old.PendingConfigurationIndex == pendingIndex {
+	if old := w.stored; old != nil && old.Term == m.Term && old.Vote == m.Vote && old.Configuration == m.Configuration &&
+		old.PendingConfigurationIndex == pendingIndex && (!mayRefresh || !w.clock.isOutdated(old.UnixNanos)) {
 		return
 	}
+	unixNanos, _ := w.clock.getUnixNanos()
 	w.stored = &replicapb.RestartRecord{
 		RaftId: m.RaftID, Epoch: m.Epoch, Term: m.Term, Vote: m.Vote, AdmissionIndex: m.AdmissionIndex,
 		Configuration: m.Configuration, PendingConfigurationIndex: pendingIndex,
-		UnixNanos: w.clock.GetUnixNanos(),
+		UnixNanos: unixNanos,
 	}
 	w.log.StoreRestartRecord(replicapb.Encode(w.stored))
 }

@@ -75,6 +75,7 @@ func (r *Recovery) finishResumption(trustedUnixNanos int64) {
 		return
 	}
 	stepResume.Record()
+	r.clock.observeTrustedTime(trustedUnixNanos)
 	r.config.Logger.Debug("resuming", "epoch", record.Epoch, "term", record.Term)
 	catchUp := &CatchUp{nonce: binary.LittleEndian.AppendUint64([]byte("restart:"), r.poll.nonce)}
 	r.raftID, r.resumable, r.isNew, r.leaderlessTicks = record.RaftId, nil, false, 0

@@ -1286,6 +1286,8 @@ type JoinAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
 	Configuration *Configuration         `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The trusted time, for the restart records of a replica whose own clock is wrong, or 0. Protocol 1 ignores it.
+	UnixNanos     int64 `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1334,13 @@ func (x *JoinAnswer) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *JoinAnswer) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
 }
 
 type Poll struct {
@@ -2015,11 +2024,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\"\r\n" +
-	"\vJoinRequest\"i\n" +
+	"\vJoinRequest\"\x88\x01\n" +
 	"\n" +
 	"JoinAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12G\n" +
-	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"U\n" +
+	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\"U\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x127\n" +
 	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x91\x03\n" +
