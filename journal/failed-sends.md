@@ -53,6 +53,20 @@ is a hold and a cross-partition transfer of another module:
 A looping run cannot be interrupted without changing its result, so the maximum remains one such run. Cheap sends
 that multiply add up to 128 runs to each entry, and a pair of commands passes through about ten entries.
 
+## Retries that polled a throttled decider
+
+Simulator seed 17 at `b0329de` never had a moment without locks in 3 minutes. A faulty receiver had 176 failed sends, whose decider was
+nearly always throttled. A throttled attempt is no failure, so its backoff did not grow: each home tried every send again within a second,
+and locked its entities each time. Two partitions applied about 55 entries a second for nothing.
+
+| Option | Why or why not |
+|---|---|
+| Count a throttled attempt as a failure | The list would show tries that never ran |
+| Postpone each send by its age | A corrected receiver would wait for that delay |
+| **The outcome carries the throttle's remaining time, and the home throttles its retries too** | A deployment or a discard already ends that throttle. It is not adopted if the versions of home and decider differ. |
+
+First runs are left out. They end, and one decider would otherwise delay a module's sends on all of its homes. With this alone the seed passes.
+
 ## Wrong guesses
 
 - A deployment first ended the retry throttle only where the module had retries queued. On the decider it has none, so 2

@@ -200,6 +200,10 @@ func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.O
 			Discovered: attempt.Discovered, FirstRun: attempt.FirstRun, RestartCount: attempt.RestartCount,
 		}
 	}
+	// A deployment during the attempt ends the decider's throttle.
+	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.active[module].GetCodeHash()) {
+		adoptThrottle(q.metadata, getBudgetKey(module, send), outcome.ThrottleNanos)
+	}
 	q.settleSend(send, result)
 }
 

@@ -5,6 +5,7 @@ package core
 // beyond the allowance is then repaid in log time, during which the module's further runs wait.
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -47,6 +48,15 @@ func setThrottleEnd(queue *wire.SendQueueState, key budgetKey, endUnixNanos int6
 		queue.Throttles = append(queue.Throttles, throttle)
 	}
 	throttle.EndUnixNanos = endUnixNanos
+}
+
+// adoptThrottle throttles key on a home for as long as its decider does, so that its retries take no locks in vain.
+// First runs are left out: they end, and one decider would delay them on all of its homes.
+func adoptThrottle(metadata *corepb.Metadata, key budgetKey, throttleNanos int64) {
+	endUnixNanos := metadata.LogUnixNanos + throttleNanos
+	if throttleNanos > 0 && endUnixNanos > findThrottle(metadata.Sends, key).GetEndUnixNanos() {
+		setThrottleEnd(changeSendQueue(metadata), key, endUnixNanos)
+	}
 }
 
 // sendBudget holds the fuel that sends, timers and callbacks have consumed in the current entry.
@@ -103,7 +113,11 @@ func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity 
 	}
 	key := getBudgetKey(c.command.Module, c.send)
 	if isThrottled(m.metadata, key) {
-		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
+		outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
+		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.active[key.module].GetCodeHash()) {
+			outcome.ThrottleNanos = findThrottle(m.metadata.Sends, key).EndUnixNanos - m.metadata.LogUnixNanos
+		}
+		return outcome
 	}
 	outcome := m.decideAttempt(attempt, c, identity)
 	m.sends.budget.chargeFuel(m.metadata, key, m.scratch.workspace.consumedFuel)

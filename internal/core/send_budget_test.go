@@ -46,6 +46,28 @@ func TestLoopingSendsRunOneAtATimeAndDelayNoOtherModule(t *testing.T) {
 	}
 }
 
+func TestHomeBeginsNoRetryWhileItsDeciderIsThrottled(t *testing.T) {
+	c := newSendingCluster(t, 0, 1, 2)
+	c.deployReceiver("faulty", 3)
+	c.run(strings.Repeat("send:b/1+c/1:receiver:loop.faulty,add.c/1.a ", 2), "a/1")
+	home, decider := c.partitions[1], c.partitions[2]
+	for range 10 {
+		c.runSendsFor(time.Second)
+	}
+	require.Len(t, c.listFailedSends(), 2)
+	lastAttemptNumber := home.metadata.LastAttemptNumber
+	c.runSendsFor(time.Second)
+	c.runSendsFor(time.Second)
+	require.True(t, isThrottled(decider.metadata, budgetKey{"receiver", true}))
+	require.Equal(t, lastAttemptNumber, home.metadata.LastAttemptNumber)
+
+	c.deployReceiver("correct", 4)
+	c.runSendsFor(time.Second)
+	c.runSendsFor(time.Second)
+	require.Equal(t, "2", c.run("get:c/1:a", "c/1"))
+	c.requireReplayMatches()
+}
+
 func TestIdleLeaderWaitsForTheEndOfAThrottle(t *testing.T) {
 	c := newSendingCluster(t, 0)
 	c.run("send:a/1:script:burn send:a/1:script:burn", "a/1")

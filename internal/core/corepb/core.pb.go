@@ -1475,8 +1475,10 @@ type Outcome struct {
 	// The inputs of the run that needs missing_read.
 	MissingReadRun *RunInputs `protobuf:"bytes,13,opt,name=missing_read_run,json=missingReadRun,proto3" json:"missing_read_run,omitempty"`
 	Sends          []*Send    `protobuf:"bytes,14,rep,name=sends,proto3" json:"sends,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For the home of a throttled retry: how long the decider's throttle lasts, or 0 if a deployment may end it.
+	ThrottleNanos int64 `protobuf:"varint,15,opt,name=throttle_nanos,json=throttleNanos,proto3" json:"throttle_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -1605,6 +1607,13 @@ func (x *Outcome) GetSends() []*Send {
 		return x.Sends
 	}
 	return nil
+}
+
+func (x *Outcome) GetThrottleNanos() int64 {
+	if x != nil {
+		return x.ThrottleNanos
+	}
+	return 0
 }
 
 type Metadata struct {
@@ -2890,7 +2899,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd6\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xfd\x04\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -2907,7 +2916,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12decider_leaf_index\x18\v \x01(\x04R\x10deciderLeafIndex\x12*\n" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
-	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\"\x8d\x06\n" +
+	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
+	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\"\x8d\x06\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
