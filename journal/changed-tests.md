@@ -116,3 +116,27 @@ simulator's log of a few KiB had already dropped, so only the leader could confi
 
 The faults, their timing and the timeout are unchanged. If a claim fails, the simulator now looks for exactly that state in the replicas'
 log indexes. Only then does it start the stopped machines, and it still requires service. Any other stall fails as before.
+
+## The changes after `10794c2`
+
+A model that wrote none of this code read every removed or replaced line of an existing test, the simulator and the checker, up to `1faafba`.
+Of the benchmarks it read only the assertions. Renames and new helpers with the same assertions are not listed.
+
+| Change | Verdict | Action |
+|---|---|---|
+| `requireIdle` no longer required that the unanswered bytes are 0 | Weaker: a leak there would end in refusals. | Restored |
+| Three tests of the concurrency limit were deleted; a stalled leader answers `unavailable`; a busy partition has one more entry in flight | The limit was replaced. `flow_test.go` has the same three properties, and every expected value is exact. | |
+| The tests of `core` and `partition`, and the simulator's faults, run protocol 2 | **Narrower.** A simulated upgrade ends before the faults, so protocol 1 meets faults only in the upgrade tests and a few package tests. The pinned formats still run protocol 1. | Open |
+| The simulator no longer skips the reads of a diverged replica, nor counts moved replicas as absent | Stricter | |
+| The simulator accepts archive errors while the mount is dropped, and leaves nightly transfers out of the claims' check | Both belong to new faults. The archive is still replayed whole, and `verifyMatching` checks those transfers. | |
+| Some kills keep the restart marker; `check` uses bulk calls for even seeds | The old paths still run, less often. | |
+| Retry tests, in Go and TypeScript, use the caller's ID; `job_test.go` ignores IDs that were definitely refused | Follows ID renewal, which has its own tests. Every ID that may have run is still counted. | |
+| Claims: the largest amount and the overflow of a ledger left `claims_test.go` | Fees now bound both. They moved to `adjudication_test.go` and `rules_test.go`. | |
+| Tests use valid claim IDs, codes with fees, and each flag once | The same assertions. The console's test of escaping lost its space, which no ID can now have. | |
+| A rollback in `TestCheckCompatibility` and in the control tests declares its dropped names | Follows the refusal of orphaned data, and both outcomes are asserted. | |
+| `TestHostFailureIsAnError` allows consumed fuel; replies of the gateway have a body | As strict: all other fields are compared. | |
+| The relay test counts relayed batches instead of reading the route | As strict | |
+| `TestLargestClaimsFitDefaultLimits` names each rejection; the retry budget's test has three codes | Stricter | |
+| The rolling upgrade's versions are one higher | The same steps | |
+| The rate search may take more trials | Its steps are now 10%, and the bound follows from them. | |
+| The upgrade tests lost the marker file; the test of another credential under protocol 1 now finalizes the upgrade | By this review, with the [new rule](key-scope.md#sends-under-protocol-1). The outcomes are the same. | |
