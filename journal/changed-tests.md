@@ -140,3 +140,13 @@ Of the benchmarks it read only the assertions. Renames and new helpers with the 
 | The rolling upgrade's versions are one higher | The same steps | |
 | The rate search may take more trials | Its steps are now 10%, and the bound follows from them. | |
 | The upgrade tests lost the marker file; the test of another credential under protocol 1 now finalizes the upgrade | By this review, with the [new rule](key-scope.md#sends-under-protocol-1). The outcomes are the same. | |
+
+## An old disk while a follower needs a snapshot
+
+This section is by the author of the change. The fault `restart_of_all` required that no epoch ends, also with one old disk. In
+seed 600271, on a build shortly before `6f8cd2a`, n2 had just left a network partition, at index 46 of 163, and n3 then lost its disk. Only n1
+was current, so n2's snapshot needed n3, whose admission needed n2. The leader began a cold start after 3 s, which is the specified remedy; nothing was lost.
+
+The fault now omits the comparison of epochs if, without the old disk's machine, a minority of some group can catch up from
+a log. It still injects both faults and requires service, and every other check applies. A recovering replica could report that it needs a
+snapshot too, which would spare that cold start. That changes when one digest suffices, and was not built.

@@ -33,21 +33,38 @@ func (s *simulation) waitForFullReplication() bool {
 // lacksSnapshotWitness reports whether some leader has compacted entries that every other running replica
 // lacks. Only that leader could confirm their snapshots, and one digest must never suffice.
 func (s *simulation) lacksSnapshotWitness() bool {
-	var reports []node.ReplicaReport
+	reports := s.listReplicas(nil)
+	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
+		return countWithinLog(reports, leader) == 1 && len(leader.Status.CurrentNodes) > 0
+	})
+}
+
+// isNeededAsWitness reports whether, without m, the replicas of some group that need no snapshot are a minority.
+func (s *simulation) isNeededAsWitness(m *machine) bool {
+	reports := s.listReplicas(m)
+	return slices.ContainsFunc(reports, func(sender node.ReplicaReport) bool {
+		return countWithinLog(reports, sender) <= len(s.machines)/2
+	})
+}
+
+// listReplicas returns the reports of the running machines other than excluded.
+func (s *simulation) listReplicas(excluded *machine) (reports []node.ReplicaReport) {
 	for _, m := range s.machines {
-		if m.node != nil {
+		if m.node != nil && m != excluded {
 			reports = append(reports, m.node.ListReplicas()...)
 		}
 	}
-	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
-		currentCount := 0
-		for _, report := range reports {
-			if report.Group == leader.Group && report.Details.LastIndex+1 >= leader.Details.FirstIndex {
-				currentCount++
-			}
+	return reports
+}
+
+// countWithinLog counts the replicas of sender's group, itself included, that can catch up from its log.
+func countWithinLog(reports []node.ReplicaReport, sender node.ReplicaReport) (count int) {
+	for _, report := range reports {
+		if report.Group == sender.Group && report.Details.LastIndex+1 >= sender.Details.FirstIndex {
+			count++
 		}
-		return currentCount == 1 && len(leader.Status.CurrentNodes) > 0
-	})
+	}
+	return count
 }
 
 // drawOtherMachines returns count machines other than excluded.
@@ -104,6 +121,7 @@ func (s *simulation) restartBareMajority(m *machine) bool {
 }
 
 // restartAllProcesses requires that no epoch ends, also if one machine returns with an old disk.
+// The exception is a snapshot that needs that machine's digest, for which a leader begins a cold start.
 func (s *simulation) restartAllProcesses(m *machine) bool {
 	if !s.waitForFullReplication() {
 		for _, other := range s.machines {
@@ -111,13 +129,19 @@ func (s *simulation) restartAllProcesses(m *machine) bool {
 		}
 		return true
 	}
-	s.requireSameEpochs(func() {
-		if s.drawChance(0.5) {
+	hasOldDisk := s.drawChance(0.5)
+	restart := func() {
+		if hasOldDisk {
 			s.rollBackDisk(m)
 		}
 		s.restartProcesses(s.machines)
 		s.requireService()
-	})
+	}
+	if hasOldDisk && s.isNeededAsWitness(m) {
+		restart()
+	} else {
+		s.requireSameEpochs(restart)
+	}
 	return true
 }
 
