@@ -115,6 +115,7 @@ type workloadFlags struct {
 	MinLines       int     `default:"${min_lines}" help:"Fewest lines in a claim."`
 	MaxLines       int     `default:"${max_lines}" help:"Most lines in a claim."`
 	CrossPartition float64 `default:"${cross_partition}" help:"Share of claims whose member and provider are on different partitions."`
+	HotProvider    float64 `default:"0" help:"Share of claims that go to one provider from other partitions."`
 	Retries        float64 `default:"${retries}" help:"Share of operations that repeat an earlier claim under its ID."`
 	Reversals      float64 `default:"${reversals}" help:"Share of operations that reverse an earlier claim."`
 	Reads          float64 `default:"0" help:"Share of operations that are strong reads."`
@@ -133,7 +134,8 @@ func (c *benchCommand) getWorkload() workload.Parameters {
 		ProviderCount: f.Providers, ProviderSkew: f.ProviderSkew,
 		MemberCount: memberCount, MemberSkew: f.MemberSkew,
 		MinLineCount: f.MinLines, MaxLineCount: f.MaxLines,
-		CrossPartitionShare: f.CrossPartition, RetryShare: f.Retries, ReversalShare: f.Reversals, ReadShare: f.Reads,
+		CrossPartitionShare: f.CrossPartition, HotProviderShare: f.HotProvider,
+		RetryShare: f.Retries, ReversalShare: f.Reversals, ReadShare: f.Reads,
 	}
 }
 

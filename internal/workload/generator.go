@@ -202,8 +202,12 @@ func (g *Generator) generateClaim(index int) Operation {
 	random := newRandomStream(g.parameters.Seed, purposeClaim, uint64(index))
 	partitionCount := g.GetPartitionCount()
 	providerIndex := g.providerDistribution.drawRank(&random, g.parameters.ProviderCount)
+	isHot := g.parameters.HotProviderShare > 0 && random.drawFraction() < g.parameters.HotProviderShare
+	if isHot {
+		providerIndex = 0
+	}
 	home := providerIndex % partitionCount
-	crossPartition := random.drawFraction() < g.parameters.CrossPartitionShare && partitionCount > 1
+	crossPartition := (random.drawFraction() < g.parameters.CrossPartitionShare || isHot) && partitionCount > 1
 	if crossPartition {
 		home = (home + 1 + random.drawInt(partitionCount-1)) % partitionCount
 	}

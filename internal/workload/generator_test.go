@@ -51,6 +51,21 @@ func TestCrossPartitionShareHoldsForAnyPartitionCount(t *testing.T) {
 	}
 }
 
+func TestHotProviderReceivesItsShareFromOtherPartitions(t *testing.T) {
+	const operationCount = 40_000
+	parameters := GetStandardParameters(3)
+	parameters.HotProviderShare, parameters.CrossPartitionShare = 0.2, 0
+	generator, hotCount := newTestGenerator(t, parameters, 64), 0
+	for index := range operationCount {
+		if operation := generator.GenerateOperation(index); operation.CrossPartition {
+			require.Zero(t, operation.ProviderIndex)
+			require.NotZero(t, operation.HomePartition)
+			hotCount++
+		}
+	}
+	require.InDelta(t, 0.2, float64(hotCount)/operationCount, 0.01)
+}
+
 func TestMixFollowsTheParameters(t *testing.T) {
 	const operationCount = 200_000
 	parameters := GetStandardParameters(2)

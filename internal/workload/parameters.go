@@ -28,6 +28,8 @@ type Parameters struct {
 	// CrossPartitionShare is the share of claims whose member and provider are
 	// on different partitions. It has no effect on a cluster with one partition.
 	CrossPartitionShare float64 `json:"cross_partition_share"`
+	// HotProviderShare is the share of claims that go to provider 0 from other partitions, whatever the other parameters.
+	HotProviderShare float64 `json:"hot_provider_share"`
 	// RetryShare, ReversalShare and ReadShare are shares of all operations; the rest are new claims.
 	RetryShare    float64 `json:"retry_share"`
 	ReversalShare float64 `json:"reversal_share"`
@@ -61,6 +63,7 @@ func (p Parameters) Validate() error {
 		checkRange("minimum line count", p.MinLineCount, 1, model.MaxLineCount),
 		checkRange("maximum line count", p.MaxLineCount, p.MinLineCount, model.MaxLineCount),
 		checkRange("cross-partition share", p.CrossPartitionShare, 0, 1),
+		checkRange("hot provider share", p.HotProviderShare, 0, 1),
 		checkRange("retry share", p.RetryShare, 0, 1),
 		checkRange("reversal share", p.ReversalShare, 0, 1),
 		checkRange("read share", p.ReadShare, 0, 1),
