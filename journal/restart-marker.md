@@ -67,6 +67,16 @@ an hour ahead would have been honoured an hour later.
 
 Only a process that has seen no trusted time, as in a new cluster, uses its wall clock. Each tick replaces a time that is off by a second.
 
+## Ready without a vote
+
+With the restart faults made more frequent, 1 of 593 seeds at `47c6ef5` stopped a minority of a ready cluster and lost service. A node had been cut off during
+a cold start. Once reconnected, it learned the new leaders by gossip and was ready, although its replicas had yet to leave the old epoch
+and had no vote. An operator who waits for `/readyz` would have met the same outage.
+
+Making the simulator wait for equal epochs passed the seed, but would have hidden that. Requiring that each replica itself knows a leader
+would fail readiness at every election. A node is now not ready while a leader claims a term of a later round than its replica's.
+A paused node still looks ready until its first gossip arrives.
+
 ## Left open
 
 - Reverted memory restores marker and disk together. `WITH_MEMORY_REVERT` elects two leaders in the model; the expiry only narrows the window.

@@ -101,7 +101,7 @@ func (n *Node) IsReady() bool {
 const maxReadyApplyDelay = 5 * time.Second
 
 func (h *hostedGroup) isReady() bool {
-	return h.replica.GetApplyDelay() < maxReadyApplyDelay &&
+	return h.replica.GetApplyDelay() < maxReadyApplyDelay && !h.entry.hasMissedColdStart() &&
 		h.entry.status.Load().CaughtUp && (h.partition == nil || h.partition.IsReady())
 }
 

@@ -70,6 +70,7 @@ func (e *groupEntry) findBestClaim() (best *nodepb.LeaderClaim) {
 
 func (g *gossiper) selectLeader(entry *groupEntry) {
 	best := entry.findBestClaim()
+	entry.claimedTerm.Store(best.GetTerm())
 	previous := entry.claimedLeader.Swap(best.GetNode())
 	if best != nil {
 		g.publishClaims(group.NodeID(best.Node), []*nodepb.LeaderClaim{best})

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -22,6 +23,8 @@ type groupEntry struct {
 	status atomic.Pointer[group.Status]
 	// claimedLeader is the other node that claims to lead, or 0.
 	claimedLeader atomic.Uint32
+	// claimedTerm is the term of that claim.
+	claimedTerm atomic.Uint64
 	// claims belongs to the gossiper's loop.
 	claims []*claim
 }
@@ -52,6 +55,11 @@ func (e *groupEntry) getLeader() group.NodeID {
 		return leader
 	}
 	return group.NodeID(e.claimedLeader.Load())
+}
+
+// hasMissedColdStart reports whether the group has a leader in a later epoch, where the hosted replica has no vote.
+func (e *groupEntry) hasMissedColdStart() bool {
+	return recovery.IsInLaterRound(e.claimedTerm.Load(), e.status.Load().Term)
 }
 
 // directory lists the partitions in order, then the control group.

@@ -6,9 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/node/nodepb"
+	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -80,6 +82,30 @@ func TestMinorityRefusesAndRefusedCommandNeverRuns(t *testing.T) {
 	isolated.isConnected = true
 	c.waitUntil(isolated.IsReady)
 	require.False(t, isolated.requireSuccess(refused).Replayed)
+}
+
+func TestNodeThatMissedAColdStartIsNotReadyUntilItRejoins(t *testing.T) {
+	nodes := []group.NodeID{1, 2, 3, 4, 5}
+	c := startConfiguredCluster(t, 1, &config.Cluster{
+		ID: "test", Nodes: []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
+		Placement: placement.Table{PartitionCount: 1}, DedupRetention: config.Duration(time.Hour),
+		PartitionReplicas: [][]group.NodeID{nodes}, ControlReplicas: nodes, DisableBalancing: true,
+	})
+	c.scheduler.RunFor(time.Second)
+	isolated := c.machines[5]
+	isolated.isConnected = false
+	for _, m := range c.machines[1:5] {
+		m.killProcess()
+		m.startProcess()
+	}
+	c.waitUntil(c.machines[1].IsReady)
+	c.isDropped = func(to group.NodeID, message network.Message) bool {
+		return to == isolated.id && message.Kind == network.KindReplica
+	}
+	isolated.isConnected = true
+	require.False(t, c.scheduler.RunUntil(3*time.Second, isolated.IsReady))
+	c.isDropped = nil
+	c.waitUntil(isolated.IsReady)
 }
 
 func TestCommandsContinueWithoutControlGroup(t *testing.T) {

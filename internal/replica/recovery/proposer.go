@@ -46,6 +46,9 @@ var stepAbortColdStart = probe.NewStep("replica.abort_cold_start")
 
 func getRound(ballot uint64) uint64 { return ballot >> roundShift }
 
+// IsInLaterRound reports whether a cold start separates term from the earlier otherTerm.
+func IsInLaterRound(term, otherTerm uint64) bool { return getRound(term) > getRound(otherTerm) }
+
 // GetFirstTerm returns the first Raft term of an epoch.
 func GetFirstTerm(epochID uint64) uint64 { return epochID << epochShift }
 
