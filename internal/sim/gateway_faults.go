@@ -11,8 +11,9 @@ import (
 
 // changeCredential loses replies, and meanwhile gives the nodes a new credential, each at its own time.
 // The other modes can lose the record of a credential together with the commands that it paid.
+// Under protocol 1, a new credential stops all payments until the upgrade.
 func (s *simulation) changeCredential(target *machine) bool {
-	if s.mode != ModeMinority {
+	if s.mode != ModeMinority || s.keepsOldestProtocol {
 		return false
 	}
 	credentialIndex := target.credentialIndex + 1

@@ -45,8 +45,9 @@ func parseNightlyTransfer(body []byte) *nightlyTransfer {
 }
 
 // isEveryLossMatched is false if old disks can go unnoticed, because the gateway cannot list its payments.
+// Protocol 1 has no matching, so there it is true only if no history is lost.
 func (s *simulation) isEveryLossMatched() bool {
-	return s.cluster.Gateways[0].ListURL != "" || s.mode == ModeRestore || s.mode == ModeMinority
+	return s.cluster.Gateways[0].ListURL != "" && !s.keepsOldestProtocol || s.mode == ModeRestore || s.mode == ModeMinority
 }
 
 func (s *simulation) startNightlyTransfers() {

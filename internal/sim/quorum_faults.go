@@ -33,24 +33,27 @@ func (s *simulation) waitForFullReplication() bool {
 // lacksSnapshotWitness reports whether some leader has compacted entries that every other running replica
 // lacks. Only that leader could confirm their snapshots, and one digest must never suffice.
 func (s *simulation) lacksSnapshotWitness() bool {
-	reports := s.listReplicas(nil)
+	reports := s.listReplicas()
 	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
 		return countWithinLog(reports, leader) == 1 && len(leader.Status.CurrentNodes) > 0
 	})
 }
 
-// isNeededAsWitness reports whether, without m, the replicas of some group that need no snapshot are a minority.
-func (s *simulation) isNeededAsWitness(m *machine) bool {
-	reports := s.listReplicas(m)
-	return slices.ContainsFunc(reports, func(sender node.ReplicaReport) bool {
-		return countWithinLog(reports, sender) <= len(s.machines)/2
-	})
+// listGroupsWithLaggingMajority returns the groups in which the running replicas that need no snapshot are a minority.
+func (s *simulation) listGroupsWithLaggingMajority() (groups []group.ID) {
+	reports := s.listReplicas()
+	for _, sender := range reports {
+		if countWithinLog(reports, sender) <= len(s.machines)/2 {
+			groups = append(groups, sender.Group)
+		}
+	}
+	return groups
 }
 
-// listReplicas returns the reports of the running machines other than excluded.
-func (s *simulation) listReplicas(excluded *machine) (reports []node.ReplicaReport) {
+// listReplicas returns the reports of the running machines.
+func (s *simulation) listReplicas() (reports []node.ReplicaReport) {
 	for _, m := range s.machines {
-		if m.node != nil && m != excluded {
+		if m.node != nil {
 			reports = append(reports, m.node.ListReplicas()...)
 		}
 	}
@@ -99,9 +102,9 @@ func (s *simulation) killVoterWhileTwoLag(m *machine) bool {
 }
 
 // restartBareMajority restarts some or all of a bare majority while the rest is down.
-// It requires service in the same epochs.
+// It requires service in the same epochs. Under protocol 1 no replica resumes, so there would be no quorum.
 func (s *simulation) restartBareMajority(m *machine) bool {
-	if !s.waitForFullReplication() {
+	if s.keepsOldestProtocol || !s.waitForFullReplication() {
 		return false
 	}
 	machines := append(s.drawOtherMachines(m, len(s.machines)-1), m)
@@ -121,7 +124,7 @@ func (s *simulation) restartBareMajority(m *machine) bool {
 }
 
 // restartAllProcesses requires that no epoch ends, also if one machine returns with an old disk.
-// The exception is a snapshot that needs that machine's digest, for which a leader begins a cold start.
+// The exception is a group whose snapshot needs that machine's digest, for which its leader begins a cold start.
 func (s *simulation) restartAllProcesses(m *machine) bool {
 	if !s.waitForFullReplication() {
 		for _, other := range s.machines {
@@ -129,19 +132,14 @@ func (s *simulation) restartAllProcesses(m *machine) bool {
 		}
 		return true
 	}
-	hasOldDisk := s.drawChance(0.5)
-	restart := func() {
-		if hasOldDisk {
-			s.rollBackDisk(m)
-		}
+	var exemptGroups []group.ID
+	if s.drawChance(0.5) && s.rollBackDisk(m) {
+		exemptGroups = s.listGroupsWithLaggingMajority()
+	}
+	s.requireSameEpochs(func() {
 		s.restartProcesses(s.machines)
 		s.requireService()
-	}
-	if hasOldDisk && s.isNeededAsWitness(m) {
-		restart()
-	} else {
-		s.requireSameEpochs(restart)
-	}
+	}, exemptGroups...)
 	return true
 }
 
@@ -157,14 +155,13 @@ func (s *simulation) restartProcesses(machines []*machine) {
 }
 
 // requireSameEpochs requires that no cold start, which makes commands in progress too old, occurs during action.
-func (s *simulation) requireSameEpochs(action func()) {
+// It does not compare exemptGroups, nor any group under protocol 1, where the restart of a majority is a cold start.
+func (s *simulation) requireSameEpochs(action func(), exemptGroups ...group.ID) {
 	getEpochs := func() map[group.ID]uint64 {
 		epochs := map[group.ID]uint64{}
-		for _, m := range s.machines {
-			if m.node != nil {
-				for _, report := range m.node.ListReplicas() {
-					epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
-				}
+		for _, report := range s.listReplicas() {
+			if !s.keepsOldestProtocol && !slices.Contains(exemptGroups, report.Group) {
+				epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
 			}
 		}
 		return epochs

@@ -73,6 +73,8 @@ type simulation struct {
 	counts map[string]uint64
 	// eventCount is compared with maxEventCount.
 	eventCount int
+	// keepsOldestProtocol is true if the faults and the checks run without an upgrade.
+	keepsOldestProtocol bool
 
 	cluster   *config.Cluster
 	keys      *audittest.Keys
@@ -96,6 +98,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
 		attemptCommands: map[attemptKey][]byte{}, release: newReleaseHistory(),
+		keepsOldestProtocol: isSeedWithoutUpgrade(seed),
 	}
 	s.logger = s.createLogger(logOutput)
 	defer func() {

@@ -19,10 +19,16 @@ func getInitialProtocolVersion(seed uint64) uint32 {
 	return version.Supported.Newest
 }
 
+// isSeedWithoutUpgrade selects half of the seeds that begin at the oldest
+// version. They are odd, so none has ModeRestore, which upgrades the cluster.
+func isSeedWithoutUpgrade(seed uint64) bool {
+	return seed%(2*upgradeSeedInterval) == 2*upgradeSeedInterval-1
+}
+
 // finalizeUpgrade raises the protocol version under load, so that the faults meet state and history of both versions.
 func (s *simulation) finalizeUpgrade() {
 	newest := version.Supported.Newest
-	if s.cluster.ProtocolVersion == newest {
+	if s.cluster.ProtocolVersion == newest || s.keepsOldestProtocol {
 		return
 	}
 	s.runFor(s.drawDuration(2 * time.Second))
