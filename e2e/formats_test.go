@@ -110,23 +110,6 @@ func (f fixtureCluster) waitForArchive(connection *client.Client) (roots []clien
 	return roots
 }
 
-// startDevBinary runs the dev command of the binary at binaryPath, and connects to its cluster.
-func startDevBinary(t *testing.T, binaryPath, directory string, flags ...string) (*devCluster, *client.Client) {
-	printLogsOnFailure(t, directory)
-	command := newCommand(t, append([]string{"dev", "--data-dir", directory}, flags...)...)
-	command.Path = binaryPath
-	cluster := &devCluster{directory: directory, clusterFilePath: filepath.Join(directory, "cluster.json")}
-	cluster.backgroundProcess = startInBackground(t, command)
-	cluster.waitForOutput(t, "Press Ctrl-C")
-	var err error
-	cluster.ClusterFile, err = client.LoadClusterFile(cluster.clusterFilePath)
-	require.NoError(t, err)
-	connection, err := client.New(cluster.GetConfig())
-	require.NoError(t, err)
-	t.Cleanup(connection.Close)
-	return cluster, connection
-}
-
 func reserveAddress(t *testing.T) string { return fmt.Sprintf("127.0.0.1:%d", reserveBasePort(t)) }
 
 // writeClockOffset puts log time in 2021, so that no reader's clock is behind it and every timer is due.

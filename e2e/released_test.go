@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/workload"
 )
@@ -114,4 +115,21 @@ func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
 	require.Positive(t, report.CrossPartitionClaimCount)
 	require.Equal(t, localcluster.DefaultPartitionCount*len(cluster.Nodes), report.ReplicaCount)
 	fixtureCluster{t, directory}.waitForArchive(connection)
+}
+
+// startDevBinary runs the dev command of the binary at binaryPath, and connects to its cluster.
+func startDevBinary(t *testing.T, binaryPath, directory string, flags ...string) (*devCluster, *client.Client) {
+	printLogsOnFailure(t, directory)
+	command := newCommand(t, append([]string{"dev", "--data-dir", directory}, flags...)...)
+	command.Path = binaryPath
+	cluster := &devCluster{directory: directory, clusterFilePath: filepath.Join(directory, "cluster.json")}
+	cluster.backgroundProcess = startInBackground(t, command)
+	cluster.waitForOutput(t, "Press Ctrl-C")
+	var err error
+	cluster.ClusterFile, err = client.LoadClusterFile(cluster.clusterFilePath)
+	require.NoError(t, err)
+	connection, err := client.New(cluster.GetConfig())
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+	return cluster, connection
 }

@@ -102,7 +102,7 @@ const (
 // Details describes a replica for operators. It is at most one tick old.
 type Details struct {
 	Phase Phase
-	// Epoch is 0 outside PhaseMember.
+	// Epoch and FirstIndex are 0 outside PhaseMember.
 	Epoch        uint64
 	FirstIndex   uint64
 	LastIndex    uint64
@@ -333,10 +333,8 @@ func (r *Replica) getPhase() Phase {
 }
 
 func (r *Replica) publishDetails() {
-	firstIndex, _ := r.config.Log.FirstIndex() // Never fails.
 	details := Details{
 		Phase:        r.getPhase(),
-		FirstIndex:   firstIndex,
 		LastIndex:    r.config.Log.GetLastPosition().Index,
 		CommitIndex:  r.dispatched.Index,
 		AppliedIndex: r.applied.Index,
@@ -345,6 +343,7 @@ func (r *Replica) publishDetails() {
 	}
 	if m := r.member; m != nil {
 		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)
+		details.FirstIndex, _ = r.config.Log.FirstIndex() // Never fails.
 	}
 	if details != *r.details.Load() {
 		changed := details
