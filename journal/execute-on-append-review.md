@@ -24,7 +24,9 @@ Each test fails with its fix reverted.
 - A refusal for a stalled route, a throttled module or a full archive backlog can rest on an uncommitted entry. It says only that
   this attempt did not run, which is true. The archive's backlog gauge can count such an entry too.
 - A follower's first digest in a term can miss its acknowledgement unnoticed. The leader's poll repairs that.
-- A TLS alert, which answers a corrupt record, is written without the sender's mutex. The connection is closed next.
+- A TLS alert, which answers a corrupt record, is written without the sender's mutex. That was a data race on the
+  spilled bytes, and an alert that blocked on a full socket would have blocked the next inline write. The connection
+  below TLS now has its own mutex, which an inline write only tries to lock.
 
 ## Planted counter-examples
 

@@ -95,13 +95,12 @@ func (s *sender) writeInline() {
 	s.mutex.Lock()
 	isShort := s.queuedBytes <= bufferBytes
 	s.mutex.Unlock()
-	if s.writer == nil || !isShort || len(s.socket.spilled) > 0 {
+	if s.writer == nil || !isShort || !s.socket.beginNonBlocking() {
 		s.wakeGoroutine()
 		return
 	}
-	s.socket.isNonBlocking = true
 	err := s.writeQueue()
-	if s.socket.isNonBlocking = false; err != nil || len(s.socket.spilled) > 0 {
+	if hasSpilled := s.socket.endNonBlocking(); hasSpilled || err != nil {
 		s.wakeGoroutine()
 	}
 }

@@ -2,15 +2,20 @@ package transport
 
 import (
 	"net"
+	"sync"
 	"syscall"
 )
 
 // spillingConnection lies below TLS. While isNonBlocking is set, Write keeps in memory whatever
-// the socket does not take at once. The sender's writeMutex guards it.
+// the socket does not take at once.
 type spillingConnection struct {
 	net.Conn
 	// raw is nil if Conn is no socket. Nothing can then be written without blocking.
-	raw           syscall.RawConn
+	raw syscall.RawConn
+
+	// mutex guards the fields below, and is held during a blocking write. The sender's writeMutex
+	// is not enough: TLS writes an alert from the goroutine that reads.
+	mutex         sync.Mutex
 	isNonBlocking bool
 	spilled       []byte
 	// unwritten is the argument of writeOnce, which is bound once so that Write does not allocate.
@@ -32,9 +37,28 @@ func newSpillingConnection(connection net.Conn) *spillingConnection {
 	return c
 }
 
+// beginNonBlocking sets isNonBlocking, unless a write is in progress or bytes are spilled. It never blocks.
+func (c *spillingConnection) beginNonBlocking() bool {
+	if !c.mutex.TryLock() {
+		return false
+	}
+	defer c.mutex.Unlock()
+	c.isNonBlocking = len(c.spilled) == 0
+	return c.isNonBlocking
+}
+
+func (c *spillingConnection) endNonBlocking() (hasSpilled bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isNonBlocking = false
+	return len(c.spilled) > 0
+}
+
 func (c *spillingConnection) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if !c.isNonBlocking {
-		if err := c.writeSpilled(); err != nil {
+		if err := c.writeSpilledLocked(); err != nil {
 			return 0, err
 		}
 		return c.Conn.Write(data)
@@ -47,7 +71,13 @@ func (c *spillingConnection) Write(data []byte) (int, error) {
 }
 
 // writeSpilled blocks until the socket has taken what Write has kept.
-func (c *spillingConnection) writeSpilled() (err error) {
+func (c *spillingConnection) writeSpilled() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.writeSpilledLocked()
+}
+
+func (c *spillingConnection) writeSpilledLocked() (err error) {
 	if len(c.spilled) > 0 {
 		_, err = c.Conn.Write(c.spilled)
 		c.spilled = nil
