@@ -20,30 +20,30 @@ type loopKey struct {
 }
 
 // stallApplyLoop blocks the apply loop of one replica, while its raft loop keeps running.
-func (s *simulation) stallApplyLoop(m *machine) bool {
-	partition := s.drawPartition()
-	if m.node == nil || !slices.Contains(s.getVoters(partition), m.id) {
+func (n *nemesis) stallApplyLoop(m *machine) bool {
+	partition := n.drawPartition()
+	if m.node == nil || !slices.Contains(n.getVoters(partition), m.id) {
 		return false
 	}
-	s.nemesis.loopToStall = loopKey{m.process, "apply-" + strconv.Itoa(int(partition))}
+	n.loopToStall = loopKey{m.process, "apply-" + strconv.Itoa(int(partition))}
 	return true
 }
 
 // coldStartWithoutNode restarts every other node while m is cut off, so that m returns as a member of an ended epoch.
-func (s *simulation) coldStartWithoutNode(m *machine) bool {
+func (n *nemesis) coldStartWithoutNode(m *machine) bool {
 	const minReplicaCount = 5 // A smaller group needs every machine for a cold start.
-	if m.node == nil || len(s.cluster.ControlReplicas) < minReplicaCount {
+	if m.node == nil || len(n.cluster.ControlReplicas) < minReplicaCount {
 		return false
 	}
-	repair := s.isolateMachines([]*machine{m})
-	for _, other := range s.machines {
+	repair := n.isolateMachines([]*machine{m})
+	for _, other := range n.machines {
 		if other != m {
 			other.killProcess()
 			other.dropRestartMarker()
 			other.startProcess()
 		}
 	}
-	s.runFor(s.drawDuration(coldStartDuration))
-	s.scheduleRepair(repair)
+	n.runFor(n.drawDuration(coldStartDuration))
+	n.scheduleRepair(repair)
 	return true
 }

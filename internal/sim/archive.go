@@ -71,7 +71,7 @@ func (s *simulation) createArchive() {
 	mount.mountPoint = blobstore.NewBucketBackend(memblob.OpenBucket(nil))
 	s.archive = &archive{
 		Archive: openArchive(mounted), nodeView: openArchive(mount), mount: mount,
-		simulation: s, localLeafCount: drawElement[uint64](s, 20, 100, 10_000),
+		simulation: s, localLeafCount: drawElement[uint64](s.random, 20, 100, 10_000),
 	}
 	err := s.archive.Initialize(context.Background())
 	s.require(err == nil, "initialize the archive: %v", err)
@@ -93,7 +93,7 @@ func (a *archive) runTask(_ time.Duration, task func(context.Context)) {
 
 // WriteSegment implements checkpoint.ArchiveClient.
 func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
-	a.simulation.requireCommitted("an archive segment", segment.Partition, segment.Mark.LastIndex)
+	a.simulation.release.requireCommitted("an archive segment", segment.Partition, segment.Mark.LastIndex)
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
 		err := a.nodeView.WriteSegment(ctx, segment, cluster)
 		if err != nil && a.mount.isDropped() {
@@ -119,23 +119,23 @@ func (a *archive) getOutageError() error {
 	return nil
 }
 
-func (s *simulation) interruptArchive(*machine) bool {
-	counter := drawElement(s, &s.archive.outageCount, &s.archive.slowdownCount)
+func (n *nemesis) interruptArchive(*machine) bool {
+	counter := drawElement(n.random, &n.archive.outageCount, &n.archive.slowdownCount)
 	*counter++
-	s.scheduleRepair(func() { *counter-- })
+	n.scheduleRepair(func() { *counter-- })
 	return true
 }
 
 // dropArchiveMount takes effect at once, or after a writer's check: before its segment, or before its lineage.
-func (s *simulation) dropArchiveMount(*machine) bool {
-	mount := s.archive.mount
+func (n *nemesis) dropArchiveMount(*machine) bool {
+	mount := n.archive.mount
 	if mount.isDropped() || mount.writeCountUntilDrop > 0 {
 		return false
 	}
-	if mount.writeCountUntilDrop = drawElement(s, 0, 1, 2); mount.writeCountUntilDrop == 0 {
+	if mount.writeCountUntilDrop = drawElement(n.random, 0, 1, 2); mount.writeCountUntilDrop == 0 {
 		mount.Backend = mount.mountPoint
 	}
-	s.scheduleRepair(func() {
+	n.scheduleRepair(func() {
 		// What a writer left in the mount point is gone with it.
 		mount.Backend, mount.writeCountUntilDrop = mount.mounted, 0
 		mount.mountPoint = blobstore.NewBucketBackend(memblob.OpenBucket(nil))
@@ -144,24 +144,24 @@ func (s *simulation) dropArchiveMount(*machine) bool {
 }
 
 // verifyArchive replays a partition from its first entry, from the archive alone, up to the root in status.
-func (s *simulation) verifyArchive(status *wire.PartitionStatus) {
+func (v *verifier) verifyArchive(status *wire.PartitionStatus) {
 	id := group.ID(status.Partition)
-	machine, err := core.Open(core.Config{Partition: id, Placement: &s.cluster.Placement, Store: kvtest.NewStore(), Loader: s.module}, 0)
-	s.require(err == nil, "open an empty partition: %v", err)
+	machine, err := core.Open(core.Config{Partition: id, Placement: &v.cluster.Placement, Store: kvtest.NewStore(), Loader: v.module}, 0)
+	v.require(err == nil, "open an empty partition: %v", err)
 	var position ledger.Position
-	s.waitUntil("the archive to reach the last leaf", func() bool {
-		for entry, err := range s.archive.ReadEntries(context.Background(), id, status.Epoch, position) {
+	v.waitUntil("the archive to reach the last leaf", func() bool {
+		for entry, err := range v.archive.ReadEntries(context.Background(), id, status.Epoch, position) {
 			if errors.Is(err, blobstore.ErrNotFound) && position.Index == 0 {
 				return false
 			} else if err == nil {
 				_, err = replay.Apply(machine, entry)
 			}
-			s.require(err == nil, "P6: replay partition %d: %v", id, err)
+			v.require(err == nil, "P6: replay partition %d: %v", id, err)
 			if position = (ledger.Position{Index: entry.Index, TreeSize: entry.TreeSize}); position.TreeSize >= status.TreeSize {
 				return true
 			}
 		}
 		return false
 	})
-	s.require(bytes.Equal(machine.GetTree().GetRoot(), status.AuditRoot), "P6: the replay of partition %d ends with another root than its leader has", id)
+	v.require(bytes.Equal(machine.GetTree().GetRoot(), status.AuditRoot), "P6: the replay of partition %d ends with another root than its leader has", id)
 }

@@ -17,29 +17,29 @@ type attemptKey struct {
 // verifyAttemptNumbers requires that no home ever gives one number to two commands, also across a rollback.
 // The exception is an attempt that was stamped before the disks were copied: an old disk can hold an uncommitted log tail that the
 // lost history had replaced. The cold start commits it under the old numbers, and the channels' hashes then differ.
-func (s *simulation) verifyAttemptNumbers(payload []byte) {
+func (v *verifier) verifyAttemptNumbers(payload []byte) {
 	peerMessage := &corepb.PeerMessage{}
-	s.require(peerMessage.UnmarshalVTUnsafe(payload) == nil, "a partition sent a malformed message")
+	v.require(peerMessage.UnmarshalVTUnsafe(payload) == nil, "a partition sent a malformed message")
 	for _, encoded := range peerMessage.ChannelBatch.GetMessages() {
 		message := &corepb.ChannelMessage{}
-		s.require(message.UnmarshalVTUnsafe(encoded) == nil, "a partition sent a malformed channel message")
+		v.require(message.UnmarshalVTUnsafe(encoded) == nil, "a partition sent a malformed channel message")
 		if attempt := message.GetPrepare(); attempt != nil && attempt.Route[0] == peerMessage.ChannelBatch.Sender {
 			key, command := attemptKey{attempt.Route[0], attempt.Number}, wire.Marshal(attempt.Command)
-			earlier, isUsed := s.attemptCommands[key]
-			rollback := s.nemesis.rollback
-			mayBeInOldTail := rollback.restoreTime != 0 && s.mode != ModeRestore &&
-				attempt.UnixNanos <= s.GetUnixNanos()-int64(s.GetElapsed()-rollback.lastBackupTime-maxClockError)
-			s.require(!isUsed || mayBeInOldTail || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
-			s.attemptCommands[key] = command
+			earlier, isUsed := v.attemptCommands[key]
+			rollback := v.nemesis.rollback
+			mayBeInOldTail := rollback.restoreTime != 0 && v.mode != ModeRestore &&
+				attempt.UnixNanos <= v.GetUnixNanos()-int64(v.GetElapsed()-rollback.lastBackupTime-maxClockError)
+			v.require(!isUsed || mayBeInOldTail || bytes.Equal(earlier, command), "P4: partition %d gave attempt number %d to two commands", key.home, key.number)
+			v.attemptCommands[key] = command
 		}
 	}
 }
 
 // verifyNoServiceBeforeHalt requires that partitions which disagree after the rollback showed nothing of their state.
-func (s *simulation) verifyNoServiceBeforeHalt() {
-	restoreTime := s.nemesis.rollback.restoreTime
-	s.require(!slices.ContainsFunc(s.workload.reads, func(r *read) bool { return r.startTime > restoreTime }),
+func (v *verifier) verifyNoServiceBeforeHalt() {
+	restoreTime := v.nemesis.rollback.restoreTime
+	v.require(!slices.ContainsFunc(v.workload.reads, func(r *read) bool { return r.startTime > restoreTime }),
 		"P4: a read succeeded between the rollback and the halt")
-	s.require(!slices.ContainsFunc(s.workload.claims, func(c *claim) bool { return c.startTime > restoreTime && c.isExecuted }),
+	v.require(!slices.ContainsFunc(v.workload.claims, func(c *claim) bool { return c.startTime > restoreTime && c.isExecuted }),
 		"P4: a claim was executed between the rollback and the halt")
 }

@@ -44,70 +44,70 @@ func (s *simulation) getDivergingPartition() group.ID {
 // divergeReplica corrupts the rows of one entry on one replica, and waits for its
 // rebuild. Meanwhile a follower may need a snapshot, and one other fault may occur.
 // No process ends, because that could discard the corruption before it is detected.
-func (s *simulation) divergeReplica(m *machine) bool {
-	partition := s.getDivergingPartition()
+func (n *nemesis) divergeReplica(m *machine) bool {
+	partition := n.getDivergingPartition()
 	isHealthy := func() bool {
-		return s.nemesis.activeCount == 0 && s.areAllReady() && !slices.ContainsFunc(s.machines, func(other *machine) bool {
+		return n.activeCount == 0 && n.areAllReady() && !slices.ContainsFunc(n.machines, func(other *machine) bool {
 			other.updateDamage()
 			return other.damage != damageNone
 		})
 	}
-	if s.mode != ModeMinority || s.nemesis.onReceipt != nil {
+	if n.mode != ModeMinority || n.onReceipt != nil {
 		return false
 	}
-	if s.runUntil(2*maxFaultDuration, isHealthy); !isHealthy() || s.nemesis.onReceipt != nil {
+	if n.runUntil(2*maxFaultDuration, isHealthy); !isHealthy() || n.onReceipt != nil {
 		return false
 	}
-	if s.drawChance(0.5) {
-		repair := s.isolateMachines([]*machine{drawElement(s, s.machines...)})
-		s.runFor(s.drawDuration(maxFaultDuration))
-		s.Schedule(s.drawDuration(time.Second), repair)
+	if n.drawChance(0.5) {
+		repair := n.isolateMachines([]*machine{drawElement(n.random, n.machines...)})
+		n.runFor(n.drawDuration(maxFaultDuration))
+		n.Schedule(n.drawDuration(time.Second), repair)
 	}
-	if m.node != nil && s.drawChance(0.5) {
-		m = s.machines[max(m.node.GetLeader(partition), 1)-1]
+	if m.node != nil && n.drawChance(0.5) {
+		m = n.machines[max(m.node.GetLeader(partition), 1)-1]
 	}
 	before, isHosted := m.findReplica(partition)
 	if !isHosted {
 		return false
 	}
 	if before.Status.Leading {
-		s.counts[counterDivergedLeader]++
+		n.counts[counterDivergedLeader]++
 	}
 	hadDiverged := m.hasDiverged
 	m.hasDiverged = true
 	m.faultStores[partition].CorruptNextRows()
-	if s.drawChance(0.5) {
-		drawElement(s, s.pauseNode, s.splitNetwork, s.cutOneDirection, s.cutRandomLinks, s.slowDownDisk, s.stallApplyLoop)(s.drawTarget())
+	if n.drawChance(0.5) {
+		drawElement(n.random, n.pauseNode, n.splitNetwork, n.cutOneDirection, n.cutRandomLinks, n.slowDownDisk, n.stallApplyLoop)(n.drawTarget())
 	}
-	s.waitForDetection(m, before.Divergence.Count)
+	n.verifier.waitForDetection(m, before.Divergence.Count)
 	// If a move took the replica before its next write, the fault must not hit a later replica on m.
 	m.faultStores[partition].CancelCorruption()
 	if after, isHosted := m.findReplica(partition); isHosted && after.Divergence.Count == before.Divergence.Count &&
 		m.faultStores[partition].IsCorruptionDiscarded() {
 		m.hasDiverged = hadDiverged // The snapshot must have left nothing to detect.
-		s.verifyEqualRows(m)
+		n.verifier.verifyEqualRows(m)
 	}
-	s.waitUntil("the rebuild of a diverged replica", s.areAllReady)
-	s.runFor(clientTimeout)
-	s.verifyEqualRows(m)
-	s.verifyNoDivergence()
+	n.waitUntil("the rebuild of a diverged replica", n.areAllReady)
+	n.runFor(clientTimeout)
+	n.verifier.verifyEqualRows(m)
+	n.verifier.verifyNoDivergence()
 	return true
 }
 
 // verifyEqualRows waits until m's replica is at the same position as another current one, and
 // requires that they have the same keys and values. It checks nothing if a move has taken the replica.
-func (s *simulation) verifyEqualRows(m *machine) {
-	partition := s.getDivergingPartition()
+func (v *verifier) verifyEqualRows(m *machine) {
+	partition := v.getDivergingPartition()
 	getState := func(m *machine) *storage.State { return m.faultStores[partition].Store.(*storage.Overlay).GetState() }
-	s.waitUntil("two replicas at one position", func() bool {
+	v.waitUntil("two replicas at one position", func() bool {
 		if _, isHosted := m.findReplica(partition); !isHosted {
 			return true
 		}
-		return slices.ContainsFunc(s.machines, func(other *machine) bool {
+		return slices.ContainsFunc(v.machines, func(other *machine) bool {
 			if report, _ := other.findReplica(partition); other == m || !report.Status.CaughtUp || getState(other).GetApplied() != getState(m).GetApplied() {
 				return false
 			}
-			s.require(maps.Equal(readAllRows(getState(m)), readAllRows(getState(other))),
+			v.require(maps.Equal(readAllRows(getState(m)), readAllRows(getState(other))),
 				"P6: nodes %s and %s have different rows of partition %d at log index %d", m.id, other.id, partition, getState(m).GetApplied().Index)
 			return true
 		})
@@ -127,37 +127,37 @@ func readAllRows(store kv.Store) map[string]string {
 // had its corrupt state replaced by a snapshot.
 // If the replicas that need no snapshot hold no agreeing majority, it acts as the operator of
 // docs/internals/divergence.md.
-func (s *simulation) waitForDetection(m *machine, previousCount uint64) {
-	partition, operatorTime := s.getDivergingPartition(), s.GetElapsed()+forcedRecoveryDelay
+func (v *verifier) waitForDetection(m *machine, previousCount uint64) {
+	partition, operatorTime := v.getDivergingPartition(), v.GetElapsed()+forcedRecoveryDelay
 	isDetected := func() bool {
 		report, isHosted := m.findReplica(partition)
 		return !isHosted || report.Divergence.Count > previousCount || m.faultStores[partition].IsCorruptionDiscarded()
 	}
-	s.waitUntil("the detection of a diverged replica", func() bool {
-		return isDetected() || s.GetElapsed() > operatorTime && s.isDivergenceUndecided(m)
+	v.waitUntil("the detection of a diverged replica", func() bool {
+		return isDetected() || v.GetElapsed() > operatorTime && v.isDivergenceUndecided(m)
 	})
 	if isDetected() {
 		return
 	}
-	s.counts[counterUndecidedDivergence]++
-	s.require(s.beginDamage(m, damageAbsent), "node %s may not be wiped", m.id)
+	v.counts[counterUndecidedDivergence]++
+	v.require(v.nemesis.beginDamage(m, damageAbsent), "node %s may not be wiped", m.id)
 	m.killProcess()
 	m.disk.Wipe()
-	for _, other := range s.machines {
+	for _, other := range v.machines {
 		if _, isHosted := other.findReplica(partition); isHosted {
-			s.require(other.node.ForceRecovery(partition) == nil, "node %s refused to recover group %d", other.id, partition)
+			v.require(other.node.ForceRecovery(partition) == nil, "node %s refused to recover group %d", other.id, partition)
 		}
 	}
 	m.startProcess()
 }
 
 // isDivergenceUndecided reports whether fewer than a majority of the voters, without diverged, have applied as much as it has.
-func (s *simulation) isDivergenceUndecided(diverged *machine) bool {
-	partition := s.getDivergingPartition()
+func (v *verifier) isDivergenceUndecided(diverged *machine) bool {
+	partition := v.getDivergingPartition()
 	own, _ := diverged.findReplica(partition)
 	witnessCount := 0
 	for _, id := range own.Status.Voters {
-		if report, _ := s.machines[id-1].findReplica(partition); id != diverged.id && report.Details.AppliedIndex >= own.Details.AppliedIndex {
+		if report, _ := v.machines[id-1].findReplica(partition); id != diverged.id && report.Details.AppliedIndex >= own.Details.AppliedIndex {
 			witnessCount++
 		}
 	}

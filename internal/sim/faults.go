@@ -17,253 +17,253 @@ const (
 // fault is one kind of fault. inject schedules its repair, and returns false if it does not apply.
 type fault struct {
 	name   string
-	inject func(s *simulation, target *machine) bool
+	inject func(n *nemesis, target *machine) bool
 }
 
 var faults = []fault{
-	{"kill", (*simulation).killNode},
-	{"kill_with_marker", (*simulation).killAndKeepMarker},
-	{"restart_of_bare_majority", (*simulation).restartBareMajority},
-	{"restart_of_all", (*simulation).restartAllProcesses},
-	{"shutdown", (*simulation).shutDownNode},
-	{"power_loss", (*simulation).cutPower},
-	{"power_loss_of_all", (*simulation).cutAllPower},
-	{"power_loss_during_recovery", (*simulation).interruptRecovery},
-	{"pause", (*simulation).pauseNode},
-	{"truncation", (*simulation).truncateRepeatedly},
-	{"pause_before_acknowledgements", (*simulation).pauseLeaderBeforeAcknowledgements},
-	{"stalled_apply_loop", (*simulation).stallApplyLoop},
-	{"cold_start_without_node", (*simulation).coldStartWithoutNode},
-	{"wipe", (*simulation).wipeDisk},
-	{"old_disk", (*simulation).rollBackDisk},
-	{"old_disk_with_lagging_peers", (*simulation).rollBackDiskWithLaggingPeers},
-	{"dead_voter_with_lagging_peers", (*simulation).killVoterWhileTwoLag},
-	{"corruption_at_rest", (*simulation).corruptStoppedDisk},
-	{"corruption_at_run_time", (*simulation).corruptRunningDisk},
-	{"divergence", (*simulation).divergeReplica},
-	{"drain", (*simulation).drainNode},
-	{"replaced_node_returns", (*simulation).killUntilReplaced},
-	{"power_loss_during_move", (*simulation).cutPowerDuringMove},
-	{"slow_disk", (*simulation).slowDownDisk},
-	{"stuck_disk", (*simulation).blockDisk},
-	{"full_disk", (*simulation).fillDisk},
-	{"clock_step", (*simulation).stepClock},
-	{"clock_step_of_all", (*simulation).stepAllClocks},
-	{"wrong_clock_at_boot", (*simulation).bootWithWrongClock},
-	{"partition", (*simulation).splitNetwork},
-	{"one_way_partition", (*simulation).cutOneDirection},
-	{"partial_partition", (*simulation).cutRandomLinks},
+	{"kill", (*nemesis).killNode},
+	{"kill_with_marker", (*nemesis).killAndKeepMarker},
+	{"restart_of_bare_majority", (*nemesis).restartBareMajority},
+	{"restart_of_all", (*nemesis).restartAllProcesses},
+	{"shutdown", (*nemesis).shutDownNode},
+	{"power_loss", (*nemesis).cutPower},
+	{"power_loss_of_all", (*nemesis).cutAllPower},
+	{"power_loss_during_recovery", (*nemesis).interruptRecovery},
+	{"pause", (*nemesis).pauseNode},
+	{"truncation", (*nemesis).truncateRepeatedly},
+	{"pause_before_acknowledgements", (*nemesis).pauseLeaderBeforeAcknowledgements},
+	{"stalled_apply_loop", (*nemesis).stallApplyLoop},
+	{"cold_start_without_node", (*nemesis).coldStartWithoutNode},
+	{"wipe", (*nemesis).wipeDisk},
+	{"old_disk", (*nemesis).rollBackDisk},
+	{"old_disk_with_lagging_peers", (*nemesis).rollBackDiskWithLaggingPeers},
+	{"dead_voter_with_lagging_peers", (*nemesis).killVoterWhileTwoLag},
+	{"corruption_at_rest", (*nemesis).corruptStoppedDisk},
+	{"corruption_at_run_time", (*nemesis).corruptRunningDisk},
+	{"divergence", (*nemesis).divergeReplica},
+	{"drain", (*nemesis).drainNode},
+	{"replaced_node_returns", (*nemesis).killUntilReplaced},
+	{"power_loss_during_move", (*nemesis).cutPowerDuringMove},
+	{"slow_disk", (*nemesis).slowDownDisk},
+	{"stuck_disk", (*nemesis).blockDisk},
+	{"full_disk", (*nemesis).fillDisk},
+	{"clock_step", (*nemesis).stepClock},
+	{"clock_step_of_all", (*nemesis).stepAllClocks},
+	{"wrong_clock_at_boot", (*nemesis).bootWithWrongClock},
+	{"partition", (*nemesis).splitNetwork},
+	{"one_way_partition", (*nemesis).cutOneDirection},
+	{"partial_partition", (*nemesis).cutRandomLinks},
 	{"gateway_outage", changeGateway(func(g *gatewaystub.Settings) { g.Down = true })},
 	{"gateway_dropped_reply", changeGateway(func(g *gatewaystub.Settings) { g.DropResponsePercent = 50 })},
 	{"gateway_latency", changeGateway(func(g *gatewaystub.Settings) { g.LatencyMilliseconds = 900 })},
 	{"gateway_rate_limit", changeGateway(func(g *gatewaystub.Settings) { g.RequestsPerSecond = 3 })},
 	{"gateway_cached_error", changeGateway(func(g *gatewaystub.Settings) { g.CachedErrorPercent, g.UnpaidCachedErrorPercent = 30, 10 })},
-	{"gateway_delayed_call", (*simulation).delayGatewayCalls},
-	{"gateway_credential_change", (*simulation).changeCredential},
-	{"gateway_unclear_answer", (*simulation).answerUnclearly},
-	{"gateway_failing_intents", (*simulation).failSomeIntents},
-	{"repeated_effect_result", (*simulation).repeatEffectResults},
-	{"archive_outage", (*simulation).interruptArchive},
-	{"archive_mount_dropped", (*simulation).dropArchiveMount},
-	{"deployment", (*simulation).deployVersion},
-	{"nondeterministic_handler", (*simulation).runNondeterministicHandler},
-	{"overload", (*simulation).sendBurst},
+	{"gateway_delayed_call", (*nemesis).delayGatewayCalls},
+	{"gateway_credential_change", (*nemesis).changeCredential},
+	{"gateway_unclear_answer", (*nemesis).answerUnclearly},
+	{"gateway_failing_intents", (*nemesis).failSomeIntents},
+	{"repeated_effect_result", (*nemesis).repeatEffectResults},
+	{"archive_outage", (*nemesis).interruptArchive},
+	{"archive_mount_dropped", (*nemesis).dropArchiveMount},
+	{"deployment", (*nemesis).deployVersion},
+	{"nondeterministic_handler", (*nemesis).runNondeterministicHandler},
+	{"overload", (*nemesis).sendBurst},
 }
 
-func (s *simulation) killNode(m *machine) bool {
-	s.killAndKeepMarker(m)
+func (n *nemesis) killNode(m *machine) bool {
+	n.killAndKeepMarker(m)
 	m.dropRestartMarker()
 	return true
 }
 
-func (s *simulation) killAndKeepMarker(m *machine) bool {
+func (n *nemesis) killAndKeepMarker(m *machine) bool {
 	m.killProcess()
-	s.scheduleRepair(m.startProcess)
+	n.scheduleRepair(m.startProcess)
 	return true
 }
 
-func (s *simulation) shutDownNode(m *machine) bool {
+func (n *nemesis) shutDownNode(m *machine) bool {
 	process := m.process
 	if m.node == nil || m.isPaused {
 		return false
 	}
 	stop := func() {
 		if m.process == process {
-			drawElement(s, s.killNode, s.killAndKeepMarker)(m)
+			drawElement(n.random, n.killNode, n.killAndKeepMarker)(m)
 		}
 	}
-	m.node.HandOver(func() { s.Schedule(0, stop) })
-	s.scheduleRepair(stop)
+	m.node.HandOver(func() { n.Schedule(0, stop) })
+	n.scheduleRepair(stop)
 	return true
 }
 
-func (s *simulation) cutPower(m *machine) bool {
+func (n *nemesis) cutPower(m *machine) bool {
 	m.losePower()
-	s.scheduleRepair(m.startProcess)
+	n.scheduleRepair(m.startProcess)
 	return true
 }
 
 // cutAllPower waits for a receipt, whose command is the most likely one to be unsynced.
-func (s *simulation) cutAllPower(*machine) bool {
-	s.nemesis.onReceipt = func() {
-		s.logger.Info("all nodes lose power")
-		s.counts[counterPowerLossAfterReceipt]++
-		for _, m := range s.machines {
-			s.cutPower(m)
+func (n *nemesis) cutAllPower(*machine) bool {
+	n.onReceipt = func() {
+		n.logger.Info("all nodes lose power")
+		n.counts[counterPowerLossAfterReceipt]++
+		for _, m := range n.machines {
+			n.cutPower(m)
 		}
 	}
 	return true
 }
 
 // interruptRecovery cuts the power repeatedly, while the node rejoins or receives snapshots.
-func (s *simulation) interruptRecovery(m *machine) bool {
+func (n *nemesis) interruptRecovery(m *machine) bool {
 	for range interruptionCount {
-		if s.drawChance(0.5) {
-			s.wipeDisk(m)
+		if n.drawChance(0.5) {
+			n.wipeDisk(m)
 		}
 		m.startProcess()
-		s.runFor(s.drawDuration(40*m.syncDelay + drawElement(s, 20*time.Millisecond, 200*time.Millisecond)))
+		n.runFor(n.drawDuration(40*m.syncDelay + drawElement(n.random, 20*time.Millisecond, 200*time.Millisecond)))
 		m.losePower()
 	}
-	s.scheduleRepair(m.startProcess)
+	n.scheduleRepair(m.startProcess)
 	return true
 }
 
-func (s *simulation) pauseNode(m *machine) bool {
+func (n *nemesis) pauseNode(m *machine) bool {
 	m.pauseProcess()
-	s.scheduleRepair(m.resumeProcess)
+	n.scheduleRepair(m.resumeProcess)
 	return m.isPaused
 }
 
-func (s *simulation) wipeDisk(m *machine) bool {
-	if !s.beginDamage(m, damageAbsent) {
+func (n *nemesis) wipeDisk(m *machine) bool {
+	if !n.beginDamage(m, damageAbsent) {
 		return false
 	}
-	s.killAndKeepMarker(m)
+	n.killAndKeepMarker(m)
 	m.disk.Wipe()
 	m.isCorrupt = false
 	return true
 }
 
-func (s *simulation) rollBackDisk(m *machine) bool {
-	if len(m.backups) == 0 || !s.beginDamage(m, damageOld) {
+func (n *nemesis) rollBackDisk(m *machine) bool {
+	if len(m.backups) == 0 || !n.beginDamage(m, damageOld) {
 		return false
 	}
-	m.installDisk(drawElement(s, m.backups...).Clone())
+	m.installDisk(drawElement(n.random, m.backups...).Clone())
 	m.isCorrupt = false
-	return s.killAndKeepMarker(m)
+	return n.killAndKeepMarker(m)
 }
 
 // rollBackDiskWithLaggingPeers commits on a bare majority, and then lets one of
 // its machines return with an old disk to a side that holds none of those commits.
-func (s *simulation) rollBackDiskWithLaggingPeers(m *machine) bool {
-	replicas := s.getVoters(s.drawPartition())
+func (n *nemesis) rollBackDiskWithLaggingPeers(m *machine) bool {
+	replicas := n.getVoters(n.drawPartition())
 	if m.damage != damageNone || m.isCorrupt || !slices.Contains(replicas, m.id) {
 		return false
 	}
 	var lagging []*machine
 	for _, id := range replicas {
 		if id != m.id && len(lagging) < len(replicas)/2 {
-			lagging = append(lagging, s.machines[id-1])
+			lagging = append(lagging, n.machines[id-1])
 		}
 	}
 	backup := m.disk.Clone()
-	repair := s.isolateMachines(lagging)
-	s.runFor(s.drawDuration(2 * time.Second))
+	repair := n.isolateMachines(lagging)
+	n.runFor(n.drawDuration(2 * time.Second))
 	repair()
-	if !s.beginDamage(m, damageOld) {
+	if !n.beginDamage(m, damageOld) {
 		return false
 	}
-	repair = s.isolateMachines(append(lagging, m))
+	repair = n.isolateMachines(append(lagging, m))
 	m.killProcess()
 	m.installDisk(backup)
 	m.startProcess()
-	s.runFor(2 * time.Second)
-	s.scheduleRepair(repair)
+	n.runFor(2 * time.Second)
+	n.scheduleRepair(repair)
 	return true
 }
 
 // corruptStoppedDisk counts as damageOld, because damage to the log's tail resembles a torn write.
-func (s *simulation) corruptStoppedDisk(m *machine) bool {
-	if !s.beginDamage(m, damageOld) {
+func (n *nemesis) corruptStoppedDisk(m *machine) bool {
+	if !n.beginDamage(m, damageOld) {
 		return false
 	}
-	s.killAndKeepMarker(m)
-	drawElement(s, m.disk.FlipBit, m.disk.TruncateFile)()
+	n.killAndKeepMarker(m)
+	drawElement(n.random, m.disk.FlipBit, m.disk.TruncateFile)()
 	m.isCorrupt = true
 	return true
 }
 
 // corruptRunningDisk ends with a restart, which finds what no read has found.
-func (s *simulation) corruptRunningDisk(m *machine) bool {
-	if m.node == nil || !s.beginDamage(m, damageOld) {
+func (n *nemesis) corruptRunningDisk(m *machine) bool {
+	if m.node == nil || !n.beginDamage(m, damageOld) {
 		return false
 	}
-	drawElement(s, m.disk.FlipBit, m.disk.DamageEngine)()
+	drawElement(n.random, m.disk.FlipBit, m.disk.DamageEngine)()
 	m.isCorrupt, m.hasLatentCorruption = true, true
-	s.scheduleRepair(func() {
+	n.scheduleRepair(func() {
 		if m.hasLatentCorruption {
-			s.killNode(m)
+			n.killNode(m)
 		}
 	})
 	return true
 }
 
-func (s *simulation) slowDownDisk(m *machine) bool {
-	m.disk.SyncDelay = s.drawDuration(300 * time.Millisecond)
-	s.scheduleRepair(func() { m.disk.SyncDelay = m.syncDelay })
+func (n *nemesis) slowDownDisk(m *machine) bool {
+	m.disk.SyncDelay = n.drawDuration(300 * time.Millisecond)
+	n.scheduleRepair(func() { m.disk.SyncDelay = m.syncDelay })
 	return true
 }
 
-func (s *simulation) blockDisk(m *machine) bool { return s.toggleFault(m.disk.SetStuck) }
+func (n *nemesis) blockDisk(m *machine) bool { return n.toggleFault(m.disk.SetStuck) }
 
-func (s *simulation) fillDisk(m *machine) bool { return s.toggleFault(m.disk.SetFull) }
+func (n *nemesis) fillDisk(m *machine) bool { return n.toggleFault(m.disk.SetFull) }
 
-func (s *simulation) toggleFault(setActive func(bool)) bool {
+func (n *nemesis) toggleFault(setActive func(bool)) bool {
 	setActive(true)
-	s.scheduleRepair(func() { setActive(false) })
+	n.scheduleRepair(func() { setActive(false) })
 	return true
 }
 
-func (s *simulation) stepClock(m *machine) bool {
-	m.setClockStep(s.drawClockStep())
-	s.scheduleRepair(func() { m.setClockStep(0) })
+func (n *nemesis) stepClock(m *machine) bool {
+	m.setClockStep(n.drawClockStep())
+	n.scheduleRepair(func() { m.setClockStep(0) })
 	return true
 }
 
 // bootWithWrongClock leaves the node without a baseline, so only its peers can tell that its clock is wrong.
-func (s *simulation) bootWithWrongClock(m *machine) bool {
-	if slices.ContainsFunc(s.machines, func(other *machine) bool { return other.clockStep != 0 }) {
+func (n *nemesis) bootWithWrongClock(m *machine) bool {
+	if slices.ContainsFunc(n.machines, func(other *machine) bool { return other.clockStep != 0 }) {
 		return false
 	}
 	m.losePower()
-	s.stepClock(m)
+	n.stepClock(m)
 	m.startProcess()
 	return true
 }
 
 // stepAllClocks requires a baseline on every machine: without one, no node can detect a common step.
-func (s *simulation) stepAllClocks(*machine) bool {
-	if slices.ContainsFunc(s.machines, func(m *machine) bool { return m.clockBaseline == 0 }) {
+func (n *nemesis) stepAllClocks(*machine) bool {
+	if slices.ContainsFunc(n.machines, func(m *machine) bool { return m.clockBaseline == 0 }) {
 		return false
 	}
 	setSteps := func(step time.Duration) {
-		for _, m := range s.machines {
+		for _, m := range n.machines {
 			m.setClockStep(step)
 		}
 	}
-	setSteps(s.drawClockStep())
-	s.scheduleRepair(func() { setSteps(0) })
+	setSteps(n.drawClockStep())
+	n.scheduleRepair(func() { setSteps(0) })
 	return true
 }
 
 // blockLinks cuts the links that isCut selects, and returns the repair.
-func (s *simulation) blockLinks(isCut func(from, to *machine) bool) func() {
+func (n *nemesis) blockLinks(isCut func(from, to *machine) bool) func() {
 	var blockCounts []*int
-	for _, from := range s.machines {
-		for _, to := range s.machines {
+	for _, from := range n.machines {
+		for _, to := range n.machines {
 			if from != to && isCut(from, to) {
-				blockCount := &s.links.blockCounts[from.id][to.id]
+				blockCount := &n.links.blockCounts[from.id][to.id]
 				*blockCount++
 				blockCounts = append(blockCounts, blockCount)
 			}
@@ -276,23 +276,23 @@ func (s *simulation) blockLinks(isCut func(from, to *machine) bool) func() {
 	}
 }
 
-func (s *simulation) isolateMachines(side []*machine) func() {
-	return s.blockLinks(func(from, to *machine) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+func (n *nemesis) isolateMachines(side []*machine) func() {
+	return n.blockLinks(func(from, to *machine) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
 }
 
-func (s *simulation) splitNetwork(m *machine) bool {
-	s.scheduleRepair(s.isolateMachines([]*machine{m, drawElement(s, m, s.drawTarget())}))
+func (n *nemesis) splitNetwork(m *machine) bool {
+	n.scheduleRepair(n.isolateMachines([]*machine{m, drawElement(n.random, m, n.drawTarget())}))
 	return true
 }
 
-func (s *simulation) cutOneDirection(m *machine) bool {
-	isInbound := s.drawChance(0.5)
-	s.scheduleRepair(s.blockLinks(func(from, to *machine) bool { return isInbound && to == m || !isInbound && from == m }))
+func (n *nemesis) cutOneDirection(m *machine) bool {
+	isInbound := n.drawChance(0.5)
+	n.scheduleRepair(n.blockLinks(func(from, to *machine) bool { return isInbound && to == m || !isInbound && from == m }))
 	return true
 }
 
-func (s *simulation) cutRandomLinks(*machine) bool {
-	s.scheduleRepair(s.blockLinks(func(_, _ *machine) bool { return s.drawChance(0.3) }))
+func (n *nemesis) cutRandomLinks(*machine) bool {
+	n.scheduleRepair(n.blockLinks(func(_, _ *machine) bool { return n.drawChance(0.3) }))
 	return true
 }
 
@@ -301,34 +301,34 @@ func getHealthyGatewaySettings() gatewaystub.Settings {
 	return gatewaystub.Settings{KeyRetentionMilliseconds: float64(gatewayKeyRetention.Milliseconds()), DeclinePercent: 10, LatencyMilliseconds: 20}
 }
 
-func changeGateway(change func(*gatewaystub.Settings)) func(*simulation, *machine) bool {
-	return func(s *simulation, _ *machine) bool {
-		change(&s.gateway.Bank.Settings)
-		s.scheduleRepair(func() { s.gateway.Bank.Settings = getHealthyGatewaySettings() })
+func changeGateway(change func(*gatewaystub.Settings)) func(*nemesis, *machine) bool {
+	return func(n *nemesis, _ *machine) bool {
+		change(&n.gateway.Bank.Settings)
+		n.scheduleRepair(func() { n.gateway.Bank.Settings = getHealthyGatewaySettings() })
 		return true
 	}
 }
 
-func (s *simulation) delayGatewayCalls(*machine) bool {
-	s.gateway.GetTransitDelay = func(executor.Call) time.Duration { return s.drawDuration(maxMessageDelay) }
-	s.scheduleRepair(func() { s.gateway.GetTransitDelay = nil })
+func (n *nemesis) delayGatewayCalls(*machine) bool {
+	n.gateway.GetTransitDelay = func(executor.Call) time.Duration { return n.drawDuration(maxMessageDelay) }
+	n.scheduleRepair(func() { n.gateway.GetTransitDelay = nil })
 	return true
 }
 
-func (s *simulation) deployVersion(m *machine) bool {
-	request := s.createDeployment()
-	s.sendRequest(m, request, func(*wire.Response) {})
-	s.scheduleRepair(func() { s.sendRequest(s.drawTarget(), request, func(*wire.Response) {}) })
+func (n *nemesis) deployVersion(m *machine) bool {
+	request := n.createDeployment()
+	n.sendRequest(m, request, func(*wire.Response) {})
+	n.scheduleRepair(func() { n.sendRequest(n.drawTarget(), request, func(*wire.Response) {}) })
 	return true
 }
 
 // sendBurst sends claims without waiting for responses, while every disk is slow.
-func (s *simulation) sendBurst(*machine) bool {
-	for _, m := range s.machines {
-		s.slowDownDisk(m)
+func (n *nemesis) sendBurst(*machine) bool {
+	for _, m := range n.machines {
+		n.slowDownDisk(m)
 	}
 	for range burstCommandCount {
-		s.Schedule(s.drawDuration(500*time.Millisecond), func() { s.sendClaim(s.createClaim(), &client{}, func(*wire.Response) {}) })
+		n.Schedule(n.drawDuration(500*time.Millisecond), func() { n.workload.sendClaim(n.workload.createClaim(), &client{}, func(*wire.Response) {}) })
 	}
 	return true
 }

@@ -12,30 +12,30 @@ import (
 // changeCredential loses replies, and meanwhile gives the nodes a new credential, each at its own time.
 // The other modes can lose the record of a credential together with the commands that it paid.
 // Under protocol 1, a new credential stops all payments until the upgrade.
-func (s *simulation) changeCredential(target *machine) bool {
-	if s.mode != ModeMinority || s.keepsOldestProtocol {
+func (n *nemesis) changeCredential(target *machine) bool {
+	if n.mode != ModeMinority || n.keepsOldestProtocol {
 		return false
 	}
 	credentialIndex := target.credentialIndex + 1
-	for _, m := range s.machines {
-		s.scheduleRepair(func() { m.credentialIndex = credentialIndex })
+	for _, m := range n.machines {
+		n.scheduleRepair(func() { m.credentialIndex = credentialIndex })
 	}
-	s.Schedule(s.drawDuration(time.Second), func() { target.credentialIndex = credentialIndex })
-	return changeGateway(func(g *gatewaystub.Settings) { g.DropResponsePercent = 70 })(s, target)
+	n.Schedule(n.drawDuration(time.Second), func() { target.credentialIndex = credentialIndex })
+	return changeGateway(func(g *gatewaystub.Settings) { g.DropResponsePercent = 70 })(n, target)
 }
 
 // answerUnclearly has a proxy answer calls with status 200, and pass none to the bank.
-func (s *simulation) answerUnclearly(*machine) bool {
-	body := []byte(drawElement(s, "<html>Down for maintenance</html>", `{"status":"refused"}`, ""))
-	return s.interceptGatewayCalls(func(executor.Call) *executor.Reply {
+func (n *nemesis) answerUnclearly(*machine) bool {
+	body := []byte(drawElement(n.random, "<html>Down for maintenance</html>", `{"status":"refused"}`, ""))
+	return n.interceptGatewayCalls(func(executor.Call) *executor.Reply {
 		return &executor.Reply{Status: http.StatusOK, Body: body}
 	})
 }
 
 // failSomeIntents fails every send of a third of the keys.
-func (s *simulation) failSomeIntents(*machine) bool {
-	status := drawElement(s, http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusInternalServerError)
-	return s.interceptGatewayCalls(func(call executor.Call) *executor.Reply {
+func (n *nemesis) failSomeIntents(*machine) bool {
+	status := drawElement(n.random, http.StatusBadRequest, http.StatusForbidden, http.StatusConflict, http.StatusInternalServerError)
+	return n.interceptGatewayCalls(func(call executor.Call) *executor.Reply {
 		if call.IsLookup || crc32.ChecksumIEEE([]byte(call.Key))%3 != 0 {
 			return nil
 		}
@@ -43,8 +43,8 @@ func (s *simulation) failSomeIntents(*machine) bool {
 	})
 }
 
-func (s *simulation) interceptGatewayCalls(intercept func(executor.Call) *executor.Reply) bool {
-	s.gateway.InterceptCall = intercept
-	s.scheduleRepair(func() { s.gateway.InterceptCall = nil })
+func (n *nemesis) interceptGatewayCalls(intercept func(executor.Call) *executor.Reply) bool {
+	n.gateway.InterceptCall = intercept
+	n.scheduleRepair(func() { n.gateway.InterceptCall = nil })
 	return true
 }

@@ -77,20 +77,20 @@ type machine struct {
 
 // createCluster draws a topology, and returns once all nodes are ready.
 func (s *simulation) createCluster(protocolVersion uint32) {
-	topology := drawElement(s, [2]int{3, 3}, [2]int{5, 3}, [2]int{5, 3}, [2]int{5, 5})
+	topology := drawElement(s.random, [2]int{3, 3}, [2]int{5, 3}, [2]int{5, 3}, [2]int{5, 5})
 	nodeCount, replicaCount := topology[0], topology[1]
 	gateway := config.Gateway{
-		Name: gatewayName, URL: "simulated", LookupURL: drawElement(s, "simulated", "simulated", ""),
+		Name: gatewayName, URL: "simulated", LookupURL: drawElement(s.random, "simulated", "simulated", ""),
 		KeyRetention: config.Duration(gatewayKeyRetention), RequestTimeout: config.Duration(time.Second),
 		RequestsPerSecond: 1000, MaxConcurrency: 200,
-		ListURL: drawElement(s, "simulated", ""), BulkURL: drawElement(s, "simulated", ""),
+		ListURL: drawElement(s.random, "simulated", ""), BulkURL: drawElement(s.random, "simulated", ""),
 		FirstProtocolScope: simgateway.DefaultScope,
 	}
 	s.gateway.Bank.Settings = getHealthyGatewaySettings()
 	s.cluster = &config.Cluster{
 		ProtocolVersion: protocolVersion,
 		ID:              "simulated", DisableBalancing: true, DedupRetention: config.Duration(dedupRetention), Gateways: []config.Gateway{gateway},
-		Placement: placement.Table{PartitionCount: drawElement(s, 3, 3, 4), NamedGroups: map[string]group.ID{}},
+		Placement: placement.Table{PartitionCount: drawElement(s.random, 3, 3, 4), NamedGroups: map[string]group.ID{}},
 	}
 	drawReplicas := func() (replicas []group.NodeID) {
 		for _, index := range s.random.Perm(nodeCount)[:replicaCount] {
@@ -102,11 +102,11 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 	for range s.cluster.Placement.PartitionCount {
 		s.cluster.PartitionReplicas = append(s.cluster.PartitionReplicas, drawReplicas())
 	}
-	s.enableMoves(nodeCount > replicaCount)
+	s.operator.enableMoves(nodeCount > replicaCount)
 	s.placeEntities()
 	s.keys = audittest.NewKeys(s.cluster.ID)
 	s.createArchive()
-	syncDelay := drawElement(s, simdisk.DefaultSyncDelay, 2*time.Millisecond, 8*time.Millisecond)
+	syncDelay := drawElement(s.random, simdisk.DefaultSyncDelay, 2*time.Millisecond, 8*time.Millisecond)
 	for index := range nodeCount {
 		m := &machine{simulation: s, id: group.NodeID(index + 1), syncDelay: syncDelay, clockError: s.drawDuration(2*maxClockError) - maxClockError}
 		m.installDisk(simdisk.New(s.Scheduler))

@@ -46,71 +46,71 @@ func parseNightlyTransfer(body []byte) *nightlyTransfer {
 
 // isEveryLossMatched is false if old disks can go unnoticed, because the gateway cannot list its payments.
 // Protocol 1 has no matching, so there it is true only if no history is lost.
-func (s *simulation) isEveryLossMatched() bool {
-	return s.cluster.Gateways[0].ListURL != "" && !s.keepsOldestProtocol || s.mode == ModeRestore || s.mode == ModeMinority
+func (v *verifier) isEveryLossMatched() bool {
+	return v.cluster.Gateways[0].ListURL != "" && !v.keepsOldestProtocol || v.mode == ModeRestore || v.mode == ModeMinority
 }
 
-func (s *simulation) startNightlyTransfers() {
-	if s.isEveryLossMatched() {
-		s.waitForSuccess(s.createDeploymentOf(s.module.examples[nightlyModule]))
-		s.scheduleNightlyCommand(0)
+func (o *operator) startNightlyTransfers() {
+	if o.verifier.isEveryLossMatched() {
+		o.waitForSuccess(o.createDeploymentOf(o.module.examples[nightlyModule]))
+		o.scheduleNightlyCommand(0)
 	}
 }
 
 // scheduleNightlyCommand repeats earlier claims, as clients do after a loss. No two runs have the same date.
-func (s *simulation) scheduleNightlyCommand(number int) {
-	s.Schedule(s.drawDuration(maxNightlyInterval), func() {
-		if s.workload.isStopped {
+func (o *operator) scheduleNightlyCommand(number int) {
+	o.Schedule(o.drawDuration(maxNightlyInterval), func() {
+		if o.workload.isStopped {
 			return
 		}
-		s.scheduleNightlyCommand(number + 1)
-		provider := s.random.IntN(nightlyProviderCount)
+		o.scheduleNightlyCommand(number + 1)
+		provider := o.random.IntN(nightlyProviderCount)
 		handler, request := "run_transfer", fmt.Sprintf(`{"provider_id":"p%d","date":"%d"}`, provider, number)
-		if s.drawChance(0.6) {
+		if o.drawChance(0.6) {
 			handler, request = "add_claim", fmt.Sprintf(
 				`{"provider_id":"p%d","claim_id":"p%[1]d/%d","amount_cents":%d}`,
 				provider,
-				s.random.IntN(number+1),
+				o.random.IntN(number+1),
 				nightlyClaimCents,
 			)
 		}
-		command := s.encodeCommand(s.module.examples[nightlyModule], handler, request)
-		command.Id = s.generateID(0)
-		s.sendRequest(drawElement(s, s.machines...), wrapCommand(command), func(*wire.Response) {})
+		command := o.encodeCommand(o.module.examples[nightlyModule], handler, request)
+		command.Id = o.generateID(0)
+		o.sendRequest(drawElement(o.random, o.machines...), wrapCommand(command), func(*wire.Response) {})
 	})
 }
 
 // operateHold acts as the operator of docs/operating/matching.md.
-func (s *simulation) operateHold(hold *wire.PaymentHold) {
-	hasNewCredential := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.credentialIndex > 0 })
+func (o *operator) operateHold(hold *wire.PaymentHold) {
+	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	if hold.NeedsStatement || hasNewCredential {
 		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}
-		now := time.Unix(0, s.GetUnixNanos())
+		now := time.Unix(0, o.GetUnixNanos())
 		query.Set("until", now.Add(-1).Format(time.RFC3339Nano))
-		response, err := s.gateway.Bank.ListPayments(query, now)
-		s.require(err == nil, "list the payments: %v", err)
+		response, err := o.gateway.Bank.ListPayments(query, now)
+		o.require(err == nil, "list the payments: %v", err)
 		statement, err := matching.ParseStatement(response.Body)
-		s.require(err == nil, "parse the statement: %v", err)
+		o.require(err == nil, "parse the statement: %v", err)
 		// The first machine keeps the statement, so that two do not scan at once.
-		if target := s.machines[0].node; target != nil {
-			s.counts[counterStatementSupplied]++
+		if target := o.machines[0].node; target != nil {
+			o.counts[counterStatementSupplied]++
 			target.SupplyStatement(gatewayName, statement)
-			s.runFor(2 * time.Second)
+			o.runFor(2 * time.Second)
 		}
 	}
 	step := &wire.LostPaymentAcknowledgement{Overrides: true}
-	for _, payment := range s.listLostPayments() {
+	for _, payment := range o.verifier.listLostPayments() {
 		if payment.State == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN &&
 			strings.HasSuffix(payment.Detail, "has no lost-payment handler") {
-			s.counts[counterLostOverridden]++
+			o.counts[counterLostOverridden]++
 			step.Keys = append(step.Keys, payment.Key)
 		}
 	}
 	if len(step.Keys) > 0 {
-		s.waitForResponse(
-			drawElement(s, s.machines...),
+		o.waitForResponse(
+			drawElement(o.random, o.machines...),
 			&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
-				OperationId: s.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gatewayName,
+				OperationId: o.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gatewayName,
 				Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: step}},
 			}}},
 		)
@@ -118,42 +118,42 @@ func (s *simulation) operateHold(hold *wire.PaymentHold) {
 }
 
 // listLostPayments returns nil if partition 0 does not answer. No execution fills a page.
-func (s *simulation) listLostPayments() []*wire.LostPayment {
+func (v *verifier) listLostPayments() []*wire.LostPayment {
 	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS}
 	request := &wire.Request{
 		Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName, Scan: scan}},
 	}
-	return s.waitForResponse(drawElement(s, s.machines...), request).GetEffects().GetPage().GetLostPayments()
+	return v.waitForResponse(drawElement(v.random, v.machines...), request).GetEffects().GetPage().GetLostPayments()
 }
 
 // verifyMatching requires that verifyGatewayLog has run.
-func (s *simulation) verifyMatching(isHalted bool) {
+func (v *verifier) verifyMatching(isHalted bool) {
 	paidCents, isPaid := map[string]int64{}, map[string]bool{}
-	for _, call := range s.gateway.Log.Calls {
+	for _, call := range v.gateway.Log.Calls {
 		if transfer := parseNightlyTransfer(call.Body); transfer != nil && call.Outcome == gatewaystub.OutcomeApplied {
 			for _, claimID := range transfer.ClaimIDs {
-				s.require(!isPaid[claimID], "P3: nightly claim %s was paid twice", claimID)
+				v.require(!isPaid[claimID], "P3: nightly claim %s was paid twice", claimID)
 				isPaid[claimID] = true
 			}
 			paidCents[transfer.ProviderID] += transfer.AmountCents
 		}
 	}
-	if isHalted || !s.isEveryLossMatched() {
+	if isHalted || !v.isEveryLossMatched() {
 		return
 	}
 	isRecorded := map[string]bool{}
-	for _, payment := range s.listLostPayments() {
+	for _, payment := range v.listLostPayments() {
 		if isRecorded[payment.Key] = true; parseNightlyTransfer(payment.Body) != nil {
-			s.counts[counterLostTransfer]++
+			v.counts[counterLostTransfer]++
 		}
 	}
-	s.require(
-		s.mode != ModeMinority || len(isRecorded) == 0,
+	v.require(
+		v.mode != ModeMinority || len(isRecorded) == 0,
 		"%d payments are recorded as lost, but no history was",
 		len(isRecorded),
 	)
-	for _, c := range s.workload.claims {
-		s.require(
+	for _, c := range v.workload.claims {
+		v.require(
 			!c.isPaid || c.isExecuted || isRecorded[c.effectKey],
 			"P3: claim %d was paid and lost, but no operator is told",
 			c.index,
@@ -161,8 +161,8 @@ func (s *simulation) verifyMatching(isHalted bool) {
 	}
 	for provider := range nightlyProviderCount {
 		id := fmt.Sprintf("p%d", provider)
-		bookedCents := s.readNightlyPaidCents(id)
-		s.require(
+		bookedCents := v.readNightlyPaidCents(id)
+		v.require(
 			bookedCents == paidCents[id],
 			"P3: provider %s has booked %d cents, but the gateway paid %d",
 			id,
@@ -172,10 +172,10 @@ func (s *simulation) verifyMatching(isHalted bool) {
 	}
 }
 
-func (s *simulation) readNightlyPaidCents(providerID string) int64 {
-	module := s.module.examples[nightlyModule]
-	response := s.waitForSuccess(
-		wrapQuery(s.encodeCommand(module, "get_totals", fmt.Sprintf(`{"provider_id":%q}`, providerID)), false),
+func (v *verifier) readNightlyPaidCents(providerID string) int64 {
+	module := v.module.examples[nightlyModule]
+	response := v.waitForSuccess(
+		wrapQuery(v.encodeCommand(module, "get_totals", fmt.Sprintf(`{"provider_id":%q}`, providerID)), false),
 	)
 	var totals struct {
 		PaidCents int64 `json:"paid_cents"`
@@ -184,6 +184,6 @@ func (s *simulation) readNightlyPaidCents(providerID string) int64 {
 	if err == nil {
 		err = json.Unmarshal(encoded, &totals)
 	}
-	s.require(err == nil, "decode the result of get_totals: %v", err)
+	v.require(err == nil, "decode the result of get_totals: %v", err)
 	return totals.PaidCents
 }

@@ -16,8 +16,9 @@ const (
 	maxTaskStall     = 150 * time.Millisecond
 )
 
-// nemesis is the state of fault injection.
+// nemesis injects faults and repairs them.
 type nemesis struct {
+	*simulation
 	// enabledFaults is a random subset of faults: one that is left out cannot mask the others.
 	enabledFaults []fault
 	// activeCount counts the faults that have not been repaired.
@@ -42,77 +43,76 @@ type rollback struct {
 }
 
 // injectFaults returns once every fault has been repaired.
-func (s *simulation) injectFaults() {
-	n := &s.nemesis
+func (n *nemesis) injectFaults() {
 	for len(n.enabledFaults) == 0 {
-		n.enabledFaults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return s.drawChance(0.5) })
+		n.enabledFaults = slices.DeleteFunc(slices.Clone(faults), func(fault) bool { return n.drawChance(0.5) })
 	}
-	s.links.faultRate = drawElement(s, 0, 0.002, 0.01, 0.04)
-	n.stallRate = drawElement(s, 0, 0, 0.0002, 0.002)
-	s.GetTaskDelay = s.drawTaskDelay
-	s.truncateExecutedEntries() // Every execution has one: other faults seldom find an entry in flight.
-	switch s.mode {
+	n.links.faultRate = drawElement(n.random, 0, 0.002, 0.01, 0.04)
+	n.stallRate = drawElement(n.random, 0, 0, 0.0002, 0.002)
+	n.GetTaskDelay = n.drawTaskDelay
+	n.truncateExecutedEntries() // Every execution has one: other faults seldom find an entry in flight.
+	switch n.mode {
 	case ModeMinority:
-		s.injectFaultsFor(faultPeriod)
+		n.injectFaultsFor(faultPeriod)
 	case ModeRestore:
-		s.restoreAllDisks()
+		n.restoreAllDisks()
 	default:
-		s.rollBackAllDisks()
+		n.rollBackAllDisks()
 	}
 	n.onReceipt = nil
-	s.waitUntil("the repair of all faults", func() bool { return n.activeCount == 0 })
-	s.links.faultRate, n.stallRate = 0, 0
+	n.waitUntil("the repair of all faults", func() bool { return n.activeCount == 0 })
+	n.links.faultRate, n.stallRate = 0, 0
 }
 
 // drawTaskDelay spares the router's loop, so that its timeouts can be checked.
-func (s *simulation) drawTaskDelay(process *simloop.Process, loopName string) time.Duration {
-	if s.nemesis.loopToStall == (loopKey{process, loopName}) {
-		s.nemesis.loopToStall = loopKey{}
-		stall := s.drawDuration(maxFaultDuration)
-		s.nemesis.activeCount++
-		s.Schedule(stall, func() { s.nemesis.activeCount-- })
+func (n *nemesis) drawTaskDelay(process *simloop.Process, loopName string) time.Duration {
+	if n.loopToStall == (loopKey{process, loopName}) {
+		n.loopToStall = loopKey{}
+		stall := n.drawDuration(maxFaultDuration)
+		n.activeCount++
+		n.Schedule(stall, func() { n.activeCount-- })
 		return stall
 	}
-	if loopName != "router" && s.drawChance(s.nemesis.stallRate) {
-		s.counts[counterLoopStalled]++
-		return s.drawDuration(maxTaskStall)
+	if loopName != "router" && n.drawChance(n.stallRate) {
+		n.counts[counterLoopStalled]++
+		return n.drawDuration(maxTaskStall)
 	}
 	return 0
 }
 
-func (s *simulation) injectFaultsFor(duration time.Duration) {
-	for deadline := s.GetElapsed() + duration; s.GetElapsed() < deadline; {
-		for _, m := range s.machines {
-			if m.updateDamage(); m.damage == damageNone && !m.isCorrupt && s.drawChance(0.2) {
+func (n *nemesis) injectFaultsFor(duration time.Duration) {
+	for deadline := n.GetElapsed() + duration; n.GetElapsed() < deadline; {
+		for _, m := range n.machines {
+			if m.updateDamage(); m.damage == damageNone && !m.isCorrupt && n.drawChance(0.2) {
 				m.backups = append(m.backups, m.disk.Clone())
 			}
 		}
-		chosen, target := drawElement(s, s.nemesis.enabledFaults...), s.drawTarget()
-		if chosen.inject(s, target) {
-			s.logger.Info("fault", "name", chosen.name, "node", target.id)
-			s.counts[faultCounterPrefix+chosen.name]++
+		chosen, target := drawElement(n.random, n.enabledFaults...), n.drawTarget()
+		if chosen.inject(n, target) {
+			n.logger.Info("fault", "name", chosen.name, "node", target.id)
+			n.counts[faultCounterPrefix+chosen.name]++
 		}
-		gap := s.drawDuration(drawElement(s, 30*time.Millisecond, time.Second, 4*time.Second))
-		s.runFor(min(gap, deadline-s.GetElapsed()))
+		gap := n.drawDuration(drawElement(n.random, 30*time.Millisecond, time.Second, 4*time.Second))
+		n.runFor(min(gap, deadline-n.GetElapsed()))
 	}
 }
 
 // drawTarget prefers a leader.
-func (s *simulation) drawTarget() *machine {
-	target := drawElement(s, s.machines...)
-	if target.node != nil && s.drawChance(0.5) {
-		if leader := target.node.GetLeader(s.drawPartition()); leader != 0 {
-			return s.machines[leader-1]
+func (n *nemesis) drawTarget() *machine {
+	target := drawElement(n.random, n.machines...)
+	if target.node != nil && n.drawChance(0.5) {
+		if leader := target.node.GetLeader(n.drawPartition()); leader != 0 {
+			return n.machines[leader-1]
 		}
 	}
 	return target
 }
 
 // scheduleRepair calls repair after a random duration.
-func (s *simulation) scheduleRepair(repair func()) {
-	s.nemesis.activeCount++
-	s.Schedule(s.drawDuration(drawElement(s, 50*time.Millisecond, time.Second, maxFaultDuration)), func() {
-		s.nemesis.activeCount--
+func (n *nemesis) scheduleRepair(repair func()) {
+	n.activeCount++
+	n.Schedule(n.drawDuration(drawElement(n.random, 50*time.Millisecond, time.Second, maxFaultDuration)), func() {
+		n.activeCount--
 		repair()
 	})
 }
@@ -120,9 +120,9 @@ func (s *simulation) scheduleRepair(repair func()) {
 // beginDamage reports whether m may be damaged within the fault model of
 // docs/internals/recovery.md. Any one machine may be silent during a cold start, so at
 // most one has an old disk.
-func (s *simulation) beginDamage(m *machine, kind damage) bool {
+func (n *nemesis) beginDamage(m *machine, kind damage) bool {
 	damagedCount := 1
-	for _, other := range s.machines {
+	for _, other := range n.machines {
 		if other != m && other.damage != damageNone {
 			if damagedCount++; other.damage == damageOld && kind == damageOld {
 				return false
@@ -130,7 +130,7 @@ func (s *simulation) beginDamage(m *machine, kind damage) bool {
 		}
 	}
 	// After an uneven rollback, a replica that has caught up does not show that the others have not diverged.
-	if damagedCount > len(s.cluster.ControlReplicas)/2 || s.mode == ModeUnevenRollback && s.nemesis.rollback.restoreTime != 0 {
+	if damagedCount > len(n.cluster.ControlReplicas)/2 || n.mode == ModeUnevenRollback && n.rollback.restoreTime != 0 {
 		return false
 	}
 	m.damage = max(m.damage, kind)
@@ -138,51 +138,51 @@ func (s *simulation) beginDamage(m *machine, kind damage) bool {
 }
 
 // rollBackAllDisks injects faults before the copies, between them and their installation, and afterwards.
-func (s *simulation) rollBackAllDisks() {
-	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
-	s.waitUntil("damaged disks to catch up", func() bool {
-		return !slices.ContainsFunc(s.machines, func(m *machine) bool {
+func (n *nemesis) rollBackAllDisks() {
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	n.waitUntil("damaged disks to catch up", func() bool {
+		return !slices.ContainsFunc(n.machines, func(m *machine) bool {
 			m.updateDamage()
 			return m.damage != damageNone
 		})
 	})
-	record := rollback{firstBackupTime: s.GetElapsed()}
-	copies, isCorrupt := make([]*simdisk.Disk, len(s.machines)), make([]bool, len(s.machines))
-	for _, index := range s.random.Perm(len(s.machines)) {
-		copies[index], isCorrupt[index] = s.machines[index].disk.Clone(), s.machines[index].isCorrupt
-		if record.lastBackupTime = s.GetElapsed(); s.mode == ModeUnevenRollback {
-			s.runFor(s.drawDuration(drawElement(s, 5*time.Millisecond, time.Second)))
+	record := rollback{firstBackupTime: n.GetElapsed()}
+	copies, isCorrupt := make([]*simdisk.Disk, len(n.machines)), make([]bool, len(n.machines))
+	for _, index := range n.random.Perm(len(n.machines)) {
+		copies[index], isCorrupt[index] = n.machines[index].disk.Clone(), n.machines[index].isCorrupt
+		if record.lastBackupTime = n.GetElapsed(); n.mode == ModeUnevenRollback {
+			n.runFor(n.drawDuration(drawElement(n.random, 5*time.Millisecond, time.Second)))
 		}
 	}
-	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 	// A survivor keeps its disk and returns late, with history that the others have discarded.
 	var survivor *machine
-	if s.mode == ModeUnevenRollback && s.drawChance(0.5) {
-		survivor, record.lastBackupTime = s.drawTarget(), s.GetElapsed()
+	if n.mode == ModeUnevenRollback && n.drawChance(0.5) {
+		survivor, record.lastBackupTime = n.drawTarget(), n.GetElapsed()
 		copies[survivor.id-1], isCorrupt[survivor.id-1] = survivor.disk.Clone(), survivor.isCorrupt
 	}
-	s.logger.Info("fault", "name", s.mode, "has_survivor", survivor != nil, "first_backup_time", record.firstBackupTime, "last_backup_time", record.lastBackupTime)
-	s.counts[faultCounterPrefix+string(s.mode)]++
-	for index, m := range s.machines {
+	n.logger.Info("fault", "name", n.mode, "has_survivor", survivor != nil, "first_backup_time", record.firstBackupTime, "last_backup_time", record.lastBackupTime)
+	n.counts[faultCounterPrefix+string(n.mode)]++
+	for index, m := range n.machines {
 		m.endProcess()
 		m.installDisk(copies[index])
 		// A copy from the discarded history would be newer than the present, not older.
 		m.backups, m.damage, m.isCorrupt = nil, damageNone, isCorrupt[index]
 		if m != survivor {
-			s.scheduleRepair(m.startProcess)
+			n.scheduleRepair(m.startProcess)
 		}
 	}
-	record.restoreTime = s.GetElapsed()
-	s.nemesis.rollback = record
-	s.runFor(s.drawDuration(maxFaultDuration))
+	record.restoreTime = n.GetElapsed()
+	n.rollback = record
+	n.runFor(n.drawDuration(maxFaultDuration))
 	if survivor != nil {
-		s.runFor(maxFaultDuration / 2)
-		s.scheduleRepair(survivor.startProcess)
+		n.runFor(maxFaultDuration / 2)
+		n.scheduleRepair(survivor.startProcess)
 	}
-	s.injectFaultsFor(faultPeriod / 2)
+	n.injectFaultsFor(faultPeriod / 2)
 }
 
 // drawClockStep is log-uniform from 1 s to about 3 days, in either direction.
-func (s *simulation) drawClockStep() time.Duration {
-	return time.Duration(math.Exp2(18*s.random.Float64()) * drawElement(s, -1.0, 1.0) * float64(time.Second))
+func (n *nemesis) drawClockStep() time.Duration {
+	return time.Duration(math.Exp2(18*n.random.Float64()) * drawElement(n.random, -1.0, 1.0) * float64(time.Second))
 }

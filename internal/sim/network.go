@@ -56,13 +56,13 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 	s := m.simulation
 	s.addToDigest(getCanonicalPayload(message))
 	if message.Kind == network.KindPartition {
-		s.verifyAttemptNumbers(message.Payload)
+		s.verifier.verifyAttemptNumbers(message.Payload)
 	}
 	m.verifyReleasedMessage(message)
 	links, receiver := &s.links, s.machines[to-1]
 	deliver := func() { receiver.deliverInput(func() { receiver.node.Receive(m.id, message) }) }
 	scheduleLate := func() {
-		s.Schedule(s.drawDuration(drawElement(s, 10*time.Millisecond, 200*time.Millisecond, maxMessageDelay)), deliver)
+		s.Schedule(s.drawDuration(drawElement(s.random, 10*time.Millisecond, 200*time.Millisecond, maxMessageDelay)), deliver)
 	}
 	switch draw := s.random.Float64(); {
 	case to == m.id:

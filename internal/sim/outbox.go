@@ -63,6 +63,6 @@ func (o *observedOutbox) ProposeResults(results []*wire.EffectResult) {
 	}
 }
 
-func (s *simulation) repeatEffectResults(*machine) bool {
-	return s.toggleFault(func(isActive bool) { s.nemesis.repeatsEffectResults = isActive })
+func (n *nemesis) repeatEffectResults(*machine) bool {
+	return n.toggleFault(func(isActive bool) { n.repeatsEffectResults = isActive })
 }

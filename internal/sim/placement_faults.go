@@ -14,9 +14,9 @@ const replaceAfter = 3 * time.Second
 
 // enableMoves lets some executions with spare nodes move replicas: to balance
 // the random placement, off a drained node, and off one that a fault keeps silent.
-func (s *simulation) enableMoves(hasSpareNodes bool) {
-	if hasSpareNodes && (s.mode == ModeMinority || s.mode == ModeRollback) && s.drawChance(0.7) {
-		s.cluster.DisableBalancing, s.cluster.ReplaceAfter = false, config.Duration(replaceAfter)
+func (o *operator) enableMoves(hasSpareNodes bool) {
+	if hasSpareNodes && (o.mode == ModeMinority || o.mode == ModeRollback) && o.drawChance(0.7) {
+		o.cluster.DisableBalancing, o.cluster.ReplaceAfter = false, config.Duration(replaceAfter)
 	}
 }
 
@@ -60,50 +60,50 @@ func (m *machine) hostsAllItsVotes() bool {
 	return isHosted(group.ControlID) && m.node.IsReady()
 }
 
-func (s *simulation) requestNodeState(m *machine, state wire.NodeState) {
+func (o *operator) requestNodeState(m *machine, state wire.NodeState) {
 	change := &wire.NodeChange{Node: &wire.TopologyNode{Id: uint32(m.id), State: state}}
-	sender := drawElement(s, s.machines...)
+	sender := drawElement(o.random, o.machines...)
 	sender.deliverInput(func() {
 		sender.node.Handle(&wire.Request{Operation: &wire.Request_ChangeNode{ChangeNode: change}}, func(*wire.Response) {})
 	})
 }
 
-func (s *simulation) drainNode(m *machine) bool {
-	if s.areMovesEnabled() {
-		s.requestNodeState(m, wire.NodeState_NODE_STATE_DRAINING)
-		s.scheduleRepair(func() { s.requestNodeState(m, wire.NodeState_NODE_STATE_ACTIVE) })
+func (n *nemesis) drainNode(m *machine) bool {
+	if n.areMovesEnabled() {
+		n.operator.requestNodeState(m, wire.NodeState_NODE_STATE_DRAINING)
+		n.scheduleRepair(func() { n.operator.requestNodeState(m, wire.NodeState_NODE_STATE_ACTIVE) })
 	}
-	return s.areMovesEnabled()
+	return n.areMovesEnabled()
 }
 
 // killUntilReplaced returns a node after its replicas have moved, with the placement
 // of that time or of an older disk, and sometimes into a cold start.
-func (s *simulation) killUntilReplaced(m *machine) bool {
-	if !s.areMovesEnabled() {
+func (n *nemesis) killUntilReplaced(m *machine) bool {
+	if !n.areMovesEnabled() {
 		return false
 	}
 	m.killProcess()
-	s.runFor(replaceAfter + s.drawDuration(maxFaultDuration))
-	if s.drawChance(0.5) {
-		s.rollBackDisk(m)
+	n.runFor(replaceAfter + n.drawDuration(maxFaultDuration))
+	if n.drawChance(0.5) {
+		n.rollBackDisk(m)
 	}
-	if s.drawChance(0.5) {
-		s.cutAllPower(m)
+	if n.drawChance(0.5) {
+		n.cutAllPower(m)
 	}
-	s.scheduleRepair(m.startProcess)
+	n.scheduleRepair(m.startProcess)
 	return true
 }
 
 // cutPowerDuringMove restarts every machine while a group is between two sets of voters.
-func (s *simulation) cutPowerDuringMove(m *machine) bool {
-	if !s.drainNode(m) {
+func (n *nemesis) cutPowerDuringMove(m *machine) bool {
+	if !n.drainNode(m) {
 		return false
 	}
 	isReplacing := false
-	for deadline := s.GetElapsed() + time.Second; !isReplacing && s.GetElapsed() < deadline; s.runFor(time.Millisecond) {
-		isReplacing = slices.ContainsFunc(s.machines, func(other *machine) bool {
+	for deadline := n.GetElapsed() + time.Second; !isReplacing && n.GetElapsed() < deadline; n.runFor(time.Millisecond) {
+		isReplacing = slices.ContainsFunc(n.machines, func(other *machine) bool {
 			return other.node != nil && slices.ContainsFunc(other.node.ListReplicas(), func(report node.ReplicaReport) bool { return report.Status.ReplacingVoter })
 		})
 	}
-	return isReplacing && s.cutAllPower(m)
+	return isReplacing && n.cutAllPower(m)
 }

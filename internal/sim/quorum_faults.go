@@ -15,35 +15,35 @@ import (
 const lagDuration = 8 * time.Second
 
 // waitForFullReplication reports whether every node hosts every group, and no other fault is in effect.
-func (s *simulation) waitForFullReplication() bool {
-	if s.mode != ModeMinority || len(s.cluster.ControlReplicas) != len(s.machines) {
+func (n *nemesis) waitForFullReplication() bool {
+	if n.mode != ModeMinority || len(n.cluster.ControlReplicas) != len(n.machines) {
 		return false
 	}
 	isHealthy := func() bool {
-		return s.nemesis.activeCount == 0 && s.nemesis.onReceipt == nil && s.areAllReady() &&
-			!slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return n.activeCount == 0 && n.onReceipt == nil && n.areAllReady() &&
+			!slices.ContainsFunc(n.machines, func(m *machine) bool {
 				m.updateDamage()
 				return m.damage != damageNone || m.isCorrupt
 			})
 	}
-	s.runUntil(2*maxFaultDuration, isHealthy)
+	n.runUntil(2*maxFaultDuration, isHealthy)
 	return isHealthy()
 }
 
 // lacksSnapshotWitness reports whether some leader has compacted entries that every other running replica
 // lacks. Only that leader could confirm their snapshots, and one digest must never suffice.
-func (s *simulation) lacksSnapshotWitness() bool {
-	reports := s.listReplicas()
+func (n *nemesis) lacksSnapshotWitness() bool {
+	reports := n.listReplicas()
 	return slices.ContainsFunc(reports, func(leader node.ReplicaReport) bool {
 		return countWithinLog(reports, leader) == 1 && len(leader.Status.CurrentNodes) > 0
 	})
 }
 
 // listGroupsWithLaggingMajority returns the groups in which the running replicas that need no snapshot are a minority.
-func (s *simulation) listGroupsWithLaggingMajority() (groups []group.ID) {
-	reports := s.listReplicas()
+func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
+	reports := n.listReplicas()
 	for _, sender := range reports {
-		if countWithinLog(reports, sender) <= len(s.machines)/2 {
+		if countWithinLog(reports, sender) <= len(n.machines)/2 {
 			groups = append(groups, sender.Group)
 		}
 	}
@@ -81,86 +81,86 @@ func (s *simulation) drawOtherMachines(excluded *machine, count int) (others []*
 }
 
 // killVoterWhileTwoLag ends an outage of two machines at the moment when a third dies.
-func (s *simulation) killVoterWhileTwoLag(m *machine) bool {
-	if len(s.machines) < maxNodeCount || !s.waitForFullReplication() {
+func (n *nemesis) killVoterWhileTwoLag(m *machine) bool {
+	if len(n.machines) < maxNodeCount || !n.waitForFullReplication() {
 		return false
 	}
-	lagging := s.drawOtherMachines(m, 2)
-	repair := s.isolateMachines(lagging)
-	s.runFor(lagDuration)
+	lagging := n.drawOtherMachines(m, 2)
+	repair := n.isolateMachines(lagging)
+	n.runFor(lagDuration)
 	m.killProcess()
 	repair()
-	if s.drawChance(0.5) {
+	if n.drawChance(0.5) {
 		for _, other := range lagging {
 			other.losePower()
 			other.startProcess()
 		}
 	}
-	s.requireService(m)
-	s.scheduleRepair(m.startProcess)
+	n.verifier.requireService(m)
+	n.scheduleRepair(m.startProcess)
 	return true
 }
 
 // restartBareMajority restarts some or all of a bare majority while the rest is down.
 // It requires service in the same epochs. Under protocol 1 no replica resumes, so there would be no quorum.
-func (s *simulation) restartBareMajority(m *machine) bool {
-	if s.keepsOldestProtocol || !s.waitForFullReplication() {
+func (n *nemesis) restartBareMajority(m *machine) bool {
+	if n.keepsOldestProtocol || !n.waitForFullReplication() {
 		return false
 	}
-	machines := append(s.drawOtherMachines(m, len(s.machines)-1), m)
+	machines := append(n.drawOtherMachines(m, len(n.machines)-1), m)
 	down, running := machines[:len(machines)/2], machines[len(machines)/2:]
 	for _, other := range down {
 		other.losePower()
 	}
-	s.requireService(down...)
-	s.requireSameEpochs(func() {
-		s.restartProcesses(running[s.random.IntN(len(running)):])
-		s.requireService()
+	n.verifier.requireService(down...)
+	n.verifier.requireSameEpochs(func() {
+		n.restartProcesses(running[n.random.IntN(len(running)):])
+		n.verifier.requireService()
 	})
 	for _, other := range down {
-		s.scheduleRepair(other.startProcess)
+		n.scheduleRepair(other.startProcess)
 	}
 	return true
 }
 
 // restartAllProcesses requires that no epoch ends, also if one machine returns with an old disk.
 // The exception is a group whose snapshot needs that machine's digest, for which its leader begins a cold start.
-func (s *simulation) restartAllProcesses(m *machine) bool {
-	if !s.waitForFullReplication() {
-		for _, other := range s.machines {
-			s.killAndKeepMarker(other)
+func (n *nemesis) restartAllProcesses(m *machine) bool {
+	if !n.waitForFullReplication() {
+		for _, other := range n.machines {
+			n.killAndKeepMarker(other)
 		}
 		return true
 	}
 	var exemptGroups []group.ID
-	if s.drawChance(0.5) && s.rollBackDisk(m) {
-		exemptGroups = s.listGroupsWithLaggingMajority()
+	if n.drawChance(0.5) && n.rollBackDisk(m) {
+		exemptGroups = n.listGroupsWithLaggingMajority()
 	}
-	s.requireSameEpochs(func() {
-		s.restartProcesses(s.machines)
-		s.requireService()
+	n.verifier.requireSameEpochs(func() {
+		n.restartProcesses(n.machines)
+		n.verifier.requireService()
 	}, exemptGroups...)
 	return true
 }
 
 // restartProcesses returns once all of machines run again.
-func (s *simulation) restartProcesses(machines []*machine) {
+func (n *nemesis) restartProcesses(machines []*machine) {
 	for _, m := range machines {
 		m.killProcess()
 	}
 	for _, m := range machines {
-		s.runFor(s.drawDuration(drawElement(s, time.Millisecond, 300*time.Millisecond)))
+		n.runFor(n.drawDuration(drawElement(n.random, time.Millisecond, 300*time.Millisecond)))
 		m.startProcess()
 	}
 }
 
 // requireSameEpochs requires that no cold start, which makes commands in progress too old, occurs during action.
 // It does not compare exemptGroups, nor any group under protocol 1, where the restart of a majority is a cold start.
-func (s *simulation) requireSameEpochs(action func(), exemptGroups ...group.ID) {
+func (v *verifier) requireSameEpochs(action func(), exemptGroups ...group.ID) {
 	getEpochs := func() map[group.ID]uint64 {
 		epochs := map[group.ID]uint64{}
-		for _, report := range s.listReplicas() {
-			if !s.keepsOldestProtocol && !slices.Contains(exemptGroups, report.Group) {
+		for _, report := range v.listReplicas() {
+			if !v.keepsOldestProtocol && !slices.Contains(exemptGroups, report.Group) {
 				epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
 			}
 		}
@@ -169,5 +169,5 @@ func (s *simulation) requireSameEpochs(action func(), exemptGroups ...group.ID) 
 	before := getEpochs()
 	action()
 	after := getEpochs()
-	s.require(maps.Equal(before, after), "a restart within one boot changed the epochs from %v to %v", before, after)
+	v.require(maps.Equal(before, after), "a restart within one boot changed the epochs from %v to %v", before, after)
 }

@@ -19,6 +19,7 @@ import (
 
 // releaseHistory is what the checks of this file remember.
 type releaseHistory struct {
+	*simulation
 	// committedIndexes holds the greatest index that each partition is known to have committed.
 	committedIndexes  map[group.ID]uint64
 	reservationCounts map[group.ID]int
@@ -26,8 +27,8 @@ type releaseHistory struct {
 	forwards map[uint64]func(*wire.Response)
 }
 
-func newReleaseHistory() releaseHistory {
-	return releaseHistory{map[group.ID]uint64{}, map[group.ID]int{}, map[uint64]func(*wire.Response){}}
+func newReleaseHistory(s *simulation) *releaseHistory {
+	return &releaseHistory{s, map[group.ID]uint64{}, map[group.ID]int{}, map[uint64]func(*wire.Response){}}
 }
 
 // getOverlay returns nil if m has never hosted partition.
@@ -67,49 +68,49 @@ func (m *machine) recordCommittedIndexes() {
 }
 
 // requireCommitted fails if output names an index that no replica of partition has committed.
-func (s *simulation) requireCommitted(output string, partition group.ID, index uint64) {
-	indexes := s.release.committedIndexes
-	for _, m := range s.machines {
+func (h *releaseHistory) requireCommitted(output string, partition group.ID, index uint64) {
+	indexes := h.committedIndexes
+	for _, m := range h.machines {
 		if index > indexes[partition] {
 			m.recordCommittedIndexes()
 		}
 	}
-	s.require(index <= indexes[partition], "release: %s names index %d of partition %d, which has committed %d",
+	h.require(index <= indexes[partition], "release: %s names index %d of partition %d, which has committed %d",
 		output, index, partition, indexes[partition])
 }
 
-func (s *simulation) verifyCommittedPositions(output string, token []byte) {
+func (h *releaseHistory) verifyCommittedPositions(output string, token []byte) {
 	positions, err := session.Decode(token)
-	s.require(err == nil, "decode %s: %v", output, err)
+	h.require(err == nil, "decode %s: %v", output, err)
 	for _, position := range positions {
-		s.requireCommitted(output, position.Partition, position.Index)
+		h.requireCommitted(output, position.Partition, position.Index)
 	}
 }
 
-func (s *simulation) verifyReleasedResponse(response *wire.Response) {
-	s.verifyCommittedPositions("a session token", response.SessionToken)
+func (h *releaseHistory) verifyReleasedResponse(response *wire.Response) {
+	h.verifyCommittedPositions("a session token", response.SessionToken)
 	if receipt := response.Receipt; receipt != nil && group.ID(receipt.Partition) != group.ControlID {
-		s.requireCommitted("a receipt", group.ID(receipt.Partition), receipt.LogIndex)
+		h.requireCommitted("a receipt", group.ID(receipt.Partition), receipt.LogIndex)
 	}
 	if status := response.GetPartitionStatus(); status != nil && group.ID(status.Partition) != group.ControlID {
-		s.requireCommitted("a status", group.ID(status.Partition), status.AppliedIndex)
+		h.requireCommitted("a status", group.ID(status.Partition), status.AppliedIndex)
 	}
 }
 
 // verifyReadPosition requires that a read of family 0, which is on one partition, saw the committed
 // claims up to the position in its token. A query in the log sees only a part of its own entry.
-func (s *simulation) verifyReadPosition(r *read) {
-	if s.mode != ModeMinority || r.member.getFamily() != 0 {
+func (h *releaseHistory) verifyReadPosition(r *read) {
+	if h.mode != ModeMinority || r.member.getFamily() != 0 {
 		return
 	}
 	positions, _ := session.Decode(r.token) // mergeToken has checked it.
-	positions = positions.GetPositions(s.cluster.Placement.NamedGroups[r.member.getFamilyID()])
+	positions = positions.GetPositions(h.cluster.Placement.NamedGroups[r.member.getFamilyID()])
 	index, actual := positions[len(positions)-1].Index, r.summary.Family.ClaimCount
 	countClaims := func(endIndex uint64) int64 {
 		isIncluded := func(c *claim) bool { return c.isExecuted && c.logIndex < endIndex }
-		return computeSummary(r.member, s.workload.claims, isIncluded).Family.ClaimCount
+		return computeSummary(r.member, h.workload.claims, isIncluded).Family.ClaimCount
 	}
-	s.require(countClaims(index) <= actual && actual <= countClaims(index+1),
+	h.require(countClaims(index) <= actual && actual <= countClaims(index+1),
 		"release: the read at %s saw %d claims at index %d, where the log has %d",
 		r.startTime, actual, index, countClaims(index+1))
 }
@@ -122,7 +123,7 @@ func (m *machine) verifyReleasedMessage(message network.Message) {
 		m.recordCommittedIndexes() // The disk may be gone when the response arrives.
 		if done := s.release.forwards[response.Tag]; done != nil {
 			s.Schedule(0, func() {
-				s.verifyReleasedResponse(response)
+				s.release.verifyReleasedResponse(response)
 				done(response)
 			})
 		}
@@ -136,7 +137,7 @@ func (m *machine) verifyReleasedMessage(message network.Message) {
 
 func (m *machine) verifyReleasedBatch(batch *corepb.ChannelBatch, peer group.ID) {
 	s := m.simulation
-	s.verifyCommittedPositions("a channel batch", batch.Positions)
+	s.release.verifyCommittedPositions("a channel batch", batch.Positions)
 	if committed := m.openCommittedMachine(group.ID(batch.Sender)); committed != nil {
 		channel := committed.GetChannels().SummarizeChannel(peer)
 		sentSequence := batch.Start.GetSequence() + uint64(len(batch.Messages))
@@ -163,19 +164,19 @@ func (m *machine) verifyReleasedOutbox(partition group.ID, lastSequence, reserve
 }
 
 // probeStatus asks m's replica for its status and its root.
-func (s *simulation) probeStatus(m *machine, partition group.ID) {
+func (h *releaseHistory) probeStatus(m *machine, partition group.ID) {
 	status := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: true}}
-	s.sendRequest(m, &wire.Request{Group: uint32(partition), Operation: status}, func(*wire.Response) {})
+	h.sendRequest(m, &wire.Request{Group: uint32(partition), Operation: status}, func(*wire.Response) {})
 	report, _ := m.findReplica(partition)
 	process, root := m.process, &wire.Request_Root{Root: &wire.RootRequest{}}
-	s.sendRequest(m, &wire.Request{Group: uint32(partition), Operation: root}, func(response *wire.Response) {
+	h.sendRequest(m, &wire.Request{Group: uint32(partition), Operation: root}, func(response *wire.Response) {
 		// The router may have asked a replica that has committed more, unless m has been the leader throughout.
 		now, _ := m.findReplica(partition)
-		if !report.Status.Leading || !now.Status.Leading || m.process != process || s.findLeader(partition) != m {
+		if !report.Status.Leading || !now.Status.Leading || m.process != process || h.findLeader(partition) != m {
 			return
 		}
 		if committed := m.openCommittedMachine(partition); committed != nil && response.GetRoot() != nil {
-			s.require(response.GetRoot().TreeSize <= committed.GetTree().GetSize(),
+			h.require(response.GetRoot().TreeSize <= committed.GetTree().GetSize(),
 				"release: a root of partition %d has %d leaves, but %d have committed",
 				partition, response.GetRoot().TreeSize, committed.GetTree().GetSize())
 		}
@@ -183,36 +184,36 @@ func (s *simulation) probeStatus(m *machine, partition group.ID) {
 }
 
 // stageVersion stages a new version on partition as the control group does, and returns its code hash.
-func (s *simulation) stageVersion(leader *machine, partition group.ID) []byte {
-	artifact := s.createArtifact(s.module.compiledModule)
+func (h *releaseHistory) stageVersion(leader *machine, partition group.ID) []byte {
+	artifact := h.createArtifact(h.module.compiledModule)
 	codeHash := execution.ComputeCodeHash(artifact)
 	stage := &wire.StageModule{CompressedArtifact: execution.CompressArtifact(artifact), CodeHash: codeHash[:]}
-	s.sendStageRequest(leader, partition, stage)
+	h.sendStageRequest(leader, partition, stage)
 	return codeHash[:]
 }
 
-func (s *simulation) sendStageRequest(m *machine, partition group.ID, stage *wire.StageModule) {
+func (h *releaseHistory) sendStageRequest(m *machine, partition group.ID, stage *wire.StageModule) {
 	request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_StageModule{StageModule: stage}}
-	s.sendToReplica(m, request, func(response *wire.Response) {
+	h.sendToReplica(m, request, func(response *wire.Response) {
 		committed := m.openCommittedMachine(partition)
 		isCommitted := committed == nil || committed.GetModules().IsStaged(stage.CodeHash)
-		s.require(isCommitted || response.Code != wire.Code_CODE_OK,
+		h.require(isCommitted || response.Code != wire.Code_CODE_OK,
 			"release: node %s acknowledged a version that partition %d has not committed", m.id, partition)
 	})
 }
 
 // sendToReplica forwards request to m once, and may never call done. A router's
 // retry would execute a truncated claim after all, and hide a false refusal or a late answer.
-func (s *simulation) sendToReplica(m *machine, request *wire.Request, done func(*wire.Response)) {
-	tag := math.MaxUint64 - uint64(len(s.release.forwards)) // A router's tags begin at a random number.
-	s.release.forwards[tag] = func(response *wire.Response) {
+func (h *releaseHistory) sendToReplica(m *machine, request *wire.Request, done func(*wire.Response)) {
+	tag := math.MaxUint64 - uint64(len(h.forwards)) // A router's tags begin at a random number.
+	h.forwards[tag] = func(response *wire.Response) {
 		if response.Code == wire.Code_CODE_NOT_LEADER {
 			response.Code = wire.Code_CODE_UNAVAILABLE
 		}
 		done(response)
 	}
 	if home := request.GetCommand().GetHome() + request.GetQuery().GetHome(); home != "" {
-		request.Group = uint32(s.cluster.Placement.GetPartition(home))
+		request.Group = uint32(h.cluster.Placement.GetPartition(home))
 	}
 	batch := &nodepb.ForwardBatch{Forwards: []*nodepb.Forward{{Tag: tag, Request: wire.Marshal(request)}}}
 	message := network.Message{Kind: network.KindRequest, Payload: wire.Marshal(batch)}

@@ -52,16 +52,16 @@ type backupSource struct {
 func (b *backupSource) Sleep(_ context.Context, duration time.Duration) { b.runFor(duration) }
 
 func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
-	s, target := b.simulation, drawElement(b.simulation, b.machines...)
+	s, target := b.simulation, drawElement(b.random, b.machines...)
 	if node != nil {
 		target = s.machines[node.Id-1]
 	}
 	if s.drawChance(b.faultRate) {
-		s.injectFaultsFor(time.Millisecond)
+		s.nemesis.injectFaultsFor(time.Millisecond)
 	}
 	// The long delays separate the snapshots by many transactions.
 	if s.runFor(s.drawLatency()); request.Step != backuppb.ExportRequest_STEP_READ {
-		s.runFor(s.drawDuration(drawElement(s, 0, 20*time.Millisecond, 300*time.Millisecond)))
+		s.runFor(s.drawDuration(drawElement(s.random, 0, 20*time.Millisecond, 300*time.Millisecond)))
 	}
 	var response *backuppb.ExportResponse
 	process := target.process
@@ -80,74 +80,74 @@ func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, req
 }
 
 // createBackup returns the simulated times at which the successful attempt began and ended.
-func (s *simulation) createBackup(store backup.ObjectStore) (manifest *backup.Manifest, startTime, endTime time.Duration) {
+func (o *operator) createBackup(store backup.ObjectStore) (manifest *backup.Manifest, startTime, endTime time.Duration) {
 	attemptCount := 0
-	s.waitUntil("a backup", func() bool {
-		source := &backupSource{simulation: s}
+	o.waitUntil("a backup", func() bool {
+		source := &backupSource{simulation: o.simulation}
 		if attemptCount++; attemptCount <= faultyBackupCount {
 			source.faultRate = 0.03
 		}
 		var err error
-		startTime = s.GetElapsed()
-		manifest, err = backup.Create(context.Background(), backup.CreateOptions{Source: source, Store: store, ExportID: s.random.Uint64(), PartBytes: 64 << 10})
-		if s.logger.Info("backup", "error", err); err != nil {
-			s.counts[counterBackupFailed]++
+		startTime = o.GetElapsed()
+		manifest, err = backup.Create(context.Background(), backup.CreateOptions{Source: source, Store: store, ExportID: o.random.Uint64(), PartBytes: 64 << 10})
+		if o.logger.Info("backup", "error", err); err != nil {
+			o.counts[counterBackupFailed]++
 		}
 		return err == nil
 	})
 	complete, incomplete, err := backup.ListNames(context.Background(), store)
-	s.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
-	return manifest, startTime, s.GetElapsed()
+	o.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
+	return manifest, startTime, o.GetElapsed()
 }
 
 // restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
-func (s *simulation) restoreAllDisks() {
+func (n *nemesis) restoreAllDisks() {
 	store := blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
 	defer store.Close()
-	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
-	options := backup.CutOptions{Store: store, Loader: s.module}
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	options := backup.CutOptions{Store: store, Loader: n.module}
 	var record rollback
-	options.Manifest, record.firstBackupTime, record.lastBackupTime = s.createBackup(store)
-	s.injectFaultsFor(s.drawDuration(faultPeriod / 4))
+	options.Manifest, record.firstBackupTime, record.lastBackupTime = n.operator.createBackup(store)
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 
 	// The gateway forgets its keys only if no pending repair starts a node.
-	outlastsKeys := s.drawChance(0.3)
-	s.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || s.nemesis.activeCount == 0 })
-	for _, m := range s.machines {
+	outlastsKeys := n.drawChance(0.3)
+	n.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || n.activeCount == 0 })
+	for _, m := range n.machines {
 		m.endProcess()
 	}
-	record.restoreTime = s.GetElapsed()
-	if s.drawChance(0.6) && s.hasArchivedPartition() {
-		options.Archive, record.lastBackupTime = s.archive.Archive, record.restoreTime
+	record.restoreTime = n.GetElapsed()
+	if n.drawChance(0.6) && n.hasArchivedPartition() {
+		options.Archive, record.lastBackupTime = n.archive.Archive, record.restoreTime
 	}
-	s.useOfflineStore(simdisk.New(s.Scheduler), func(scratch *storage.Store) {
+	n.operator.useOfflineStore(simdisk.New(n.Scheduler), func(scratch *storage.Store) {
 		options.Scratch = scratch
 		cut, err := backup.BuildCut(context.Background(), options)
-		s.require(err == nil, "restore: %v", err)
-		for _, m := range s.machines {
-			m.installDisk(simdisk.New(s.Scheduler))
+		n.require(err == nil, "restore: %v", err)
+		for _, m := range n.machines {
+			m.installDisk(simdisk.New(n.Scheduler))
 			m.backups, m.damage, m.isCorrupt = nil, damageNone, false
-			s.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
-				err := cut.Install(context.Background(), nodeStore, s.cluster.ListHostedGroups(m.id))
-				s.require(err == nil, "restore node %s: %v", m.id, err)
+			n.operator.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
+				err := cut.Install(context.Background(), nodeStore, n.cluster.ListHostedGroups(m.id))
+				n.require(err == nil, "restore node %s: %v", m.id, err)
 			})
 			m.disk.LosePower()
 		}
-		record.isKept = s.classifyClaims(cut.Report, record.firstBackupTime)
+		record.isKept = n.verifier.classifyClaims(cut.Report, record.firstBackupTime)
 	})
-	s.nemesis.rollback = record
-	s.cluster.IsRestored = true
-	s.logger.Info("fault", "name", s.mode, "has_archive", options.Archive != nil, "backup_time", record.firstBackupTime)
-	s.counts[faultCounterPrefix+string(s.mode)]++
+	n.rollback = record
+	n.cluster.IsRestored = true
+	n.logger.Info("fault", "name", n.mode, "has_archive", options.Archive != nil, "backup_time", record.firstBackupTime)
+	n.counts[faultCounterPrefix+string(n.mode)]++
 	if outlastsKeys {
-		s.counts[counterRestoreAfterKeyExpiry]++
-		s.runFor(gatewayKeyRetention)
+		n.counts[counterRestoreAfterKeyExpiry]++
+		n.runFor(gatewayKeyRetention)
 	}
-	for _, m := range s.machines {
-		s.scheduleRepair(m.startProcess)
+	for _, m := range n.machines {
+		n.scheduleRepair(m.startProcess)
 	}
-	s.runFor(s.drawDuration(maxFaultDuration))
-	s.injectFaultsFor(faultPeriod / 2)
+	n.runFor(n.drawDuration(maxFaultDuration))
+	n.injectFaultsFor(faultPeriod / 2)
 }
 
 func (s *simulation) hasArchivedPartition() bool {
@@ -159,23 +159,23 @@ func (s *simulation) hasArchivedPartition() bool {
 	return false
 }
 
-func (s *simulation) useOfflineStore(disk *simdisk.Disk, action func(*storage.Store)) {
-	process := s.NewProcess()
+func (o *operator) useOfflineStore(disk *simdisk.Disk, action func(*storage.Store)) {
+	process := o.NewProcess()
 	defer process.Kill()
 	store, err := storage.Open(storage.Options{Disk: disk, Runtime: process, Limits: storage.GetSmallLimits()})
-	s.require(err == nil, "open an offline store: %v", err)
+	o.require(err == nil, "open an offline store: %v", err)
 	action(store)
 	err = store.Close()
-	s.require(err == nil, "close an offline store: %v", err)
+	o.require(err == nil, "close an offline store: %v", err)
 }
 
 // classifyClaims returns, for each claim with a receipt, whether report says that the receipt is still valid.
-func (s *simulation) classifyClaims(report *backup.Report, backupTime time.Duration) map[*claim]bool {
+func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duration) map[*claim]bool {
 	for _, partition := range report.Partitions {
-		s.counts[counterRestoredInFlight] += partition.PendingAttemptCount
+		v.counts[counterRestoredInFlight] += partition.PendingAttemptCount
 	}
 	isKept := map[*claim]bool{}
-	for _, c := range s.workload.claims {
+	for _, c := range v.workload.claims {
 		if c.receipt == nil {
 			continue
 		}
@@ -183,10 +183,10 @@ func (s *simulation) classifyClaims(report *backup.Report, backupTime time.Durat
 		if isKept[c] = c.receipt.LogIndex <= partition.LogIndex; isKept[c] {
 			continue
 		}
-		s.counts[counterRestoreLostClaim]++
-		receiptUnixNanos := s.GetUnixNanos() - int64(s.GetElapsed()-c.firstReceiptTime)
-		s.require(c.firstReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
-		s.require(receiptUnixNanos+core.MaxClockSkewNanos >= partition.LostAfter.UnixNano(),
+		v.counts[counterRestoreLostClaim]++
+		receiptUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-c.firstReceiptTime)
+		v.require(c.firstReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
+		v.require(receiptUnixNanos+core.MaxClockSkewNanos >= partition.LostAfter.UnixNano(),
 			"P1: the restore lost claim %d, which was acknowledged before the reported time %s", c.index, partition.LostAfter)
 	}
 	return isKept
@@ -194,10 +194,10 @@ func (s *simulation) classifyClaims(report *backup.Report, backupTime time.Durat
 
 // verifyDiscardedClaims requires that the audit trees have been read. A
 // transaction may have been decided in the kept history, but no other claim returns.
-func (s *simulation) verifyDiscardedClaims() {
-	for _, c := range s.workload.claims {
-		if isKept, hadReceipt := s.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !s.isCrossPartition(c.member) {
-			s.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
+func (v *verifier) verifyDiscardedClaims() {
+	for _, c := range v.workload.claims {
+		if isKept, hadReceipt := v.nemesis.rollback.isKept[c]; hadReceipt && !isKept && !v.workload.isCrossPartition(c.member) {
+			v.require(!c.isExecuted, "P2: claim %d is reported as lost, but is in the audit tree", c.index)
 		}
 	}
 }

@@ -63,6 +63,7 @@ type Result struct {
 // violation is the panic value that ends an execution after a failed check.
 type violation struct{ error }
 
+// simulation is the cluster and its environment. Each component embeds it, and adds its own state.
 type simulation struct {
 	*simloop.Scheduler
 	random *rand.Rand
@@ -76,18 +77,19 @@ type simulation struct {
 	// keepsOldestProtocol is true if the faults and the checks run without an upgrade.
 	keepsOldestProtocol bool
 
-	cluster   *config.Cluster
-	keys      *audittest.Keys
-	machines  []*machine
-	links     linkState
-	gateway   *simgateway.Gateway
-	archive   *archive
-	nemesis   nemesis
-	workload  workload
-	transfers transferWorkload
-	release   releaseHistory
-	// attemptCommands holds the encoded command of each attempt that was sent.
-	attemptCommands map[attemptKey][]byte
+	cluster  *config.Cluster
+	keys     *audittest.Keys
+	machines []*machine
+	links    linkState
+	gateway  *simgateway.Gateway
+	archive  *archive
+
+	nemesis   *nemesis
+	workload  *workload
+	transfers *transferWorkload
+	release   *releaseHistory
+	verifier  *verifier
+	operator  *operator
 }
 
 // Run executes seed. If logOutput is not nil, it receives the faults, the
@@ -97,9 +99,11 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s := &simulation{
 		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
-		attemptCommands: map[attemptKey][]byte{}, release: newReleaseHistory(),
 		keepsOldestProtocol: isSeedWithoutUpgrade(seed),
 	}
+	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}
+	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
+	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.logger = s.createLogger(logOutput)
 	defer func() {
 		result = Result{Seed: seed, Digest: s.digest.Sum64(), Elapsed: s.GetElapsed(), Counts: s.counts}
@@ -112,15 +116,15 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 		}
 	}()
 	s.createCluster(getInitialProtocolVersion(seed))
-	s.createEntities()
-	s.startTransfers()
-	s.startClients()
-	s.finalizeUpgrade()
-	s.startNightlyTransfers()
-	s.injectFaults()
+	s.workload.createEntities()
+	s.transfers.startTransfers()
+	s.workload.startClients()
+	s.operator.finalizeUpgrade()
+	s.operator.startNightlyTransfers()
+	s.nemesis.injectFaults()
 	s.workload.isStopped = true
 	s.runFor(maxMessageDelay + clientTimeout)
-	s.verifyPromises()
+	s.verifier.verifyPromises()
 	return result
 }
 
@@ -178,6 +182,6 @@ func (s *simulation) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(s.random.Int64N(int64(limit) + 1))
 }
 
-func drawElement[T any](s *simulation, elements ...T) T {
-	return elements[s.random.IntN(len(elements))]
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
 }

@@ -21,108 +21,109 @@ const (
 )
 
 type transferWorkload struct {
+	*simulation
 	load *transferload.Load
 	// codeHashes lists the versions whose deployment has been acknowledged.
 	codeHashes [][]byte
 }
 
 // startTransfers leaves the receiver undeployed in some executions, so that its sends must wait.
-func (s *simulation) startTransfers() {
-	s.transfers.load = transferload.New([]string{"a0", "a1", "a2", "a3", "a4", "a5"})
-	s.waitForSuccess(s.createDeploymentOf(s.module.examples[transferload.TransfersModule]))
-	if s.drawChance(0.7) {
-		s.waitForSuccess(s.createDeploymentOf(s.drawExampleVersion(transferload.StatementsModule)))
+func (t *transferWorkload) startTransfers() {
+	t.load = transferload.New([]string{"a0", "a1", "a2", "a3", "a4", "a5"})
+	t.waitForSuccess(t.createDeploymentOf(t.module.examples[transferload.TransfersModule]))
+	if t.drawChance(0.7) {
+		t.waitForSuccess(t.createDeploymentOf(t.drawExampleVersion(transferload.StatementsModule)))
 	}
-	for _, request := range s.transfers.load.ListSetupCommands() {
-		command := s.encodeTransferRequest(request)
-		command.Id = s.generateID(0)
-		s.recordTransferReceipt(request, s.waitForSuccess(wrapCommand(command)))
+	for _, request := range t.load.ListSetupCommands() {
+		command := t.encodeTransferRequest(request)
+		command.Id = t.generateID(0)
+		t.recordTransferReceipt(request, t.waitForSuccess(wrapCommand(command)))
 	}
-	for partition := range s.cluster.Placement.PartitionCount {
-		s.counts[counterBlockedSend] += s.getPartitionStatus(partition).GetSends().GetBlockedCount()
+	for partition := range t.cluster.Placement.PartitionCount {
+		t.counts[counterBlockedSend] += t.getPartitionStatus(partition).GetSends().GetBlockedCount()
 	}
-	s.scheduleTransferOperation()
+	t.scheduleTransferOperation()
 }
 
-func (s *simulation) scheduleTransferOperation() {
-	s.Schedule(s.drawDuration(maxTransferInterval), func() {
-		if s.workload.isStopped {
+func (t *transferWorkload) scheduleTransferOperation() {
+	t.Schedule(t.drawDuration(maxTransferInterval), func() {
+		if t.workload.isStopped {
 			return
 		}
-		if s.scheduleTransferOperation(); s.drawChance(exampleDeploymentShare) {
-			s.deployExample()
+		if t.scheduleTransferOperation(); t.drawChance(exampleDeploymentShare) {
+			t.deployExample()
 			return
 		}
-		request := s.transfers.load.DrawCommand(s.random)
-		command := s.encodeTransferRequest(request)
-		command.Id = s.generateID(0)
-		s.sendRequest(drawElement(s, s.machines...), wrapCommand(command), func(response *wire.Response) {
+		request := t.load.DrawCommand(t.random)
+		command := t.encodeTransferRequest(request)
+		command.Id = t.generateID(0)
+		t.sendRequest(drawElement(t.random, t.machines...), wrapCommand(command), func(response *wire.Response) {
 			if response.Code == wire.Code_CODE_OK {
-				s.recordTransferReceipt(request, response)
+				t.recordTransferReceipt(request, response)
 			}
-			s.require(response.Code != wire.Code_CODE_INVALID_REQUEST && response.Code != wire.Code_CODE_NOT_FOUND,
+			t.require(response.Code != wire.Code_CODE_INVALID_REQUEST && response.Code != wire.Code_CODE_NOT_FOUND,
 				"%s got the unexpected code %s: %s", request.Handler, response.Code, response.Message)
 		})
 	})
 }
 
-func (s *simulation) deployExample() {
-	name := drawElement(s, transferload.TransfersModule, transferload.StatementsModule)
-	request := s.createDeploymentOf(s.drawExampleVersion(name))
-	isRollback := len(s.transfers.codeHashes) > 0 && s.drawChance(0.5)
+func (t *transferWorkload) deployExample() {
+	name := drawElement(t.random, transferload.TransfersModule, transferload.StatementsModule)
+	request := t.createDeploymentOf(t.drawExampleVersion(name))
+	isRollback := len(t.codeHashes) > 0 && t.drawChance(0.5)
 	if deploy := request.GetDeploy(); isRollback {
-		deploy.CompressedArtifact, deploy.CodeHash = nil, drawElement(s, s.transfers.codeHashes...)
+		deploy.CompressedArtifact, deploy.CodeHash = nil, drawElement(t.random, t.codeHashes...)
 	}
-	s.sendRequest(drawElement(s, s.machines...), request, func(response *wire.Response) {
-		s.require(response.Code != wire.Code_CODE_INVALID_REQUEST, "a compatible deployment was refused: %s", response.Message)
+	t.sendRequest(drawElement(t.random, t.machines...), request, func(response *wire.Response) {
+		t.require(response.Code != wire.Code_CODE_INVALID_REQUEST, "a compatible deployment was refused: %s", response.Message)
 		if response.Code == wire.Code_CODE_OK && isRollback {
-			s.counts[counterModuleRollback]++
+			t.counts[counterModuleRollback]++
 		} else if response.Code == wire.Code_CODE_OK {
-			s.transfers.codeHashes = append(s.transfers.codeHashes, response.CodeHash)
+			t.codeHashes = append(t.codeHashes, response.CodeHash)
 		}
 	})
 }
 
-func (s *simulation) recordTransferReceipt(request transferload.Request, response *wire.Response) {
-	err := s.transfers.load.RecordReceipt(request, response.Rejection.GetCode())
-	s.require(err == nil, "%v", err)
+func (t *transferWorkload) recordTransferReceipt(request transferload.Request, response *wire.Response) {
+	err := t.load.RecordReceipt(request, response.Rejection.GetCode())
+	t.require(err == nil, "%v", err)
 }
 
-func (s *simulation) encodeTransferRequest(request transferload.Request) *wire.Command {
-	return s.encodeCommand(s.module.examples[request.Module], request.Handler, request.JSON)
+func (t *transferWorkload) encodeTransferRequest(request transferload.Request) *wire.Command {
+	return t.encodeCommand(t.module.examples[request.Module], request.Handler, request.JSON)
 }
 
 // verifyTransfers requires that no partition has halted. No status shows a
 // send that is in a channel, so it repeats until the state is right, and once more later.
-func (s *simulation) verifyTransfers() {
-	if s.mode != ModeMinority {
-		s.transfers.load.ForgetReceipts()
+func (t *transferWorkload) verifyTransfers() {
+	if t.mode != ModeMinority {
+		t.load.ForgetReceipts()
 	}
-	s.waitForSuccess(s.createDeploymentOf(s.module.examples[transferload.StatementsModule]))
-	for deadline := s.GetElapsed() + recoveryTimeout; s.GetElapsed() < deadline && s.checkTransfers() != nil; {
-		s.runFor(time.Second)
+	t.waitForSuccess(t.createDeploymentOf(t.module.examples[transferload.StatementsModule]))
+	for deadline := t.GetElapsed() + recoveryTimeout; t.GetElapsed() < deadline && t.checkTransfers() != nil; {
+		t.runFor(time.Second)
 	}
-	s.runFor(time.Second)
-	err := s.checkTransfers()
-	s.require(err == nil, "sends: %v", err)
+	t.runFor(time.Second)
+	err := t.checkTransfers()
+	t.require(err == nil, "sends: %v", err)
 }
 
-func (s *simulation) checkTransfers() error {
+func (t *transferWorkload) checkTransfers() error {
 	var executedCount uint64
-	s.waitUntil("the delivery of all sends and timers", func() bool {
+	t.waitUntil("the delivery of all sends and timers", func() bool {
 		var queues []*wire.SendQueueState
 		executedCount = 0
-		for partition := range s.cluster.Placement.PartitionCount {
-			queues = append(queues, s.getPartitionStatus(partition).GetSends())
+		for partition := range t.cluster.Placement.PartitionCount {
+			queues = append(queues, t.getPartitionStatus(partition).GetSends())
 			executedCount += queues[partition].GetExecutedCount()
 		}
 		return !slices.ContainsFunc(queues, func(queue *wire.SendQueueState) bool { return queue.GetQueuedCount() > 0 })
 	})
-	return s.transfers.load.Verify(func(request transferload.Request) ([]byte, error) {
-		response := s.waitForSuccess(wrapQuery(s.encodeTransferRequest(request), false))
+	return t.load.Verify(func(request transferload.Request) ([]byte, error) {
+		response := t.waitForSuccess(wrapQuery(t.encodeTransferRequest(request), false))
 		if response.Rejection != nil {
 			return nil, nil
 		}
-		return schema.DecodeToJSON(s.module.examples[request.Module].schema.GetHandler(request.Handler).Result, response.Result)
+		return schema.DecodeToJSON(t.module.examples[request.Module].schema.GetHandler(request.Handler).Result, response.Result)
 	}, executedCount)
 }

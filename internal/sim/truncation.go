@@ -56,10 +56,10 @@ func (s *simulation) findLeader(partition group.ID) (leader *machine) {
 	return leader
 }
 
-func (s *simulation) waitForSuccessor(partition group.ID, deposed *machine) bool {
-	hasSuccessor := func() bool { return !slices.Contains([]*machine{nil, deposed}, s.findLeader(partition)) }
-	for deadline := s.GetElapsed() + maxFaultDuration; !hasSuccessor() && s.GetElapsed() < deadline; {
-		s.runFor(10 * time.Millisecond)
+func (n *nemesis) waitForSuccessor(partition group.ID, deposed *machine) bool {
+	hasSuccessor := func() bool { return !slices.Contains([]*machine{nil, deposed}, n.findLeader(partition)) }
+	for deadline := n.GetElapsed() + maxFaultDuration; !hasSuccessor() && n.GetElapsed() < deadline; {
+		n.runFor(10 * time.Millisecond)
 	}
 	return hasSuccessor()
 }
@@ -70,90 +70,90 @@ func (s *simulation) findFamilyLeader(target member) (group.ID, *machine) {
 	return partition, s.findLeader(partition)
 }
 
-func (s *simulation) truncateRepeatedly(*machine) (isInjected bool) {
+func (n *nemesis) truncateRepeatedly(*machine) (isInjected bool) {
 	for range truncationRoundCount {
-		isInjected = s.truncateExecutedEntries() || isInjected
-		s.runFor(s.drawDuration(300 * time.Millisecond))
+		isInjected = n.truncateExecutedEntries() || isInjected
+		n.runFor(n.drawDuration(300 * time.Millisecond))
 	}
 	return isInjected
 }
 
 // truncateExecutedEntries reports whether the partition that it has drawn had a leader.
-func (s *simulation) truncateExecutedEntries() bool {
-	target := member(s.random.IntN(memberCount))
-	if s.drawChance(0.3) && s.waitForReservation() {
+func (n *nemesis) truncateExecutedEntries() bool {
+	target := member(n.random.IntN(memberCount))
+	if n.drawChance(0.3) && n.waitForReservation() {
 		target = 0
-		s.counts[counterReservationUnreleased]++
+		n.counts[counterReservationUnreleased]++
 	}
-	partition, leader := s.findFamilyLeader(target)
+	partition, leader := n.findFamilyLeader(target)
 	if leader != nil {
-		s.truncateLeader(target, partition, leader)
+		n.truncateLeader(target, partition, leader)
 	}
 	return leader != nil
 }
 
-func (s *simulation) truncateLeader(target member, partition group.ID, leader *machine) {
+func (n *nemesis) truncateLeader(target member, partition group.ID, leader *machine) {
 	// The side of the leader is a minority that gets its entries.
-	side, voters := []group.NodeID{leader.id}, s.getVoters(partition)
-	if follower := drawElement(s, voters...); len(voters) > 3 && follower != leader.id {
+	side, voters := []group.NodeID{leader.id}, n.getVoters(partition)
+	if follower := drawElement(n.random, voters...); len(voters) > 3 && follower != leader.id {
 		side = append(side, follower)
 	}
 	// If only the acknowledgements are lost, the successor commits the entries that the leader rolls back.
-	losesAcknowledgements := s.drawChance(0.3)
+	losesAcknowledgements := n.drawChance(0.3)
 	filter := &raftFilter{partition: partition, isIntercepted: func(from, to group.NodeID, lane network.Lane) bool {
 		if losesAcknowledgements {
 			return lane == network.LaneNormal && to == leader.id
 		}
 		return lane == network.LaneNormal && from == leader.id && !slices.Contains(side, to)
 	}}
-	s.links.raftFilter = filter
-	defer func() { s.links.raftFilter = nil }()
-	duration := s.drawDuration(maxUncommittedTime)
-	s.scheduleProbes(target, partition, side, duration)
-	s.runFor(duration)
+	n.links.raftFilter = filter
+	defer func() { n.links.raftFilter = nil }()
+	duration := n.drawDuration(maxUncommittedTime)
+	n.scheduleProbes(target, partition, side, duration)
+	n.runFor(duration)
 
 	hadUncommitted := leader.hasUncommittedEntries(partition)
 	filter.isIntercepted = func(from, to group.NodeID, _ network.Lane) bool {
 		return slices.Contains(side, from) != slices.Contains(side, to)
 	}
-	if s.waitForSuccessor(partition, leader) && hadUncommitted && !losesAcknowledgements {
-		s.counts[counterEntryTruncated]++
+	if n.waitForSuccessor(partition, leader) && hadUncommitted && !losesAcknowledgements {
+		n.counts[counterEntryTruncated]++
 	}
-	s.runFor(s.drawDuration(200 * time.Millisecond))
+	n.runFor(n.drawDuration(200 * time.Millisecond))
 }
 
 // waitForReservation builds a backlog of intents on the partition of member 0.
 // It reports whether that partition's executor has just proposed a reservation.
-func (s *simulation) waitForReservation() bool {
-	partition, _ := s.findFamilyLeader(0)
+func (n *nemesis) waitForReservation() bool {
+	partition, _ := n.findFamilyLeader(0)
 	for range backlogClaimCount {
-		s.sendClaim(s.createClaimFor(0, 0), &client{}, ignoreResponse)
+		n.workload.sendClaim(n.workload.createClaimFor(0, 0), &client{}, ignoreResponse)
 	}
-	count := s.release.reservationCounts[partition]
-	isProposed := func() bool { return s.release.reservationCounts[partition] > count }
-	s.runUntil(200*time.Millisecond, isProposed)
+	count := n.release.reservationCounts[partition]
+	isProposed := func() bool { return n.release.reservationCounts[partition] > count }
+	n.runUntil(200*time.Millisecond, isProposed)
 	return isProposed()
 }
 
 // scheduleProbes sends the machines in side every kind of request that could show an uncommitted entry.
-func (s *simulation) scheduleProbes(target member, partition group.ID, side []group.NodeID, duration time.Duration) {
+func (n *nemesis) scheduleProbes(target member, partition group.ID, side []group.NodeID, duration time.Duration) {
 	const probeCount = 12
-	leader, session := s.machines[side[0]-1], &client{positions: s.workload.setupClient.positions}
+	leader, session := n.machines[side[0]-1], &client{positions: n.workload.setupClient.positions}
 	var codeHash []byte
-	if s.drawChance(0.3) {
-		codeHash = s.stageVersion(leader, partition)
+	if n.drawChance(0.3) {
+		codeHash = n.release.stageVersion(leader, partition)
 	}
 	for range probeCount {
-		s.Schedule(s.drawDuration(drawElement(s, 5*time.Millisecond, duration)), func() {
-			switch m := s.machines[drawElement(s, side...)-1]; s.random.IntN(5) {
+		n.Schedule(n.drawDuration(drawElement(n.random, 5*time.Millisecond, duration)), func() {
+			switch m := n.machines[drawElement(n.random, side...)-1]; n.random.IntN(5) {
 			case 0, 1:
-				s.sendClaimTo(leader, s.sendToReplica, s.createClaimFor(target, 0), session, ignoreResponse)
+				n.workload.sendClaimTo(leader, n.release.sendToReplica, n.workload.createClaimFor(target, 0), session, ignoreResponse)
 			case 2, 3:
-				s.sendReadTo(m, s.sendToReplica, s.createRead(session, target, s.drawChance(0.5)), session, ignoreResponse)
+				n.workload.sendReadTo(m, n.release.sendToReplica, n.workload.createRead(session, target, n.drawChance(0.5)), session, ignoreResponse)
 			default:
-				s.probeStatus(m, partition)
+				n.release.probeStatus(m, partition)
 				if codeHash != nil {
-					s.sendStageRequest(leader, partition, &wire.StageModule{CodeHash: codeHash})
+					n.release.sendStageRequest(leader, partition, &wire.StageModule{CodeHash: codeHash})
 				}
 			}
 		})
@@ -161,37 +161,37 @@ func (s *simulation) scheduleProbes(target member, partition group.ID, side []gr
 }
 
 // pauseLeaderBeforeAcknowledgements gives a deposed leader a new read, and then old acknowledgements.
-func (s *simulation) pauseLeaderBeforeAcknowledgements(*machine) bool {
-	target := member(s.random.IntN(memberCount))
-	partition, leader := s.findFamilyLeader(target)
+func (n *nemesis) pauseLeaderBeforeAcknowledgements(*machine) bool {
+	target := member(n.random.IntN(memberCount))
+	partition, leader := n.findFamilyLeader(target)
 	if leader == nil {
 		return false
 	}
 	filter := &raftFilter{partition: partition, isIntercepted: func(_, to group.NodeID, lane network.Lane) bool {
 		return to == leader.id && lane == network.LaneNormal
 	}}
-	s.links.raftFilter = filter
+	n.links.raftFilter = filter
 	sendClaim := func(m *machine) {
-		s.sendClaimTo(m, s.sendRequest, s.createClaimFor(target, 0), &client{}, ignoreResponse)
+		n.workload.sendClaimTo(m, n.sendRequest, n.workload.createClaimFor(target, 0), &client{}, ignoreResponse)
 	}
 	sendClaim(leader)
-	s.runFor(30 * time.Millisecond)
-	repair := s.isolateMachines([]*machine{leader})
-	s.runFor(2 * time.Millisecond)
+	n.runFor(30 * time.Millisecond)
+	repair := n.isolateMachines([]*machine{leader})
+	n.runFor(2 * time.Millisecond)
 	leader.pauseProcess()
-	s.links.raftFilter = nil
-	if s.waitForSuccessor(partition, leader) {
-		sendClaim(s.findLeader(partition))
-		s.runFor(300 * time.Millisecond)
+	n.links.raftFilter = nil
+	if n.waitForSuccessor(partition, leader) {
+		sendClaim(n.findLeader(partition))
+		n.runFor(300 * time.Millisecond)
 	}
 	session := &client{}
-	s.sendReadTo(leader, s.sendRequest, s.createRead(session, target, false), session, ignoreResponse)
+	n.workload.sendReadTo(leader, n.sendRequest, n.workload.createRead(session, target, false), session, ignoreResponse)
 	leader.resumeProcess()
-	s.runFor(s.drawDuration(2 * time.Millisecond))
+	n.runFor(n.drawDuration(2 * time.Millisecond))
 	for _, deliver := range filter.held {
 		deliver()
 	}
-	s.runFor(50 * time.Millisecond)
+	n.runFor(50 * time.Millisecond)
 	repair()
 	return true
 }

@@ -26,15 +26,15 @@ func isSeedWithoutUpgrade(seed uint64) bool {
 }
 
 // finalizeUpgrade raises the protocol version under load, so that the faults meet state and history of both versions.
-func (s *simulation) finalizeUpgrade() {
+func (o *operator) finalizeUpgrade() {
 	newest := version.Supported.Newest
-	if s.cluster.ProtocolVersion == newest || s.keepsOldestProtocol {
+	if o.cluster.ProtocolVersion == newest || o.keepsOldestProtocol {
 		return
 	}
-	s.runFor(s.drawDuration(2 * time.Second))
+	o.runFor(o.drawDuration(2 * time.Second))
 	raise := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: newest}}
-	s.waitForSuccess(&wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: raise}})
-	s.waitUntil("the upgrade of every node", func() bool {
-		return !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.node.GetProtocolVersion() != newest })
+	o.waitForSuccess(&wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: raise}})
+	o.waitUntil("the upgrade of every node", func() bool {
+		return !slices.ContainsFunc(o.machines, func(m *machine) bool { return m.node.GetProtocolVersion() != newest })
 	})
 }

@@ -20,16 +20,15 @@ const (
 	clientTimeout   = responseTimeout + 10*time.Millisecond
 )
 
-// workload is what the clients have sent and received.
+// workload runs the clients, and records what they have sent and received.
 type workload struct {
+	*simulation
 	isStopped  bool
 	claims     []*claim
 	reads      []*read
 	codeHashes []execution.CodeHash
 	// setupClient has created the entities. Every session begins with its positions.
 	setupClient client
-	// resolvedKeys are the intents that the operator has resolved.
-	resolvedKeys []string
 }
 
 // client is one session.
@@ -79,7 +78,7 @@ func (s *simulation) sendRequest(m *machine, request *wire.Request, done func(*w
 			isAnswered, response = true, response.CloneVT()
 			s.addToDigest(fmt.Append(nil, int32(response.Code), response.Result, response.Receipt.GetAuditRoot()))
 			s.Schedule(0, func() {
-				s.verifyReleasedResponse(response) // Not before the end of the apply loop's task, which records the commit.
+				s.release.verifyReleasedResponse(response) // Not before the end of the apply loop's task, which records the commit.
 				finish(response)
 			})
 		})
@@ -104,7 +103,7 @@ func (s *simulation) waitForResponse(m *machine, request *wire.Request) (respons
 // waitForSuccess repeats request at random nodes until it gets CODE_OK.
 func (s *simulation) waitForSuccess(request *wire.Request) (response *wire.Response) {
 	s.waitUntil(fmt.Sprintf("the success of %T", request.Operation), func() bool {
-		if response = s.waitForResponse(drawElement(s, s.machines...), request); response.Code != wire.Code_CODE_OK {
+		if response = s.waitForResponse(drawElement(s.random, s.machines...), request); response.Code != wire.Code_CODE_OK {
 			s.logger.Info("response", "group", request.Group, "code", response.Code, "message", response.Message)
 		}
 		return response.Code == wire.Code_CODE_OK
@@ -112,14 +111,14 @@ func (s *simulation) waitForSuccess(request *wire.Request) (response *wire.Respo
 	return response
 }
 
-func (s *simulation) createEntities() {
-	s.waitForSuccess(s.createDeployment())
+func (w *workload) createEntities() {
+	w.waitForSuccess(w.createDeployment())
 	runCommand := func(handlerName, fields string) {
-		command := s.createCommand(handlerName, fields)
-		command.Id = s.generateID(0)
-		response := s.waitForSuccess(wrapCommand(command))
-		s.require(response.Rejection == nil, "%s was rejected with %s, expected a result", handlerName, response.Rejection.GetCode())
-		s.mergeToken(&s.workload.setupClient, response)
+		command := w.createCommand(handlerName, fields)
+		command.Id = w.generateID(0)
+		response := w.waitForSuccess(wrapCommand(command))
+		w.require(response.Rejection == nil, "%s was rejected with %s, expected a result", handlerName, response.Rejection.GetCode())
+		w.mergeToken(&w.setupClient, response)
 	}
 	for m := range member(memberCount) {
 		if m%membersPerFamily == 0 {
@@ -129,42 +128,42 @@ func (s *simulation) createEntities() {
 	}
 }
 
-func (s *simulation) startClients() {
+func (w *workload) startClients() {
 	for range clientCount {
-		s.scheduleOperation(&client{positions: s.workload.setupClient.positions})
+		w.scheduleOperation(&client{positions: w.setupClient.positions})
 	}
 }
 
-func (s *simulation) scheduleOperation(c *client) {
-	s.Schedule(s.drawDuration(maxThinkTime), func() {
-		if !s.workload.isStopped {
-			s.startOperation(c)
+func (w *workload) scheduleOperation(c *client) {
+	w.Schedule(w.drawDuration(maxThinkTime), func() {
+		if !w.isStopped {
+			w.startOperation(c)
 		}
 	})
 }
 
-func (s *simulation) startOperation(c *client) {
+func (w *workload) startOperation(c *client) {
 	// A client does not wait long for a response, so that one blocked partition leaves load on the others.
 	isContinued := false
 	continueOnce := func(*wire.Response) {
 		if !isContinued {
 			isContinued = true
-			s.scheduleOperation(c)
+			w.scheduleOperation(c)
 		}
 	}
-	s.Schedule(3*maxThinkTime, func() { continueOnce(nil) })
-	switch claims, choice := s.workload.claims, s.random.IntN(10); {
+	w.Schedule(3*maxThinkTime, func() { continueOnce(nil) })
+	switch claims, choice := w.claims, w.random.IntN(10); {
 	case choice < 4 || len(claims) == 0:
-		created := s.createClaim()
-		s.sendClaim(created, c, continueOnce)
-		if s.drawChance(0.1) {
-			s.sendClaim(created, c, continueOnce)
+		created := w.createClaim()
+		w.sendClaim(created, c, continueOnce)
+		if w.drawChance(0.1) {
+			w.sendClaim(created, c, continueOnce)
 		}
 	case choice < 6:
-		recentCount := min(len(claims), drawElement(s, 5, 50, len(claims)))
-		s.sendClaim(drawElement(s, claims[len(claims)-recentCount:]...), c, continueOnce)
+		recentCount := min(len(claims), drawElement(w.random, 5, 50, len(claims)))
+		w.sendClaim(drawElement(w.random, claims[len(claims)-recentCount:]...), c, continueOnce)
 	default:
-		s.sendRead(c, continueOnce)
+		w.sendRead(c, continueOnce)
 	}
 }
 
@@ -172,142 +171,142 @@ func formatSummaryFields(m member) string {
 	return fmt.Sprintf(`"member_id":%q,"provider_id":%q,"service_date":"2027-01-01"`, m.getID(), m.getProviderID())
 }
 
-func (s *simulation) createClaim() *claim {
-	return s.createClaimFor(member(s.random.IntN(memberCount)), drawElement(s, 0, 0, 0, s.drawDuration(3*time.Second)-time.Second))
+func (w *workload) createClaim() *claim {
+	return w.createClaimFor(member(w.random.IntN(memberCount)), drawElement(w.random, 0, 0, 0, w.drawDuration(3*time.Second)-time.Second))
 }
 
-func (s *simulation) createClaimFor(m member, clockError time.Duration) *claim {
-	c := &claim{index: len(s.workload.claims), member: m, billedCents: 1 + s.random.Int64N(1<<30), startTime: s.GetElapsed()}
-	if s.drawChance(0.05) {
+func (w *workload) createClaimFor(m member, clockError time.Duration) *claim {
+	c := &claim{index: len(w.claims), member: m, billedCents: 1 + w.random.Int64N(1<<30), startTime: w.GetElapsed()}
+	if w.drawChance(0.05) {
 		c.billedCents = -c.billedCents
 	}
-	if s.drawChance(0.5) {
-		c.rebateCents = 1 + s.random.Int64N(1<<30)
+	if w.drawChance(0.5) {
+		c.rebateCents = 1 + w.random.Int64N(1<<30)
 	}
 	handlerName := "submit_claim"
 	fields := fmt.Sprintf(`%s,"claim_id":"%d","billed_cents":%d,"rebate_cents":%d`, formatSummaryFields(m), c.index, c.billedCents, c.rebateCents)
-	if s.drawChance(0.5) {
+	if w.drawChance(0.5) {
 		handlerName, fields = "submit_family_claim", fmt.Sprintf(`%s,"family_id":%q`, fields, m.getFamilyID())
 	}
-	c.command = s.createCommand(handlerName, fields)
-	c.command.Id = s.generateID(clockError)
-	s.workload.claims = append(s.workload.claims, c)
+	c.command = w.createCommand(handlerName, fields)
+	c.command.Id = w.generateID(clockError)
+	w.claims = append(w.claims, c)
 	return c
 }
 
-func (s *simulation) sendClaim(c *claim, sender *client, done func(*wire.Response)) {
-	s.sendClaimTo(drawElement(s, s.machines...), s.sendRequest, c, sender, done)
+func (w *workload) sendClaim(c *claim, sender *client, done func(*wire.Response)) {
+	w.sendClaimTo(drawElement(w.random, w.machines...), w.sendRequest, c, sender, done)
 }
 
 // sendFunc is sendRequest or sendToReplica.
 type sendFunc func(m *machine, request *wire.Request, done func(*wire.Response))
 
-func (s *simulation) sendClaimTo(target *machine, send sendFunc, c *claim, sender *client, done func(*wire.Response)) {
-	request, sendTime := wrapCommand(c.command), s.GetElapsed()
-	request.BatchPriority = s.drawChance(0.2)
+func (w *workload) sendClaimTo(target *machine, send sendFunc, c *claim, sender *client, done func(*wire.Response)) {
+	request, sendTime := wrapCommand(c.command), w.GetElapsed()
+	request.BatchPriority = w.drawChance(0.2)
 	c.unrefusedCount++
 	send(target, request, func(response *wire.Response) {
-		s.logger.Debug("claim", "index", c.index, "member", c.member, "node", target.id, "sent", sendTime,
+		w.logger.Debug("claim", "index", c.index, "member", c.member, "node", target.id, "sent", sendTime,
 			"code", response.Code, "message", response.Message, "leaf_index", response.Receipt.GetLeafIndex())
 		switch response.Code {
 		case wire.Code_CODE_OK:
-			s.recordReceipt(c, response)
+			w.recordReceipt(c, response)
 			sender.claims = append(sender.claims, c)
-			s.mergeToken(sender, response)
+			w.mergeToken(sender, response)
 		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_CLOCK_SKEW:
 			c.unrefusedCount--
 		case wire.Code_CODE_TOO_OLD, wire.Code_CODE_OUTCOME_UNKNOWN:
 		default:
-			s.require(false, "claim %d got the unexpected code %s: %s", c.index, response.Code, response.Message)
+			w.require(false, "claim %d got the unexpected code %s: %s", c.index, response.Code, response.Message)
 		}
-		s.counts[responseCounterPrefix+response.Code.String()]++
+		w.counts[responseCounterPrefix+response.Code.String()]++
 		done(response)
 	})
 }
 
-func (s *simulation) mergeToken(c *client, response *wire.Response) {
+func (w *workload) mergeToken(c *client, response *wire.Response) {
 	positions, err := session.Decode(response.SessionToken)
-	s.require(err == nil, "P5: decode the session token: %v", err)
+	w.require(err == nil, "P5: decode the session token: %v", err)
 	c.positions = c.positions.Merge(positions)
 }
 
 // recordReceipt checks the result of c, and that c has only one receipt.
-func (s *simulation) recordReceipt(c *claim, response *wire.Response) {
+func (w *workload) recordReceipt(c *claim, response *wire.Response) {
 	if c.billedCents < 0 {
-		s.require(response.Rejection.GetCode() == "invalid_claim", "claim %d got the rejection %v, expected invalid_claim", c.index, response.Rejection)
+		w.require(response.Rejection.GetCode() == "invalid_claim", "claim %d got the rejection %v, expected invalid_claim", c.index, response.Rejection)
 	} else {
 		var result claimResult
-		s.decodeResult(c.command.Handler, response, &result)
-		s.require(result == c.getExpectedResult(), "claim %d got the result %+v, expected %+v", c.index, result, c.getExpectedResult())
+		w.decodeResult(c.command.Handler, response, &result)
+		w.require(result == c.getExpectedResult(), "claim %d got the result %+v, expected %+v", c.index, result, c.getExpectedResult())
 	}
-	s.require(bytes.Equal(response.Receipt.GetCommandId(), c.command.Id), "P1: claim %d got no receipt with its ID", c.index)
+	w.require(bytes.Equal(response.Receipt.GetCommandId(), c.command.Id), "P1: claim %d got no receipt with its ID", c.index)
 	if c.receipt != nil && bytes.Equal(wire.Marshal(c.receipt), wire.Marshal(response.Receipt)) {
-		c.lastReceiptTime = s.GetElapsed()
+		c.lastReceiptTime = w.GetElapsed()
 		return
 	}
 	// A rollback may keep a transaction's decision and discard the home's record of it, which the home then writes again.
-	s.require(c.receipt == nil || s.mayBeLost(c) && c.startTime <= s.nemesis.rollback.lastBackupTime && s.isCrossPartition(c.member),
+	w.require(c.receipt == nil || w.mayBeLost(c) && c.startTime <= w.nemesis.rollback.lastBackupTime && w.isCrossPartition(c.member),
 		"P2: claim %d got a receipt at %s, and earlier one at %s", c.index, receiptPosition{response.Receipt}, receiptPosition{c.receipt})
 	if c.receipt == nil {
-		c.firstReceiptTime = s.GetElapsed()
+		c.firstReceiptTime = w.GetElapsed()
 	}
-	c.receipt, c.lastReceiptTime = response.Receipt, s.GetElapsed()
-	if onReceipt := s.nemesis.onReceipt; onReceipt != nil {
-		s.nemesis.onReceipt = nil
+	c.receipt, c.lastReceiptTime = response.Receipt, w.GetElapsed()
+	if onReceipt := w.nemesis.onReceipt; onReceipt != nil {
+		w.nemesis.onReceipt = nil
 		onReceipt()
 	}
 }
 
-func (s *simulation) isCrossPartition(m member) bool {
-	partitions := s.cluster.Placement.NamedGroups
+func (w *workload) isCrossPartition(m member) bool {
+	partitions := w.cluster.Placement.NamedGroups
 	return partitions[m.getID()] != partitions[m.getFamilyID()] || partitions[m.getID()] != partitions[m.getProviderID()]
 }
 
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
-func (s *simulation) mayBeLost(c *claim) bool {
-	rollback := s.nemesis.rollback
+func (w *workload) mayBeLost(c *claim) bool {
+	rollback := w.nemesis.rollback
 	return !rollback.isKept[c] && c.firstReceiptTime >= rollback.firstBackupTime && c.lastReceiptTime <= rollback.restoreTime
 }
 
-func (s *simulation) sendRead(c *client, done func(*wire.Response)) {
-	r := s.createRead(c, member(s.random.IntN(memberCount)), s.drawChance(0.5))
-	r.isSummary = s.drawChance(0.3)
-	s.sendReadTo(drawElement(s, s.machines...), s.sendRequest, r, c, done)
+func (w *workload) sendRead(c *client, done func(*wire.Response)) {
+	r := w.createRead(c, member(w.random.IntN(memberCount)), w.drawChance(0.5))
+	r.isSummary = w.drawChance(0.3)
+	w.sendReadTo(drawElement(w.random, w.machines...), w.sendRequest, r, c, done)
 }
 
 // createRead returns a read of m's family.
-func (s *simulation) createRead(c *client, m member, isSessionRead bool) *read {
+func (w *workload) createRead(c *client, m member, isSessionRead bool) *read {
 	return &read{
-		member: m, isSessionRead: isSessionRead, startTime: s.GetElapsed(), sessionClaims: c.claims, sessionReads: c.reads,
+		member: m, isSessionRead: isSessionRead, startTime: w.GetElapsed(), sessionClaims: c.claims, sessionReads: c.reads,
 	}
 }
 
-func (s *simulation) sendReadTo(target *machine, send sendFunc, r *read, c *client, done func(*wire.Response)) {
+func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client, done func(*wire.Response)) {
 	handlerName, fields, destination := "get_family", fmt.Sprintf(`"family_id":%q`, r.member.getFamilyID()), any(&r.summary.Family)
 	if r.isSummary {
 		handlerName, fields, destination = "get_summary", formatSummaryFields(r.member), &r.summary
 	}
-	request := s.createQuery(handlerName, fields, r.isSessionRead)
+	request := w.createQuery(handlerName, fields, r.isSessionRead)
 	if r.isSessionRead {
 		request.SessionToken = c.positions.Encode()
 	}
 	send(target, request, func(response *wire.Response) {
 		switch response.Code {
 		case wire.Code_CODE_OK:
-			s.decodeResult(handlerName, response, destination)
-			r.endTime, r.token = s.GetElapsed(), response.SessionToken
-			s.workload.reads, c.reads = append(s.workload.reads, r), append(c.reads, r)
-			s.mergeToken(c, response)
+			w.decodeResult(handlerName, response, destination)
+			r.endTime, r.token = w.GetElapsed(), response.SessionToken
+			w.reads, c.reads = append(w.reads, r), append(c.reads, r)
+			w.mergeToken(c, response)
 		case wire.Code_CODE_SESSION_LOST:
-			s.require(s.nemesis.rollback.restoreTime != 0, "P5: a session was lost without a rollback: %s", response.Message)
-			*c = client{positions: s.workload.setupClient.positions}
+			w.require(w.nemesis.rollback.restoreTime != 0, "P5: a session was lost without a rollback: %s", response.Message)
+			*c = client{positions: w.setupClient.positions}
 		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_OUTCOME_UNKNOWN:
 		default:
-			s.require(false, "%s got the unexpected code %s: %s", handlerName, response.Code, response.Message)
+			w.require(false, "%s got the unexpected code %s: %s", handlerName, response.Code, response.Message)
 		}
-		s.logger.Debug(handlerName, "member", r.member, "node", target.id, "sent", r.startTime, "session", r.isSessionRead,
+		w.logger.Debug(handlerName, "member", r.member, "node", target.id, "sent", r.startTime, "session", r.isSessionRead,
 			"code", response.Code, "message", response.Message, "family_claim_count", r.summary.Family.ClaimCount)
-		s.counts[responseCounterPrefix+response.Code.String()]++
+		w.counts[responseCounterPrefix+response.Code.String()]++
 		done(response)
 	})
 }
