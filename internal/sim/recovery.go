@@ -108,19 +108,28 @@ func (o *operator) resolveIntents(partition group.ID) {
 }
 
 // requireService requires that a new claim of each member succeeds. It starts the
-// machines in down only if a group cannot commit without them, by lacksSnapshotWitness.
+// machines in down only if a group cannot commit without them.
 func (v *verifier) requireService(down ...*machine) {
 	for m := range member(memberCount) {
 		v.waitUntil("a new claim to succeed", func() bool {
 			created, isDone := v.workload.createClaimFor(m, 0), false
 			v.workload.sendClaim(created, &client{}, func(*wire.Response) { isDone = true })
 			v.runUntil(recoveryTimeout, func() bool { return isDone })
-			if created.receipt == nil && v.nemesis.lacksSnapshotWitness() {
-				for _, stopped := range down {
-					stopped.startProcess()
-				}
+			if created.receipt == nil && len(down) > 0 {
+				v.startMissingWitnesses(down)
 			}
 			return created.receipt != nil || v.mode == ModeUnevenRollback && v.operator.waitForRecovery()
 		})
+	}
+}
+
+// startMissingWitnesses starts the machines in down if lacksSnapshotWitness holds throughout
+// forcedRecoveryDelay. It also holds briefly in states from which a group must recover unaided.
+func (v *verifier) startMissingWitnesses(down []*machine) {
+	v.runUntil(forcedRecoveryDelay, func() bool { return !v.nemesis.lacksSnapshotWitness() })
+	if v.nemesis.lacksSnapshotWitness() {
+		for _, stopped := range down {
+			stopped.startProcess()
+		}
 	}
 }
