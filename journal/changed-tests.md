@@ -126,7 +126,7 @@ Of the benchmarks it read only the assertions. Renames and new helpers with the 
 |---|---|---|
 | `requireIdle` no longer required that the unanswered bytes are 0 | Weaker: a leak there would end in refusals. | Restored |
 | Three tests of the concurrency limit were deleted; a stalled leader answers `unavailable`; a busy partition has one more entry in flight | The limit was replaced. `flow_test.go` has the same three properties, and every expected value is exact. | |
-| The tests of `core` and `partition`, and the simulator's faults, run protocol 2 | **Narrower.** A simulated upgrade ends before the faults, so protocol 1 meets faults only in the upgrade tests and a few package tests. The pinned formats still run protocol 1. | Open |
+| The tests of `core` and `partition`, and the simulator's faults, run protocol 2 | **Narrower.** A simulated upgrade ends before the faults, so protocol 1 meets faults only in the upgrade tests and a few package tests. The pinned formats still run protocol 1. | [Restored](#faults-under-protocol-1) |
 | The simulator no longer skips the reads of a diverged replica, nor counts moved replicas as absent | Stricter | |
 | The simulator accepts archive errors while the mount is dropped, and leaves nightly transfers out of the claims' check | Both belong to new faults. The archive is still replayed whole, and `verifyMatching` checks those transfers. | |
 | Some kills keep the restart marker; `check` uses bulk calls for even seeds | The old paths still run, less often. | |
@@ -150,3 +150,35 @@ was current, so n2's snapshot needed n3, whose admission needed n2. The leader b
 The fault now omits the comparison of epochs if, without the old disk's machine, a minority of some group can catch up from
 a log. It still injects both faults and requires service, and every other check applies. A recovering replica could report that it needs a
 snapshot too, which would spare that cold start. That changes when one digest suffices, and was not built.
+
+## The changes after `1faafba`
+
+A model that wrote none of these changes read every replaced line of a test, the simulator and the checker, up to `16f41ff`, and the
+tests of `345335c`. Of `98eefef` it compared only the 104 lines that call `require` or `waitUntil`, which are equal but for their receivers.
+
+| Change | Verdict | Planted fault | Action |
+|---|---|---|---|
+| `80a6a63`: stopped machines start for a single witness | The test was wrong, but the exception was **too wide**. In 40 seeds of `restart_of_bare_majority` alone, its condition held 8 times after a restart in which the group recovered unaided. | Three digests required: 10 of 30 seeds of `dead_voter_with_lagging_peers` time out. | The condition must now hold for 20 s. The machines start once in those 40 seeds. |
+| `47c6ef5`: a cold start for an old disk | The test was wrong, but the exception was **too wide**. It covered every group, and applied also when there was no copy to roll back to. | No replica resumes: 11 of 20 seeds of `restart_of_all` fail. | Only the affected groups are exempt, and only after a rollback. That applied to none of 62 old disks, and still to seed 600271. |
+| `3d6ad6a`: the privacy test pays 160 providers | As strict. The breaker's new threshold is specified, and the missing series were fixed in the system. | An intent's entity in a debug line: fails. | |
+| `345335c`: `scope_test.go` | As strict. "Still under protocol 1" expects the same outcomes after the upgrade, and a new test forbids any call before it. | Calls in another scope under protocol 1; an unrecorded scope taken as unchanged: each fails. | |
+| `345335c`: the two upgrade tests | The test under load is stricter, with no marker. The fixture's test calls `RecordFirstScopes` itself, so only `TestUpgradeAfterALostReplyPaysOnce` shows that a node does so after a lost reply. | None | |
+| The state's model test hints up to 80 keys, across entries | Stricter | None | |
+| `BenchmarkClaim` has another workload | It asserts nothing new; its figures are not comparable with earlier ones. | None | |
+| Tests pass `--allow-fault-injection`; `upload_limit_test.go` uses accessors; half of `stragglerTicks` is written as 500 ms | The same values | None | |
+
+The two exceptions remain limits of the system: it waits, or begins a cold start, where one digest would have to suffice.
+Neither loses data. The five seeds of `80a6a63` no longer reach that state, since any change alters what a seed does.
+
+## Faults under protocol 1
+
+Seeds of 13 modulo 14 now never upgrade. With nothing omitted they failed in three ways, each a
+[documented difference](../docs/operating/upgrades.md#what-protocol-2-changes):
+
+| Failure | Omitted under protocol 1 |
+|---|---|
+| The restart of a majority changed the epochs | That comparison, and `restart_of_bare_majority`. `restart_of_all` still requires service. |
+| A payment that a rollback lost was not recorded | The nightly module and `verifyMatching` in the two rollback modes. Both still run in `minority`. |
+| Payments waited for the upgrade after a new credential | `gateway_credential_change`, which `scope_test.go` and `released_scope_test.go` cover |
+
+The first 60 such seeds then passed. All nodes run today's build, and no upgrade happens during a fault.
