@@ -182,3 +182,12 @@ Seeds of 13 modulo 14 now never upgrade. With nothing omitted they failed in thr
 | Payments waited for the upgrade after a new credential | `gateway_credential_change`, which `scope_test.go` and `released_scope_test.go` cover |
 
 The first 60 such seeds then passed. All nodes run today's build, and no upgrade happens during a fault.
+
+## When the lagging majority is counted
+
+This section is by the author of the change. With the restart faults made more frequent, 1 of 712 seeds at `128bd2d` still saw a
+cold start. Before the restart n2 was only 3 entries behind. By 2 s after it, the leader had compacted them (first index 578, against n2's
+last index 574), and n3 had an old disk: the same specified deadlock. The simulator's log of 32 KiB makes that likely; the default is 512 MiB.
+
+The exempt groups are now determined 2 s after the restart, among the members of an epoch. A group that is deadlocked is still so
+then, since its leader waits 3 s. If service resumes earlier, no group is exempt.

@@ -14,6 +14,9 @@ import (
 // lagDuration is long enough for the workload to fill the log, so that most lagging replicas need a snapshot.
 const lagDuration = 8 * time.Second
 
+// deadlockCheckDelay ends after an election and its compaction, and before a deadlocked leader's cold start.
+const deadlockCheckDelay = 2 * time.Second
+
 // waitForFullReplication reports whether every node hosts every group, and no other fault is in effect.
 func (n *nemesis) waitForFullReplication() bool {
 	if n.mode != ModeMinority || len(n.cluster.ControlReplicas) != len(n.machines) {
@@ -39,9 +42,11 @@ func (n *nemesis) lacksSnapshotWitness() bool {
 	})
 }
 
-// listGroupsWithLaggingMajority returns the groups in which the running replicas that need no snapshot are a minority.
+// listGroupsWithLaggingMajority returns the groups in which the members that need no snapshot are a minority.
 func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
-	reports := n.listReplicas()
+	reports := slices.DeleteFunc(n.listReplicas(), func(report node.ReplicaReport) bool {
+		return report.Details.Epoch == 0
+	})
 	for _, sender := range reports {
 		if countWithinLog(reports, sender) <= len(n.machines)/2 {
 			groups = append(groups, sender.Group)
@@ -113,9 +118,10 @@ func (n *nemesis) restartBareMajority(m *machine) bool {
 		other.losePower()
 	}
 	n.verifier.requireService(down...)
-	n.verifier.requireSameEpochs(func() {
+	n.verifier.requireSameEpochs(func() []group.ID {
 		n.restartProcesses(running[n.random.IntN(len(running)):])
 		n.verifier.requireService()
+		return nil
 	})
 	for _, other := range down {
 		n.scheduleRepair(other.startProcess)
@@ -132,14 +138,15 @@ func (n *nemesis) restartAllProcesses(m *machine) bool {
 		}
 		return true
 	}
-	var exemptGroups []group.ID
-	if n.drawChance(0.5) && n.rollBackDisk(m) {
-		exemptGroups = n.listGroupsWithLaggingMajority()
-	}
-	n.verifier.requireSameEpochs(func() {
+	hasOldDisk := n.drawChance(0.5) && n.rollBackDisk(m)
+	n.verifier.requireSameEpochs(func() (exemptGroups []group.ID) {
 		n.restartProcesses(n.machines)
+		if hasOldDisk {
+			n.Schedule(deadlockCheckDelay, func() { exemptGroups = n.listGroupsWithLaggingMajority() })
+		}
 		n.verifier.requireService()
-	}, exemptGroups...)
+		return exemptGroups
+	})
 	return true
 }
 
@@ -155,19 +162,23 @@ func (n *nemesis) restartProcesses(machines []*machine) {
 }
 
 // requireSameEpochs requires that no cold start, which makes commands in progress too old, occurs during action.
-// It does not compare exemptGroups, nor any group under protocol 1, where the restart of a majority is a cold start.
-func (v *verifier) requireSameEpochs(action func(), exemptGroups ...group.ID) {
+// It omits the groups that action returns, and all under protocol 1, where the restart of a majority is a cold start.
+func (v *verifier) requireSameEpochs(action func() (exemptGroups []group.ID)) {
 	getEpochs := func() map[group.ID]uint64 {
 		epochs := map[group.ID]uint64{}
 		for _, report := range v.listReplicas() {
-			if !v.keepsOldestProtocol && !slices.Contains(exemptGroups, report.Group) {
+			if !v.keepsOldestProtocol {
 				epochs[report.Group] = max(epochs[report.Group], report.Details.Epoch)
 			}
 		}
 		return epochs
 	}
 	before := getEpochs()
-	action()
+	exemptGroups := action()
 	after := getEpochs()
+	for _, id := range exemptGroups {
+		delete(before, id)
+		delete(after, id)
+	}
 	v.require(maps.Equal(before, after), "a restart within one boot changed the epochs from %v to %v", before, after)
 }
