@@ -1,0 +1,70 @@
+# Comparison with 10794c2 and PostgreSQL on 12 cores
+
+The targets for rate, CPU and latency are ratios to PostgreSQL with a batching client, on the same cores in the same run.
+This file lists every run of that comparison. None is the steady state: the state is small, and the trials are short.
+
+## Method
+
+- A quiet 32-core AMD EPYC virtual machine with 125 GiB and one disk. 48 GiB of memory was written once beforehand.
+- Five servers share cores 0-11. The generator and the gateway stub have cores 12-23. One system runs at a time.
+- Quorate has 8 partitions and 5 replicas. Both commits are built as packaged (`CGO_ENABLED=0`, Go 1.26.8), and each is measured by
+  its own `quorate bench`. The peer is `postgres-batched` (PostgreSQL 18.6), from the newer commit's `bench/peers`.
+- The standard workload, with a new cluster and a random seed for each run. Payouts are delivered.
+- Two uncommitted edits, both outside the servers: the search of 10794c2 rises by 10% instead of doubling, as the newer one does,
+  and `bench/peers/compare.go` prints its whole result as JSON.
+
+## Highest rate with p99 <= 50 ms, in trials of 8 s
+
+Commit `fc2fc84`. A search with trials of 60 s did not fit into the time, so these rates probably overstate what holds for a minute.
+CPU family 25; fsync p50 0.14 to 0.28 ms, p99 0.26 to 0.42 ms; HTTP round trip p50 0.21 to 0.25 ms, p99 0.30 to 0.45 ms.
+Steal time was at most 0.1%.
+
+```sh
+FLAGS="--node-cpus 0-11 --duration 8s --warmup 1s --payouts deliver"    # or bulk
+taskset -c 12-23 quorate bench --json $FLAGS --start-rate RATE
+taskset -c 12-23 peers compare postgres-batched --runs 1 $FLAGS --peer-start-rate RATE
+```
+
+The three systems with `deliver` ran alternately, and then the two with `bulk`. Each cell lists the three runs in order, with the median in bold.
+
+| System | Payouts | Commands/s offered | Claims/s | p99, ms | CPU a claim, µs |
+|---|---|---|---|---|---|
+| 10794c2 | `deliver` | 22,869; 26,353; **24,255** | 22,245; 25,489; **23,611** | 42; 42; 48 | 472; 415; **453** |
+| fc2fc84 | `deliver` | **28,600**; 26,000; 28,600 | **27,716**; 25,181; 27,765 | 42; 32; 46 | 387; 411; **394** |
+| `postgres-batched` | `deliver` | 26,620; 26,620; **26,620** | 25,669; 25,809; **25,705** | 24; 41; 28 | 390; 410; **392** |
+| fc2fc84 | `bulk` | 33,880; **32,340**; 32,340 | 32,909; **31,380**; 31,313 | 44; 50; 39 | 325; 346; **339** |
+| `postgres-batched` | `bulk` | **27,830**; 27,830; 27,830 | **27,030**; 27,052; 27,007 | 48; 50; 22 | **358**; 358; 355 |
+
+| fc2fc84 over | Claims/s, medians | Worst pair of runs | CPU a claim, medians | Worst pair of runs |
+|---|---|---|---|---|
+| 10794c2, `deliver` | 1.17 | 0.99 | 0.87 | 0.99 |
+| `postgres-batched`, `deliver` | 1.08 | 0.98 | 1.01 | 1.01 |
+| `postgres-batched`, `bulk` | 1.16 | 1.16 | 0.95 | 0.97 |
+
+The targets of twice the peer's rate and 200 µs a claim are missed. With `deliver`, the rates of fc2fc84 overlap those of both other
+systems, and the search resolves only 5%. With `bulk`, every run is above the peer's. CPU a claim falls as the rate rises, so most of the
+gain over 10794c2 in that column comes from the higher rate: near 26,000/s, fc2fc84 used 408 to 419 µs, and 10794c2 used 415 and 435 µs.
+
+All 15 runs passed their checks, and no attempt was refused or failed. Every trial, as commands/s offered: p50/p99 in ms, CPU a claim in µs:
+
+```
+10794c2 deliver  1  18000: 7.4/25.4 550   19800: 7.5/26.0 507   21780: 11.3/48.5 498  23958: 14.0/54.5 463  22869: 11.7/42.4 472
+                 2  18000: 6.6/21.8 527   19800: 7.5/27.1 514   21780: 10.3/41.5 498  23958: 9.8/36.6 448   26353: 11.3/41.8 415
+                    28988: 14.7/54.2 387  27670: 14.8/58.0 407
+                 3  21000: 8.0/28.0 482   23100: 10.4/39.4 462  25410: 13.5/51.0 435  24255: 13.4/48.2 453
+fc2fc84 deliver  1  26000: 9.9/36.6 419   28600: 10.5/41.8 387  31460: 14.3/65.0 362  30030: 13.7/58.4 379
+                 2  26000: 8.3/31.8 411   28600: 17.2/81.8 399  27300: 18.2/81.9 421
+                 3  26000: 8.5/33.6 408   28600: 11.8/46.4 394  31460: 28.0/119.6 378 30030: 17.2/106.2 385
+peer deliver     1  22000: 5.4/19.9 443   24200: 6.2/36.7 414   26620: 7.3/23.6 390   29282: 14.8/54.8 362  27951: 15.3/57.9 374
+                 2  22000: 6.3/22.8 453   24200: 8.9/26.9 428   26620: 14.6/41.0 410  29282: 34.0/81.2 371  27951: 27.2/73.3 382
+                 3  22000: 5.9/20.3 446   24200: 6.7/22.2 421   26620: 7.8/27.8 392   29282: 18.3/67.3 357  27951: 17.0/63.0 371
+fc2fc84 bulk     1  28000: 7.2/26.4 356   30800: 8.2/30.9 341   33880: 10.7/44.2 325  37268: 13.8/67.0 305  35574: 17.6/82.0 324
+                 2  28000: 7.8/28.7 368   30800: 9.3/36.5 354   33880: 11.1/51.1 328  32340: 11.7/49.5 346
+                 3  28000: 7.2/25.8 359   30800: 8.8/33.8 350   33880: 14.8/63.3 339  32340: 9.4/38.8 339
+peer bulk        1  23000: 5.3/18.5 397   25300: 7.1/34.7 382   27830: 8.8/48.0 358   30613: 19.7/60.8 323  29221: 18.5/62.1 337
+                 2  23000: 4.9/18.0 394   25300: 6.2/20.7 378   27830: 7.6/49.5 358   30613: 17.3/112.8 317 29221: 13.2/59.0 329
+                 3  23000: 5.6/19.6 408   25300: 6.6/20.7 385   27830: 7.2/22.2 355   30613: 13.8/61.8 313  29221: 12.9/57.8 329
+```
+
+The first rate differs between the systems, so they reached a given rate with different amounts of state. In all three, the last trial was
+often slower than its rate suggests, which points to a cost that grows with the state. It was not profiled.
