@@ -2,5 +2,5 @@
 
 package daemon
 
-// newIdleShareReader returns nil, so catch-up runs at full speed.
+// newIdleShareReader returns nil, so snapshots run at full speed.
 func newIdleShareReader() func() float64 { return nil }

@@ -70,7 +70,7 @@ type Config struct {
 	// ProcessorCount and Workers are those of partition.Config. Without either, handlers run serially.
 	ProcessorCount int
 	Workers        core.Workers
-	// ReadIdleShare is that of replica.Throttle. Without it, catch-up and snapshots run at full speed.
+	// ReadIdleShare is that of replica.Throttle. Without it, snapshots run at full speed.
 	ReadIdleShare func() float64
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store

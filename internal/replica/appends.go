@@ -33,16 +33,13 @@ type appendQueue struct {
 	send         func(*raftpb.Message)
 	// last describes the newest append of this tick, whether it is pending or sent.
 	last appendEnd
-	// isThrottled is true while the peer catches up, and only ticks send to it.
-	isThrottled bool
 }
 
 // appendScheduler decides when a leader sends each appendQueue.
 type appendScheduler struct {
-	member   *member
-	tasks    *guardedLoop
-	throttle *Throttle // May be nil.
-	send     func(*raftpb.Message)
+	member *member
+	tasks  *guardedLoop
+	send   func(*raftpb.Message)
 	// selectedNodes is the last argument of SelectFollowers.
 	selectedNodes []group.NodeID
 	// announcedIndex is the last commit index that the application has asked to be announced.
@@ -73,7 +70,7 @@ func (q *appendQueue) addAppend(message *raftpb.Message) {
 		q.pending.Entries = append(slices.Clip(q.pending.Entries), message.Entries...)
 		q.pending.Commit = message.Commit
 	default:
-		q.sendPending() // If q is throttled, its append is lost: Raft has gone back or skipped it.
+		q.sendPending()
 		q.pending, q.pendingBytes = message, 0
 	}
 	q.last = end
@@ -86,7 +83,7 @@ func (q *appendQueue) addAppend(message *raftpb.Message) {
 }
 
 func (q *appendQueue) sendPending() {
-	if message := q.pending; message != nil && !q.isThrottled {
+	if message := q.pending; message != nil {
 		q.pending, q.pendingBytes = nil, 0
 		q.send(message)
 	}
@@ -97,7 +94,7 @@ func (s *appendScheduler) sendDue() {
 	for _, peer := range l.peers {
 		pending := peer.appends.pending
 		switch isSelected := s.selectedNodes == nil || slices.Contains(s.selectedNodes, peer.node); {
-		case pending == nil || peer.appends.isThrottled:
+		case pending == nil:
 		case l.handover != nil || isSelected && !s.isDeferrableNotice(pending):
 			peer.appends.sendPending()
 		case !s.isTimerArmed && len(pending.Entries) > 0:
@@ -108,20 +105,14 @@ func (s *appendScheduler) sendDue() {
 
 // tickPeer precedes a heartbeat, which announces the commit of the entries that p is known to hold.
 func (s *appendScheduler) tickPeer(p *peer) {
-	m := s.member
-	q, budget := &p.appends, s.throttle.getCatchUpBudget(m, p, s.tasks.loop.GetElapsed())
-	q.isThrottled = false
-	switch {
+	switch m, q := s.member, &p.appends; {
 	case q.pending == nil:
 		q.last = appendEnd{} // The next empty append repairs a loss.
 	case len(q.pending.Entries) == 0 && getMatchIndex(m.node, q.last.to) >= q.last.lastIndex:
 		q.pending = nil
-	case budget > 0 && len(q.pending.Entries) > budget:
-		q.sendPrefix(budget)
 	default:
 		q.sendPending()
 	}
-	q.isThrottled = budget > 0
 }
 
 // isDeferrableNotice reports whether message only announces
@@ -157,19 +148,4 @@ func (s *appendScheduler) armTimer(l *leadership) {
 			}
 		}
 	})
-}
-
-// sendPrefix sends the first entryCount entries of q's pending append, which must have more.
-func (q *appendQueue) sendPrefix(entryCount int) {
-	rest := q.pending
-	prefix := &raftpb.Message{
-		Type: rest.Type, From: rest.From, To: rest.To, Term: rest.Term, Index: rest.Index, LogTerm: rest.LogTerm,
-		Commit: rest.Commit, Entries: slices.Clip(rest.Entries[:entryCount]),
-	}
-	for _, entry := range prefix.Entries {
-		q.pendingBytes -= len(entry.Data)
-	}
-	last := prefix.Entries[entryCount-1]
-	rest.Index, rest.LogTerm, rest.Entries = new(last.GetIndex()), new(last.GetTerm()), rest.Entries[entryCount:]
-	q.send(prefix)
 }

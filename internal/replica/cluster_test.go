@@ -41,9 +41,8 @@ type testCluster struct {
 	// dropMessage, if set, sees each message and returns true to drop it.
 	dropMessage  func(from, to group.NodeID, envelope *replicapb.Envelope) bool
 	isLoadPaused bool
-	// isThrottled gives the processes that start from now on no spare CPU time. logBytes, if set, is their log limit.
+	// isThrottled gives the processes that start from now on no spare CPU time.
 	isThrottled bool
-	logBytes    int
 }
 
 type machine struct {
@@ -111,7 +110,6 @@ func (m *machine) startProcess() {
 	m.process, m.fault = process, nil
 	recordFault := func(err error) { m.fault = err }
 	options := storage.Options{Disk: m.disk, Runtime: process, Logger: logger, Limits: storage.GetSmallLimits(), OnFault: recordFault}
-	options.Limits.LogBytes = max(options.Limits.LogBytes, c.logBytes)
 	if m.markerRegion != nil {
 		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
 	}

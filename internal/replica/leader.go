@@ -68,7 +68,7 @@ func (r *Replica) beginLeadership(m *member) {
 		reads:        readQueue{finish: r.finishReads},
 		hasCaughtUp:  m.hasCaughtUp,
 		appends: appendScheduler{
-			member: m, tasks: &r.tasks, throttle: r.config.Throttle,
+			member: m, tasks: &r.tasks,
 			send: func(message *raftpb.Message) { r.sendRaftMessage(m, network.LaneNormal, message) },
 		},
 	}

@@ -1,6 +1,6 @@
 package replica
 
-// Catch-up and snapshots take only the CPU time that a loaded node has spare, but never less than a
+// Snapshots take only the CPU time that a loaded node has spare, but never less than a
 // floor at which they finish. A group that commits nothing may be waiting for them, and is not throttled.
 // To Raft, all of this is only a slow network. See journal/catch-up-throttle.md.
 
@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/replica/snapshot"
 )
 
@@ -100,21 +99,4 @@ func (h snapshotHost) ScheduleChunk(logIndex uint64, isUpload bool, start func()
 	}
 	spacing := time.Second * time.Duration(r.snapshotConfig.ChunkBytes) / time.Duration(rate*speed)
 	r.config.RaftLoop.PostAfter(schedule.reserveDelay(r.config.RaftLoop.GetElapsed(), spacing), start)
-}
-
-// getCatchUpBudget runs at each tick, and returns how many entries p may be sent until the next, or 0 for
-// no limit. That is at least twice the entries of the last tick, so p gains at least as fast as it fell behind.
-func (t *Throttle) getCatchUpBudget(m *member, p *peer, now time.Duration) int {
-	if p.laggingTicks < currentTicks || m.commitIndex <= m.commitIndexAtLastTick || !t.isEnabled() {
-		return 0
-	}
-	speed := 1 // A silent peer returns at the floor.
-	if p.silentTicks <= health.ResponsiveTicks {
-		speed = t.getGroupSpeed(m, now)
-	}
-	budget := uint64(1+speed) * (m.commitIndex - m.commitIndexAtLastTick)
-	if speed == 0 || getMatchIndex(m.node, p.raftID)+budget >= m.commitIndexAtLastTick {
-		return 0
-	}
-	return int(budget)
 }

@@ -10,47 +10,13 @@ import (
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
-const outageDuration = 4 * time.Second
-
-// startThrottledCluster returns five machines without spare CPU time, of which the last has missed outageDuration.
-func startThrottledCluster(t *testing.T) (c *testCluster, lagging *machine) {
-	c = newCluster(t, 1, 5)
-	c.isThrottled, c.logBytes = true, 1<<20
+func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.isThrottled = true
 	startMachines(c.machines...)
 	c.waitUntilHealthy()
 	c.waitUntil("the preferred leader", func() bool { return c.getLeader() == c.machines[0] })
-	c.isolateMachines(c.machines[4])
-	c.RunFor(outageDuration)
-	c.healNetwork()
-	return c, c.machines[4]
-}
-
-func (c *testCluster) timeCatchUp(lagging *machine) time.Duration {
-	return c.waitUntil("the catch-up", func() bool { return lagging.application.applied.Index >= c.history.lastIndex })
-}
-
-func TestCatchUpOnABusyNodeRunsAtTwiceTheCommitRate(t *testing.T) {
-	c, lagging := startThrottledCluster(t)
-	restoreCount := lagging.application.restoreCount
-	require.InDelta(t, outageDuration, c.timeCatchUp(lagging), float64(outageDuration/5))
-	require.Equal(t, restoreCount, lagging.application.restoreCount, "it needed no snapshot")
-}
-
-func TestCatchUpThatTheQuorumNeedsIsNotThrottled(t *testing.T) {
-	c, _ := startThrottledCluster(t)
-	c.RunFor(5 * tickPeriod)
-	killMachines(c.machines[2:4]...)
-	require.Less(t, c.waitForCommit(), 3*tickPeriod)
-}
-
-func TestCatchUpSpeedsUpWhileCPUTimeIsIdle(t *testing.T) {
-	c, lagging := startThrottledCluster(t)
-	c.machines[0].replica.config.Throttle.ReadIdleShare = func() float64 { return 1 }
-	require.Less(t, c.timeCatchUp(lagging), outageDuration/2)
-}
-
-func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
-	c, _ := startThrottledCluster(t)
+	c.RunFor(time.Second)
 	leader, receiver := c.machines[0], c.machines[3]
 	// A chunk is then due once in a tick.
 	leader.replica.snapshotConfig.ChunkBytes = int(uploadBytesPerSecond * tickPeriod / time.Second)
@@ -96,10 +62,10 @@ func TestThrottleHalvesItsSpeedAndRestartsAtTheFloor(t *testing.T) {
 	require.Equal(t, []int{0}, sampleSpeeds(1))
 }
 
-func TestRandomFaultsWithThrottledCatchUp(t *testing.T) {
+func TestRandomFaultsWithThrottledSnapshots(t *testing.T) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c := newRandomCluster(t, seed, false)
-		c.isThrottled, c.logBytes = true, int(seed/2%2)<<20
+		c.isThrottled = true
 		runRandomFaultsOn(c)
 	})
 }
