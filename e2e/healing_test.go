@@ -111,11 +111,13 @@ func (c *healingCluster) runClusterCommand(expectedExitCode int, arguments ...st
 	return runCommand(c.t, expectedExitCode, slices.Concat([]string{"cluster"}, arguments, []string{"--cluster", c.GetClusterFilePath()})...)
 }
 
+// listNodes returns the placement, without the answering node's opinion of liveness.
 func (c *healingCluster) listNodes() map[string]client.NodePlacement {
 	var list client.NodeList
 	require.NoError(c.t, json.Unmarshal([]byte(c.runClusterCommand(0, "nodes", "--json").stdout), &list))
 	nodes := map[string]client.NodePlacement{}
 	for _, node := range list.Nodes {
+		node.Liveness = ""
 		nodes[node.ID] = node
 	}
 	return nodes

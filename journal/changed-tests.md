@@ -191,3 +191,8 @@ last index 574), and n3 had an old disk: the same specified deadlock. The simula
 
 The exempt groups are now determined 2 s after the restart, among the members of an epoch. A group that is deadlocked is still so
 then, since its leader waits 3 s. If service resumes earlier, no group is exempt.
+
+## The healing test and the node list
+
+`TestThirtyNodesHealAfterLosingNodesAndAZone` compares the node list before and during the loss of a zone. The list gained the field
+`liveness` (`c618c20`), which must change then, so the test failed in each of six runs. It now compares the fields that it compared at `10794c2`.
