@@ -33,3 +33,20 @@ whole first window passed unthrottled.
 ## Not built
 A node takes back the leadership of each group 2 to 4 s after that group is current, even while its other groups still catch up.
 The sender measures its own idle time, so on separate machines the receiver can still be saturated then.
+
+## Measured on five machines, and removed for the log
+
+Five 8-core machines, 64 partitions, 25,000/s. One node was killed, and returned after 15 s. Cells are the single-partition p99 of the
+first two 5 s intervals, and of the two after the return, in ms.
+
+| Throttle | Before | After the return |
+|---|---|---|
+| On | 27, 32 | 44, 38 |
+| On | 34, 29 | 47, 38 |
+| On | 52, 26 | 34, 31 |
+| On | 24, 29 | 31, 30 |
+| On | 31, 27 | 47, 38 |
+| Off | 32, 36 | 36, 37 |
+| Off | 31, 28 | 41, 38 |
+
+A return costs at most 1.6 times the normal p99 either way, so throttling the log gains nothing, and it was removed. `45af90f` has it.
