@@ -43,7 +43,7 @@ Counted: the named constants of admission, batching, replication order and leade
 | Leadership | 35: `election.go` 10, `handover.go` 9, `node/stalls.go` 6, `detector.go` 4, `stall.go` 3, `leader.go` 2, `tickPeriod` | 15: `TickPeriod`, `ResponsiveTicks`, `LeaseTicks`, `campaignStagger`, `leaseExpiryDelay`, `drainTimeout`, `ProcessProbePeriod`, `DistrustPeriod`, `maxExcessStallTime`, `stallShareDivisor`, `slowWriteDelay`, `slowDiskScore`, `slowDiskTicks`, `preferredReadyTicks`, `maxBackoffShift` | 16: `FastTimeout`, `maxHarmlessDelay`, `maxPunctualDelay`, `MessageDelay`, `suspicionTicks`, `candidateTicks`, `MaxDelayTicks`, `currentTicks`, `shutdownSearchTicks`, `shutdownTicks`, `backoffResetTicks`, `maxCountedStall`, `stallFreePeriod`, `applyProbeIntervalTicks`, `applyStallTicks`, `applyLateTicks` |
 | Total | 73, of which at least 2 were derived | 40 | 19 |
 
-So 59 names remain, and 40 values can be tuned. The [catch-up throttle](catch-up-throttle.md) is new and not in the table; it adds 6 values.
+So 59 names remain, and 40 values can be tuned. The [catch-up throttle](catch-up-throttle.md) is new and not in the table; it adds 6 values, for snapshots only.
 
 No rule of leadership was removed, and deriving a value does not make its rule simpler. Constants with equal values and
 meanings were merged. Only one value changed: the backoffs reset after 12,800 ticks instead of 9,000, which is twice the longest wait.
