@@ -114,7 +114,7 @@ func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) erro
 	if err != nil {
 		return err
 	}
-	// A majority of the nodes keeps its token lease without the control group, so it must be in contact with it, or be told.
+	// Half of the nodes keep their token lease without the control group, so they must reach it, or be told.
 	if revocation.Replicated && status.Control.Leader != "" && 2*status.CountDownNodes() < len(status.Nodes) {
 		return nil
 	}

@@ -51,6 +51,6 @@ first two 5 s intervals, and of the two after the return, in ms.
 
 A return costs at most 1.6 times the normal p99 either way, so throttling the log gains nothing, and it was removed. `45af90f` has it.
 
-For snapshots it does gain, and stays. With the node's disk wiped after about 300,000 claims, the worst 5 s had a single-partition p99 of
+For snapshots it does gain, and stays. With the node's disk wiped after about 15 s of that load, the worst 5 s had a single-partition p99 of
 74 and 61 ms with the throttle, and 97 and 107 ms without; the normal one was 33 to 52 ms. Two runs each, alternately. With the throttle, p99 took
 about 10 s longer to return to normal.

@@ -40,3 +40,6 @@ The refusal is `unavailable`, not `unauthenticated`, so that clients move to ano
 
 Wrong guess: that renewing on the 100 ms tick was enough. A restarted node refused its first request, which a test of the
 clock guard caught. It now also evaluates at its start, and on each heartbeat while it has no lease.
+
+Second wrong guess: that "most nodes" could be strict. `TestRollbackOfOnePartitionWhileItsPeerIsPaused` pauses three of six nodes, and the
+other three, a whole partition, then refused every token. Half of the nodes now suffice. `token revoke` already told each node itself when half were down.

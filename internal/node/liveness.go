@@ -92,7 +92,7 @@ func (t *livenessTracker) publishStates(oldest time.Duration, isObservable func(
 }
 
 // hasQuorumContact reports whether the unreachable control replicas are too few to commit a revocation, or else
-// whether most members are up. The second case keeps a control group without a majority off the data path.
+// whether half of the members are up. The second case keeps a control group without a majority off the data path.
 func (t *livenessTracker) hasQuorumContact(controlReplicas []group.NodeID) bool {
 	isUp := *t.isUp.Load()
 	var memberCount, controlCount int
@@ -104,7 +104,7 @@ func (t *livenessTracker) hasQuorumContact(controlReplicas []group.NodeID) bool 
 			}
 		}
 	}
-	return controlCount > 0 && 2*controlCount >= len(controlReplicas) || 2*memberCount > len(t.contacts)
+	return controlCount > 0 && 2*controlCount >= len(controlReplicas) || 2*memberCount >= len(t.contacts)
 }
 
 // hasLease is safe for concurrent use.
