@@ -196,3 +196,31 @@ then, since its leader waits 3 s. If service resumes earlier, no group is exempt
 
 `TestThirtyNodesHealAfterLosingNodesAndAZone` compares the node list before and during the loss of a zone. The list gained the field
 `liveness` (`c618c20`), which must change then, so the test failed in each of six runs. It now compares the fields that it compared at `10794c2`.
+
+## Independent review of those two changes
+
+| Change | Verdict |
+|---|---|
+| `8bf0037`: the healing test | The test was wrong, and the replacement is as strict. `liveness` is the only field that `NodePlacement` gained since `10794c2`; ID, address, zone, state and replica count are still compared. Reviewed by reading; the test was not run. |
+| `9f70bcb`: the exempt groups | The test was wrong, since a leader can compact after its restart; the author's seed was not replayed. The replacement is **less strict**. It omits replicas outside an epoch from the count, so it also exempts a group in which only a minority has resumed after 2 s, although none lags. |
+
+The same 36 seeds of mode `minority` ran with `restart_of_all` alone. The planted fault imitates intact replicas that fail to resume:
+whenever one machine has an old disk, half of the others lose power. The narrower condition also requires that a majority of the group's replicas are
+members of an epoch, as they are in the specified deadlock.
+
+| Planted fault | Condition of `9f70bcb` | Narrower condition |
+|---|---|---|
+| None | No failure; none of 23 old disks is exempt | The same |
+| They start with the rest | 8 seeds fail | Not run |
+| They start 3.5 s later | **No seed fails; all 12 cold starts are exempt** | 8 seeds fail |
+
+The condition before `9f70bcb` would have exempted none of those 12. Restarts without an old disk have no exemption, so only a fault that
+needs an old disk can be hidden. The narrower condition was an experiment, and is not part of this review's commit.
+
+## The upgrade step for `outcome`
+
+Three nodes of `10794c2` paid a gateway that answers `{"data": {"state": "sent"}}`. The steps of the changelog, a rollback, a second upgrade and
+`finalize-upgrade` followed, with claims in each phase. Nine claims made nine calls with nine keys, none during a pause. All settled, and `audit replay` matched.
+
+The text omitted the rollback. With `outcome` still in its config, the first node executed the old binary and exited, and `cluster restart` stopped there.
+After a pause and the removal of the field, the rollback succeeded. The changelog and the manual now say so.
