@@ -52,6 +52,8 @@ type Leaf struct {
 	ChangeDigest Hash
 	// Decision is the decider's leaf, or zero if the handler ran in this one.
 	Decision LeafReference
+	// CalleeCodeHashes names the other modules that ran, in the order of their first calls.
+	CalleeCodeHashes []Hash
 }
 
 // LeafReference names a leaf of another partition.
@@ -61,14 +63,16 @@ type LeafReference struct {
 	LeafHash  Hash
 }
 
-// Sizes of an encoded leaf without and with its Decision.
+// Sizes of an encoded leaf of version 1, without and with its Decision.
 const (
 	shortLeafBytes = 188
-	longLeafBytes  = shortLeafBytes + 42
+	decisionBytes  = 42
+	longLeafBytes  = shortLeafBytes + decisionBytes
 )
 
 // Append appends the version byte and the fields in order, big-endian. A zero Decision is omitted.
 func (l *Leaf) Append(buffer []byte) []byte {
+	start := len(buffer)
 	buffer = append(buffer, leafVersion, byte(l.Kind))
 	buffer = binary.BigEndian.AppendUint16(buffer, l.Partition)
 	buffer = binary.BigEndian.AppendUint64(buffer, l.Epoch)
@@ -77,30 +81,62 @@ func (l *Leaf) Append(buffer []byte) []byte {
 	for _, field := range [][]byte{l.CommandID[:], l.CodeHash[:], l.Salt[:], l.RequestDigest[:], l.ResultDigest[:], l.ChangeDigest[:]} {
 		buffer = append(buffer, field...)
 	}
-	if l.Decision == (LeafReference{}) {
-		return buffer
+	switch {
+	case l.needsSections():
+		buffer[start] = sectionedLeafVersion
+		return l.appendSections(buffer)
+	case l.Decision != LeafReference{}:
+		return l.Decision.appendFields(buffer)
 	}
-	buffer = binary.BigEndian.AppendUint16(buffer, l.Decision.Partition)
-	buffer = binary.BigEndian.AppendUint64(buffer, l.Decision.LeafIndex)
-	return append(buffer, l.Decision.LeafHash[:]...)
+	return buffer
+}
+
+func (r *LeafReference) appendFields(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint16(buffer, r.Partition)
+	return append(binary.BigEndian.AppendUint64(buffer, r.LeafIndex), r.LeafHash[:]...)
+}
+
+func parseLeafReference(encoded []byte) LeafReference {
+	return LeafReference{binary.BigEndian.Uint16(encoded), binary.BigEndian.Uint64(encoded[2:]), Hash(encoded[10:])}
+}
+
+func checkLeafLength(encoded []byte) error {
+	length := len(encoded)
+	if length == shortLeafBytes || length == longLeafBytes || length > shortLeafBytes && encoded[0] != leafVersion {
+		return nil
+	}
+	return fmt.Errorf("leaf has %d bytes, expected %d or %d", length, shortLeafBytes, longLeafBytes)
 }
 
 // ParseLeaf reverses Leaf.Append.
 func ParseLeaf(encoded []byte) (*Leaf, error) {
-	if len(encoded) != shortLeafBytes && len(encoded) != longLeafBytes {
-		return nil, fmt.Errorf("leaf has %d bytes, expected %d or %d", len(encoded), shortLeafBytes, longLeafBytes)
+	if err := checkLeafLength(encoded); err != nil {
+		return nil, err
 	}
-	if encoded[0] != leafVersion {
-		return nil, fmt.Errorf("leaf has version %d, expected %d", encoded[0], leafVersion)
+	leaf := parseFixedFields(encoded)
+	switch {
+	case encoded[0] == sectionedLeafVersion:
+		if err := leaf.parseSections(encoded); err != nil {
+			return nil, err
+		}
+	case encoded[0] != leafVersion:
+		return nil, fmt.Errorf("leaf has version %d, expected %d or %d", encoded[0], leafVersion, sectionedLeafVersion)
+	case len(encoded) == longLeafBytes:
+		if leaf.Decision = parseLeafReference(encoded[shortLeafBytes:]); leaf.Decision == (LeafReference{}) {
+			return nil, fmt.Errorf("leaf has %d bytes and a zero decision, expected %d bytes", longLeafBytes, shortLeafBytes)
+		}
 	}
-	fields := make([]byte, longLeafBytes-1)
-	copy(fields, encoded[1:])
-	leaf := &Leaf{}
-	_, err := binary.Decode(fields, binary.BigEndian, leaf)
-	if err == nil && len(encoded) == longLeafBytes && leaf.Decision == (LeafReference{}) {
-		return nil, fmt.Errorf("leaf has %d bytes and a zero decision, expected %d bytes", longLeafBytes, shortLeafBytes)
+	return leaf, nil
+}
+
+func parseFixedFields(encoded []byte) *Leaf {
+	order := binary.BigEndian
+	return &Leaf{
+		Kind: LeafKind(encoded[1]), Partition: order.Uint16(encoded[2:]), Epoch: order.Uint64(encoded[4:]),
+		LogIndex: order.Uint64(encoded[12:]), UnixNanos: int64(order.Uint64(encoded[20:])),
+		CommandID: [16]byte(encoded[28:]), CodeHash: Hash(encoded[44:]), Salt: [16]byte(encoded[76:]),
+		RequestDigest: Hash(encoded[92:]), ResultDigest: Hash(encoded[124:]), ChangeDigest: Hash(encoded[156:]),
 	}
-	return leaf, err
 }
 
 // Digester hashes sequences of length-prefixed fields. It reuses one buffer.

@@ -3,7 +3,6 @@ package audit
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/transparency-dev/merkle/compact"
@@ -105,19 +104,6 @@ func (t *Tree) ScanRuns(begin uint64, visit func(run []byte, treeSize uint64) bo
 
 // GetLastRun returns the leaves of the last Commit that had any, or nil before the first since OpenTree.
 func (t *Tree) GetLastRun() []byte { return t.lastRun }
-
-// SplitRun returns the leaves in run, each of which follows its length in one byte.
-func SplitRun(run []byte) ([][]byte, error) {
-	leaves := make([][]byte, 0, len(run)/shortLeafBytes)
-	for len(run) > 0 {
-		length := int(run[0])
-		if length != shortLeafBytes && length != longLeafBytes || length >= len(run) {
-			return nil, fmt.Errorf("leaf has length %d with %d bytes left, expected %d or %d", length, len(run)-1, shortLeafBytes, longLeafBytes)
-		}
-		leaves, run = append(leaves, run[1:1+length:1+length]), run[1+length:]
-	}
-	return leaves, nil
-}
 
 // GetLogIndex returns the LogIndex of an encoded leaf of valid length.
 func GetLogIndex(leaf []byte) uint64 {

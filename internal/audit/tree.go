@@ -17,7 +17,7 @@ import (
 
 // Keys under kv.LedgerPrefix. Runs and nodes ascend as the tree grows.
 const (
-	// leafRunPrefix + tree size after the run -> the leaves of one log entry, each after a length byte.
+	// leafRunPrefix + tree size after the run -> the leaves of one log entry, as a run.
 	leafRunPrefix = 'l'
 	// nodePrefix + end of the node's leaf range + level -> hash.
 	nodePrefix = 'n'
@@ -43,8 +43,9 @@ var rangeFactory = &compact.RangeFactory{Hash: func(left, right []byte) []byte {
 }}
 
 func hashLeaf(encoded []byte) Hash {
-	input := [1 + longLeafBytes]byte{rfc6962.RFC6962LeafHashPrefix}
-	return sha256.Sum256(input[:1+copy(input[1:], encoded)])
+	const stackBytes = 384 // A longer leaf costs an allocation.
+	input := [stackBytes]byte{rfc6962.RFC6962LeafHashPrefix}
+	return sha256.Sum256(append(input[:1], encoded...))
 }
 
 // Tree is a Merkle tree in a kv.Store.
@@ -84,10 +85,9 @@ func (t *Tree) GetRoot() []byte { return t.root }
 
 // Append adds leaf and returns its index and hash.
 func (t *Tree) Append(leaf *Leaf) (uint64, Hash) {
-	start := len(t.run) + 1
-	t.run = leaf.Append(append(t.run, 0))
-	t.run[start-1] = byte(len(t.run) - start)
-	leafHash := hashLeaf(t.run[start:])
+	var encoded []byte
+	t.run, encoded = appendToRun(t.run, leaf)
+	leafHash := hashLeaf(encoded)
 	t.frontier.appendLeaf(leafHash, t.storeNode)
 	return t.GetSize() - 1, leafHash
 }

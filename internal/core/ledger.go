@@ -154,7 +154,7 @@ func (l *Ledger) readSegmentLeaves(segment *Segment) {
 	lastIndex := segment.Entries[len(segment.Entries)-1].Index
 	segment.Leaves = make([]byte, 0, min(l.metadata.Archive.BacklogBytes, maxSegmentEntryBytes)/2)
 	l.tree.ScanRuns(segment.FirstLeafIndex, func(run []byte, treeSize uint64) bool {
-		logIndex := audit.GetLogIndex(run[1:])
+		logIndex := audit.GetRunLogIndex(run)
 		if logIndex > lastIndex {
 			return false
 		}

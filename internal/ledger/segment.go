@@ -123,7 +123,7 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 		_, end := extent.getBlockRange(begin)
 		byteCount := 0
 		for _, leaf := range leaves[begin-extent.beginLeaf : end-extent.beginLeaf] {
-			byteCount += 1 + len(leaf)
+			byteCount += audit.CountRunBytes(leaf)
 		}
 		blocks, remaining, begin = append(blocks, remaining[:byteCount]), remaining[byteCount:], end
 	}

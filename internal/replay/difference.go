@@ -65,9 +65,13 @@ func describeLeafDifference(replayedLeaf, archivedLeaf []byte) string {
 	}
 	var fieldNames []string
 	for field, value := range reflect.ValueOf(*archived).Fields() {
-		if !value.Equal(reflect.ValueOf(*replayed).FieldByIndex(field.Index)) {
+		if !reflect.DeepEqual(value.Interface(), reflect.ValueOf(*replayed).FieldByIndex(field.Index).Interface()) {
 			fieldNames = append(fieldNames, field.Name)
 		}
 	}
-	return fmt.Sprintf("command %s under code hash %x differs in %v", uuid.UUID(archived.CommandID), archived.CodeHash, fieldNames)
+	code := fmt.Sprintf("code hash %x", archived.CodeHash)
+	if len(archived.CalleeCodeHashes) > 0 {
+		code += fmt.Sprintf(" with callees %x", archived.CalleeCodeHashes)
+	}
+	return fmt.Sprintf("command %s under %s differs in %v", uuid.UUID(archived.CommandID), code, fieldNames)
 }

@@ -1,4 +1,4 @@
-// Reads an audit leaf of version 1, and checks its inclusion proof.
+// Reads an audit leaf of version 1 or 2, and checks its inclusion proof.
 
 /** @import {Proof, Receipt} from "./documents.js" */
 /** @typedef {ReturnType<typeof parseLeaf>} Leaf */
@@ -6,6 +6,9 @@
 const KIND_NAMES = ["", "command", "decision", "participant", "effect result", "activation", "operator action", "epoch"];
 const SHORT_LEAF_BYTES = 188;
 const LONG_LEAF_BYTES = 230;
+const SECTION_HEADER_BYTES = 3;
+const DECISION_TAG = 1;
+const CALLEES_TAG = 2;
 
 /** @param {string} base64 */
 function decodeBase64(base64) {
@@ -23,12 +26,29 @@ async function hashHex(hex) {
   return encodeHex(new Uint8Array(await crypto.subtle.digest("SHA-256", bytes)));
 }
 
+/** Returns the bodies of a leaf's sections by tag. @param {Uint8Array} bytes @returns {Map<number, Uint8Array>} */
+function splitSections(bytes) {
+  const sections = new Map();
+  const view = new DataView(bytes.buffer);
+  if (bytes[0] === 2 && bytes.length > SHORT_LEAF_BYTES) {
+    for (let offset = SHORT_LEAF_BYTES; offset < bytes.length;) {
+      const body = new Uint8Array(bytes.buffer, offset + SECTION_HEADER_BYTES, view.getUint16(offset + 1));
+      sections.set(view.getUint8(offset), body);
+      offset = body.byteOffset + body.length;
+    }
+  } else if (bytes[0] !== 1 || (bytes.length !== SHORT_LEAF_BYTES && bytes.length !== LONG_LEAF_BYTES)) {
+    throw new Error(`the leaf has version ${bytes[0]} and ${bytes.length} bytes, expected version 1 and ${SHORT_LEAF_BYTES} or ${LONG_LEAF_BYTES} bytes, or version 2`);
+  } else if (bytes.length === LONG_LEAF_BYTES) {
+    sections.set(DECISION_TAG, bytes.subarray(SHORT_LEAF_BYTES));
+  }
+  return sections;
+}
+
 /** @param {string} base64 */
 export function parseLeaf(base64) {
   const bytes = decodeBase64(base64);
-  if (bytes[0] !== 1 || (bytes.length !== SHORT_LEAF_BYTES && bytes.length !== LONG_LEAF_BYTES)) {
-    throw new Error(`the leaf has version ${bytes[0]} and ${bytes.length} bytes, expected version 1 and ${SHORT_LEAF_BYTES} or ${LONG_LEAF_BYTES} bytes`);
-  }
+  const sections = splitSections(bytes);
+  const decisionOffset = sections.get(DECISION_TAG)?.byteOffset;
   const view = new DataView(bytes.buffer);
   return {
     kind: KIND_NAMES[view.getUint8(1)] ?? "unknown",
@@ -38,7 +58,8 @@ export function parseLeaf(base64) {
     timeMs: Number(view.getBigInt64(20) / 1_000_000n),
     command_id: encodeHex(bytes.subarray(28, 44)).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
     code_hash: encodeHex(bytes.subarray(44, 76)),
-    decision: bytes.length === LONG_LEAF_BYTES ? { partition: view.getUint16(188), leaf_index: Number(view.getBigUint64(190)) } : undefined,
+    callee_code_hashes: [...encodeHex(sections.get(CALLEES_TAG) ?? new Uint8Array()).match(/.{64}/g) ?? []],
+    decision: decisionOffset ? { partition: view.getUint16(decisionOffset), leaf_index: Number(view.getBigUint64(decisionOffset + 2)) } : undefined,
   };
 }
 

@@ -2,6 +2,8 @@ import { ProofError } from "../errors.js";
 
 const shortLeafBytes = 188;
 const longLeafBytes = 230;
+const sectionHeaderBytes = 3;
+const calleesTag = 2;
 const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch"];
 
 export interface Leaf {
@@ -12,17 +14,35 @@ export interface Leaf {
   unixNanos: bigint;
   commandId: string;
   codeHash: string;
+  calleeCodeHashes: string[];
   salt: Buffer;
   requestDigest: Buffer;
   resultDigest: Buffer;
 }
 
-/** Parses a leaf of format version 1. */
+/** Returns the bodies of the sections of a leaf of version 2, by tag. */
+function splitSections(encoded: Buffer): Map<number, Buffer> {
+  const sections = new Map<number, Buffer>();
+  let previousTag = 0;
+  for (let offset = shortLeafBytes; offset < encoded.length; ) {
+    const tag = encoded.readUInt8(offset);
+    const start = offset + sectionHeaderBytes;
+    offset = start > encoded.length ? start : start + encoded.readUInt16BE(offset + 1);
+    if (offset > encoded.length || tag <= previousTag) throw new ProofError(`leaf section ${tag} is truncated or out of order`);
+    sections.set(tag, encoded.subarray(start, offset));
+    previousTag = tag;
+  }
+  return sections;
+}
+
+/** Parses a leaf of format version 1 or 2. */
 export function parseLeaf(encoded: Buffer): Leaf {
-  if (encoded.length !== shortLeafBytes && encoded.length !== longLeafBytes) {
+  const hasSections = encoded[0] === 2 && encoded.length > shortLeafBytes;
+  if (!hasSections && encoded.length !== shortLeafBytes && encoded.length !== longLeafBytes) {
     throw new ProofError(`leaf has ${encoded.length} bytes, expected ${shortLeafBytes} or ${longLeafBytes}`);
   }
-  if (encoded[0] !== 1) throw new ProofError(`leaf has version ${encoded[0]}, expected 1`);
+  if (!hasSections && encoded[0] !== 1) throw new ProofError(`leaf has version ${encoded[0]}, expected 1, or 2 with sections`);
+  const sections = hasSections ? splitSections(encoded) : new Map<number, Buffer>();
   return {
     kind: kindNames[encoded.readUInt8(1) - 1] ?? String(encoded[1]),
     partition: encoded.readUInt16BE(2),
@@ -31,6 +51,7 @@ export function parseLeaf(encoded: Buffer): Leaf {
     unixNanos: encoded.readBigInt64BE(20),
     commandId: encoded.toString("hex", 28, 44).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
     codeHash: encoded.toString("hex", 44, 76),
+    calleeCodeHashes: sections.get(calleesTag)?.toString("hex").match(/.{1,64}/g) ?? [],
     salt: encoded.subarray(76, 92),
     requestDigest: encoded.subarray(92, 124),
     resultDigest: encoded.subarray(124, 156),
