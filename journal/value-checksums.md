@@ -34,6 +34,9 @@ replica answers no query alone, because the command may have written well-checks
 
 The simulator now checks every query during its divergence fault: 120 seeds read 59 corrupt values and returned none.
 
+That refusal was first a counter in memory, which a rollback or a restart reset, while the computed rows stayed. Reading found it, not
+a seed. It is now a field of the partition's metadata, so only the snapshot that replaces those rows clears it.
+
 ## Pairing results with requests
 
 A leader paired an entry's results with its requests by position alone. It now requires that the entry is byte for byte its

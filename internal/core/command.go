@@ -169,7 +169,7 @@ func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) 
 		return refusal, true
 	}
 	// A command may have computed other rows from a corrupt one.
-	if !resolved.isAllLocal || m.store.checksums.corruptCount > 0 {
+	if !resolved.isAllLocal || m.metadata.HasReadCorruptValue {
 		return Result{}, false
 	}
 	var outcome *corepb.Outcome

@@ -96,7 +96,7 @@ func (s *Scrubber) addChecksumsAfter(read func()) {
 // digestCorruptReads makes the output digest differ from that of the replicas that read no corrupt value.
 func (s *Scrubber) digestCorruptReads() {
 	if checksums := &s.store.checksums; checksums.digestedCount != checksums.corruptCount {
-		checksums.digestedCount = checksums.corruptCount
+		checksums.digestedCount, s.metadata.HasReadCorruptValue = checksums.corruptCount, true
 		s.mixIntoDigest(binary.AppendUvarint(nil, checksums.corruptCount))
 	}
 }

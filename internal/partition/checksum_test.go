@@ -55,6 +55,10 @@ func TestQueryReturnsNoRowThatWasComputedFromACorruptOne(t *testing.T) {
 	c.isLinkCut = func(from, to group.NodeID) bool { return from == 2 || to == 2 }
 	token := c.call(c.newCommand("add:a/1:a", "a/1")).SessionToken
 	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
+
+	// A rollback and a restart both open the machine again.
+	require.NoError(t, follower.reopenMachine(follower.outputs.getExecutedIndex()))
+	require.Equal(t, wire.Code_CODE_NOT_LEADER, follower.call(newSessionQuery(token, "get:a/1:a", "a/1")).Code)
 }
 
 func TestMajorityVerifiesARowOfProtocol1(t *testing.T) {

@@ -1639,8 +1639,10 @@ type Metadata struct {
 	RunDebts       []*RunDebt `protobuf:"bytes,60,rep,name=run_debts,json=runDebts,proto3" json:"run_debts,omitempty"`
 	// Set while the expired dedup records before collected_unix_nanos are counted, ahead of their deletion.
 	DedupCollection *DedupCollection `protobuf:"bytes,61,opt,name=dedup_collection,json=dedupCollection,proto3" json:"dedup_collection,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Other rows may have been computed from that value, and have valid checksums. Only a snapshot clears this.
+	HasReadCorruptValue bool `protobuf:"varint,62,opt,name=has_read_corrupt_value,json=hasReadCorruptValue,proto3" json:"has_read_corrupt_value,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -1790,6 +1792,13 @@ func (x *Metadata) GetDedupCollection() *DedupCollection {
 		return x.DedupCollection
 	}
 	return nil
+}
+
+func (x *Metadata) GetHasReadCorruptValue() bool {
+	if x != nil {
+		return x.HasReadCorruptValue
+	}
+	return false
 }
 
 // RunDebt is the fuel that clients' requests have used beyond their share, as the time at which it is repaid.
@@ -2917,7 +2926,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
-	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\"\x8d\x06\n" +
+	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\"\xc2\x06\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -2936,7 +2945,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\vparent_root\x18, \x01(\fR\n" +
 	"parentRoot\x125\n" +
 	"\trun_debts\x18< \x03(\v2\x18.quorate.core.v1.RunDebtR\brunDebts\x12K\n" +
-	"\x10dedup_collection\x18= \x01(\v2 .quorate.core.v1.DedupCollectionR\x0fdedupCollection\"\x98\x01\n" +
+	"\x10dedup_collection\x18= \x01(\v2 .quorate.core.v1.DedupCollectionR\x0fdedupCollection\x123\n" +
+	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\"\x98\x01\n" +
 	"\aRunDebt\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
 	"\rhandler_index\x18\x02 \x01(\x05R\fhandlerIndex\x12$\n" +
