@@ -224,3 +224,11 @@ Three nodes of `10794c2` paid a gateway that answers `{"data": {"state": "sent"}
 
 The text omitted the rollback. With `outcome` still in its config, the first node executed the old binary and exited, and `cluster restart` stopped there.
 After a pause and the removal of the field, the rollback succeeded. The changelog and the manual now say so.
+
+## Three changes after seeds 700000 to 709999
+
+| Change | Failure | Why the test was wrong |
+|---|---|---|
+| The narrower condition above is now the test's. | None | It is stricter. |
+| Seeds that stay on protocol 1 do not record a local read of the partition whose replica is being corrupted. | 700181, 704605, 707825 | Protocol 1 has no checksums. `10794c2` skipped these reads in every seed; the exemption was removed with the checksums, before seeds of protocol 1 existed. |
+| Before a halt, a partition that has kept its epoch may serve. Its reads must contain every acknowledged claim, those that the rollback discarded elsewhere too. | 704614 | The check assumed that every partition cold-starts after a rollback. Here two of partition 0's three replicas had intact disks and resumed by their markers. It answered three strong reads with all 21 acknowledged claims, and halted 0.2 s later. A partition that never stopped does the same while another loses its disks, at `10794c2` too. Partitions with a cold start must still show nothing. |

@@ -36,10 +36,29 @@ func (v *verifier) verifyAttemptNumbers(payload []byte) {
 }
 
 // verifyNoServiceBeforeHalt requires that partitions which disagree after the rollback showed nothing of their state.
+// One whose majority resumed with intact disks has lost nothing, and serves until it learns of the disagreement.
 func (v *verifier) verifyNoServiceBeforeHalt() {
-	restoreTime := v.nemesis.rollback.restoreTime
-	v.require(!slices.ContainsFunc(v.workload.reads, func(r *read) bool { return r.startTime > restoreTime }),
-		"P4: a read succeeded between the rollback and the halt")
-	v.require(!slices.ContainsFunc(v.workload.claims, func(c *claim) bool { return c.startTime > restoreTime && c.isExecuted }),
-		"P4: a claim was executed between the rollback and the halt")
+	rollback := v.nemesis.rollback
+	hadColdStart := func(name string) bool {
+		partition := v.cluster.Placement.NamedGroups[name]
+		return v.getPartitionStatus(int(partition)).Epoch != rollback.epochs[partition]
+	}
+	touchesColdStart := func(m member) bool {
+		return slices.ContainsFunc([]string{m.getID(), m.getFamilyID(), m.getProviderID()}, hadColdStart)
+	}
+	for _, r := range v.workload.reads {
+		if r.startTime <= rollback.restoreTime {
+			continue
+		}
+		v.require(!hadColdStart(r.member.getFamilyID()) && (!r.isSummary || !touchesColdStart(r.member)),
+			"P4: a read succeeded between the rollback and the halt")
+		expected := computeSummary(r.member, v.workload.claims, func(c *claim) bool {
+			return c.receipt != nil && c.firstReceiptTime < r.startTime && (!r.isSessionRead || slices.Contains(r.sessionClaims, c))
+		})
+		v.require(r.isAtMost(expected, r.summary), "P5: a partition that kept its epoch returned %+v, expected at least %+v", r.summary, expected)
+	}
+	for _, c := range v.workload.claims {
+		v.require(c.startTime <= rollback.restoreTime || !c.isExecuted || !touchesColdStart(c.member),
+			"P4: a claim was executed between the rollback and the halt")
+	}
 }

@@ -41,6 +41,13 @@ func (s *simulation) getDivergingPartition() group.ID {
 	return s.cluster.Placement.NamedGroups[member(0).getID()]
 }
 
+// mayReadCorruptRow reports whether one replica answers r alone, without checksums, while one has corrupt rows.
+// Protocol 1 does not promise P5 then. A query over several partitions is logged and confirmed.
+func (w *workload) mayReadCorruptRow(r *read) bool {
+	return w.keepsOldestProtocol && w.nemesis.isReplicaCorrupt && (!r.isSummary || !w.isCrossPartition(r.member)) &&
+		w.cluster.Placement.NamedGroups[r.member.getFamilyID()] == w.getDivergingPartition()
+}
+
 // divergeReplica corrupts the rows of one entry on one replica, and waits for its
 // rebuild. Meanwhile a follower may need a snapshot, and one other fault may occur.
 // No process ends, because that could discard the corruption before it is detected.
@@ -74,7 +81,7 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 		n.counts[counterDivergedLeader]++
 	}
 	hadDiverged := m.hasDiverged
-	m.hasDiverged = true
+	m.hasDiverged, n.isReplicaCorrupt = true, true
 	m.faultStores[partition].CorruptNextRows()
 	if n.drawChance(0.5) {
 		drawElement(n.random, n.pauseNode, n.splitNetwork, n.cutOneDirection, n.cutRandomLinks, n.slowDownDisk, n.stallApplyLoop)(n.drawTarget())
@@ -89,6 +96,7 @@ func (n *nemesis) divergeReplica(m *machine) bool {
 	}
 	n.waitUntil("the rebuild of a diverged replica", n.areAllReady)
 	n.runFor(clientTimeout)
+	n.isReplicaCorrupt = false
 	n.verifier.verifyEqualRows(m)
 	n.verifier.verifyNoDivergence()
 	return true

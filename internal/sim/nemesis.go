@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -27,6 +28,8 @@ type nemesis struct {
 	// loopToStall, if set, has its next task delayed by up to maxFaultDuration.
 	loopToStall          loopKey
 	repeatsEffectResults bool
+	// isReplicaCorrupt is true while a replica of getDivergingPartition may hold corrupt rows.
+	isReplicaCorrupt bool
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
 	onReceipt func()
 	rollback  rollback
@@ -40,6 +43,8 @@ type rollback struct {
 	firstBackupTime, lastBackupTime, restoreTime time.Duration
 	// isKept tells, after a restore, whether its report keeps each earlier receipt.
 	isKept map[*claim]bool
+	// epochs holds each group's newest epoch just before the copies were installed.
+	epochs map[group.ID]uint64
 }
 
 // injectFaults returns once every fault has been repaired.
@@ -163,6 +168,10 @@ func (n *nemesis) rollBackAllDisks() {
 	}
 	n.logger.Info("fault", "name", n.mode, "has_survivor", survivor != nil, "first_backup_time", record.firstBackupTime, "last_backup_time", record.lastBackupTime)
 	n.counts[faultCounterPrefix+string(n.mode)]++
+	record.epochs = map[group.ID]uint64{}
+	for _, report := range n.listReplicas() {
+		record.epochs[report.Group] = max(record.epochs[report.Group], report.Details.Epoch)
+	}
 	for index, m := range n.machines {
 		m.endProcess()
 		m.installDisk(copies[index])

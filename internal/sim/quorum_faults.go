@@ -48,7 +48,9 @@ func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
 		return report.Details.Epoch == 0
 	})
 	for _, sender := range reports {
-		if countWithinLog(reports, sender) <= len(n.machines)/2 {
+		// The zero FirstIndex counts every member. Without a majority of members, replicas have failed to resume.
+		memberCount := countWithinLog(reports, node.ReplicaReport{Group: sender.Group})
+		if memberCount > len(n.machines)/2 && countWithinLog(reports, sender) <= len(n.machines)/2 {
 			groups = append(groups, sender.Group)
 		}
 	}

@@ -293,6 +293,9 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 	send(target, request, func(response *wire.Response) {
 		switch response.Code {
 		case wire.Code_CODE_OK:
+			if w.mayReadCorruptRow(r) {
+				break
+			}
 			w.decodeResult(handlerName, response, destination)
 			r.endTime, r.token = w.GetElapsed(), response.SessionToken
 			w.reads, c.reads = append(w.reads, r), append(c.reads, r)
