@@ -86,7 +86,7 @@ func TestSubmitClaimRejections(t *testing.T) {
 	f := newFixture(t, newPlan(100, 0, 5000))
 	f.submitClaim(newClaim("C1", 1000))
 	f.submitClaim(newClaim(strings.Repeat("C", 200), slices.Repeat([]int64{1}, 999)...))
-	for _, claim := range []SubmitClaimRequest{
+	for _, claim := range []adjudication.SubmitClaimRequest{
 		newClaim("", 1), newClaim(strings.Repeat("C", 201), 1), newClaim("C2"), newClaim("C2", make([]int64, 1000)...),
 		newClaim("C2", 5, -1), newClaim("C2", math.MinInt64), newClaim("C2", math.MaxInt64, 1),
 		newClaim("C2", math.MaxInt64, math.MaxInt64, 2),
@@ -103,11 +103,11 @@ func TestSubmitClaimRejections(t *testing.T) {
 		requireRejection[eligibility.CheckEligibilityResult](f, "invalid_claim", "check_eligibility",
 			eligibility.CheckEligibilityRequest{MemberID: memberID, ServiceDate: date})
 	}
-	for expectedCode, modifyClaim := range map[string]func(*SubmitClaimRequest){
-		"invalid_claim":    func(claim *SubmitClaimRequest) { claim.Lines[0].ProcedureCode = "" },
-		"unknown_member":   func(claim *SubmitClaimRequest) { claim.MemberID = "r05/absent" },
-		"unknown_provider": func(claim *SubmitClaimRequest) { claim.ProviderID = "r05/absent" },
-		"duplicate_claim":  func(claim *SubmitClaimRequest) { claim.ClaimID = "C1" },
+	for expectedCode, modifyClaim := range map[string]func(*adjudication.SubmitClaimRequest){
+		"invalid_claim":    func(claim *adjudication.SubmitClaimRequest) { claim.Lines[0].ProcedureCode = "" },
+		"unknown_member":   func(claim *adjudication.SubmitClaimRequest) { claim.MemberID = "r05/absent" },
+		"unknown_provider": func(claim *adjudication.SubmitClaimRequest) { claim.ProviderID = "r05/absent" },
+		"duplicate_claim":  func(claim *adjudication.SubmitClaimRequest) { claim.ClaimID = "C1" },
 	} {
 		claim := newClaim("C2", 1)
 		modifyClaim(&claim)
@@ -150,8 +150,8 @@ func TestReverseClaim(t *testing.T) {
 	f := newFixture(t, newPlan(1000, 20, 5000))
 	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: "other", BankAccount: "account-2"})
 	submitted := f.submitClaim(newClaim("C1", 3000))
-	query := GetClaimRequest{ClaimID: "C1", MemberID: memberID}
-	require.Equal(t, GetClaimResult{submitted, "adjudicated"}, requireResult[GetClaimResult](f, "get_claim", query))
+	query := adjudication.GetClaimRequest{ClaimID: "C1", MemberID: memberID}
+	require.Equal(t, adjudication.GetClaimResult{Result: submitted, Status: "adjudicated"}, requireResult[adjudication.GetClaimResult](f, "get_claim", query))
 
 	for reference, expectedCode := range map[payout.ClaimReference]string{
 		newReference(""):   "invalid_claim",
@@ -162,10 +162,10 @@ func TestReverseClaim(t *testing.T) {
 	} {
 		requireRejection[adjudication.Result](f, expectedCode, "reverse_claim", reference)
 	}
-	requireRejection[GetClaimResult](f, "unknown_claim", "get_claim", GetClaimRequest{ClaimID: "C2", MemberID: memberID})
+	requireRejection[adjudication.GetClaimResult](f, "unknown_claim", "get_claim", adjudication.GetClaimRequest{ClaimID: "C2", MemberID: memberID})
 
 	require.Equal(t, submitted, f.reverseClaim("C1"))
-	require.Equal(t, GetClaimResult{submitted, "reversed"}, requireResult[GetClaimResult](f, "get_claim", query))
+	require.Equal(t, adjudication.GetClaimResult{Result: submitted, Status: "reversed"}, requireResult[adjudication.GetClaimResult](f, "get_claim", query))
 	require.Equal(t, eligibility.CheckEligibilityResult{Eligible: true}, f.checkEligibility("2027-06-15"))
 	require.Equal(t, payout.Ledger{PayoutIssuedCents: 1600, OverpaymentCents: 1600}, f.getLedger())
 	requireRejection[adjudication.Result](f, "already_reversed", "reverse_claim", newReference("C1"))

@@ -57,8 +57,8 @@ func requireRejection[Result, Request any](f *fixture, expectedCode, name string
 }
 
 // newClaim returns a claim with one line per amount, for the code with the fee of 10,000,000 cents.
-func newClaim(claimID string, billedCents ...int64) SubmitClaimRequest {
-	claim := SubmitClaimRequest{ClaimID: claimID, MemberID: memberID, ProviderID: providerID, ServiceDate: "2027-06-15"}
+func newClaim(claimID string, billedCents ...int64) adjudication.SubmitClaimRequest {
+	claim := adjudication.SubmitClaimRequest{ClaimID: claimID, MemberID: memberID, ProviderID: providerID, ServiceDate: "2027-06-15"}
 	for _, amount := range billedCents {
 		claim.Lines = append(claim.Lines, adjudication.Line{ProcedureCode: "TEST", BilledCents: amount})
 	}
@@ -69,7 +69,7 @@ func newReference(claimID string) payout.ClaimReference {
 	return payout.ClaimReference{ClaimID: claimID, MemberID: memberID, ProviderID: providerID}
 }
 
-func (f *fixture) submitClaim(claim SubmitClaimRequest) adjudication.Result {
+func (f *fixture) submitClaim(claim adjudication.SubmitClaimRequest) adjudication.Result {
 	f.t.Helper()
 	return requireResult[adjudication.Result](f, "submit_claim", claim)
 }

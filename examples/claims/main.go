@@ -5,7 +5,6 @@
 package main
 
 import (
-	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/payout"
 	"github.com/nivara-health/quorate/sdk"
@@ -14,7 +13,7 @@ import (
 var (
 	member          = eligibility.MemberEntity.Declare("{member_id}", eligibility.Members.Declare())
 	memberWithClaim = eligibility.MemberEntity.Declare("{member_id}",
-		eligibility.Members.Declare(), adjudication.Claims.Declare("{claim_id}"))
+		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"))
 	provider = payout.ProviderEntity.Declare("{provider_id}", payout.Providers.Declare())
 )
 

@@ -37,7 +37,7 @@ func TestIDsArePrintableASCIIWithoutSpaces(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	f.submitClaim(newClaim("X1", 100))
 	for _, id := range []string{"X1 ", " X1", "X 1", "X1\u200b", "\u04251"} {
-		claims := []SubmitClaimRequest{newClaim(id, 100), newClaim("X2", 100), newClaim("X2", 100)}
+		claims := []adjudication.SubmitClaimRequest{newClaim(id, 100), newClaim("X2", 100), newClaim("X2", 100)}
 		claims[1].MemberID, claims[2].ProviderID = id, id
 		for _, claim := range claims {
 			requireRejection[adjudication.Result](f, "invalid_claim", "submit_claim", claim)
@@ -76,7 +76,7 @@ func (f *fixture) storeUncheckedClaims(paidCents int64, claimIDs ...string) {
 			member.ClaimIDCases = eligibility.ClaimIDCases{}
 			eligibility.Members.Put(ctx, memberID, member)
 			amounts := adjudication.Amounts{BilledCents: paidCents, AllowedCents: paidCents}
-			adjudication.Claims.Put(ctx, memberID, claimID, adjudication.Claim{Amounts: amounts, ProviderID: providerID, Year: 2027})
+			claimTable.Put(ctx, memberID, claimID, adjudication.Claim{Amounts: amounts, ProviderID: providerID, Year: 2027})
 			provider, _ := payout.Providers.Get(ctx, providerID)
 			return payout.PayClaim(ctx, provider, newReference(claimID), paidCents)
 		}))
@@ -96,8 +96,8 @@ func TestUncheckedClaimsStayReversibleAndCountAsDuplicates(t *testing.T) {
 		require.NoError(t, err)
 		requireRejection[adjudication.Result](f, "duplicate_claim", "submit_claim", newClaim("AB1", 100))
 		for _, claimID := range storedIDs {
-			query := GetClaimRequest{ClaimID: claimID, MemberID: memberID}
-			require.Equal(t, "adjudicated", requireResult[GetClaimResult](f, "get_claim", query).Status)
+			query := adjudication.GetClaimRequest{ClaimID: claimID, MemberID: memberID}
+			require.Equal(t, "adjudicated", requireResult[adjudication.GetClaimResult](f, "get_claim", query).Status)
 			require.EqualValues(t, 100, f.reverseClaim(claimID).PlanPaidCents)
 		}
 		require.Equal(t, payout.Ledger{ClaimCount: int64(otherCount + 1), PayoutIssuedCents: 500, OverpaymentCents: 500}, f.getLedger())

@@ -16,8 +16,8 @@ const MaxLineCount = 999
 // maxCodeBytes bounds a procedure code with its modifiers.
 const maxCodeBytes = 64
 
-// Claims holds a member's claims by claim ID. Rows are never deleted, so a claim ID is never accepted twice.
-var Claims = sdk.NewTable[Claim](eligibility.MemberEntity, "claims")
+// ClaimTable holds a member's claims by claim ID. Rows are never deleted, so a claim ID is never accepted twice.
+type ClaimTable = sdk.Table[Claim]
 
 // Claim is the row of an adjudicated claim.
 type Claim struct {
@@ -96,14 +96,9 @@ func rejectLine(code string, index int, fault string) error {
 	return sdk.Reject(code, "lines["+strconv.Itoa(index)+"]."+fault)
 }
 
-// ShareCost sets the member's share: the deductible, then coinsurance on the
-// rest, rounded down. The out-of-pocket maximum cuts coinsurance first.
+// ShareCost sets the member's share.
 func (a *Amounts) ShareCost(remaining eligibility.RemainingBenefits) {
-	a.DeductibleCents = min(a.AllowedCents, remaining.DeductibleCents, remaining.OutOfPocketCents)
-	restCents, percent := a.AllowedCents-a.DeductibleCents, remaining.CoinsurancePercent
-	// This equals restCents*percent/100, but cannot overflow.
-	coinsuranceCents := restCents/100*percent + restCents%100*percent/100
-	a.CoinsuranceCents = min(coinsuranceCents, remaining.OutOfPocketCents-a.DeductibleCents)
+	a.DeductibleCents, a.CoinsuranceCents = remaining.ComputeShare(a.AllowedCents)
 }
 
 // GetPlanPaidCents returns the plan's share.

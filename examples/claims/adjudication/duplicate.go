@@ -20,20 +20,21 @@ const (
 )
 
 // ReserveClaimID reports whether the member has or had no claim with the valid claimID in any letter case.
-// It adds claimID to member.ClaimIDCases; the caller stores member together with the claim.
-func ReserveClaimID(ctx *sdk.Context, memberID string, member *eligibility.Member, claimID string) bool {
-	if _, found := Claims.Get(ctx, memberID, claimID); found {
+// It adds claimID to cases, which the caller stores together with the claim.
+func ReserveClaimID(
+	ctx *sdk.Context, claims *ClaimTable, memberID string, cases *eligibility.ClaimIDCases, claimID string,
+) bool {
+	if _, found := claims.Get(ctx, memberID, claimID); found {
 		return false
 	}
-	cases := &member.ClaimIDCases
 	if cases.Generation != eligibility.ClaimIDCasesGeneration {
-		rebuildCases(ctx, memberID, cases)
+		rebuildCases(ctx, claims, memberID, cases)
 	}
 	upperMask, lowerMask := computeCaseMasks(claimID)
-	if upperMask&cases.LowerMask|lowerMask&cases.UpperMask != 0 && hasCaseVariant(ctx, memberID, claimID) {
+	if upperMask&cases.LowerMask|lowerMask&cases.UpperMask != 0 && hasCaseVariant(ctx, claims, memberID, claimID) {
 		return false
 	}
-	if cases.HasPaddedID && hasPaddedVariant(ctx, memberID, claimID) {
+	if cases.HasPaddedID && hasPaddedVariant(ctx, claims, memberID, claimID) {
 		return false
 	}
 	cases.UpperMask |= upperMask
@@ -54,10 +55,10 @@ func computeCaseMasks(id string) (upperMask, lowerMask uint64) {
 }
 
 // visitClaimIDs visits the IDs in the first maxPageCount pages of a member's claims, and reports whether that is all.
-func visitClaimIDs(ctx *sdk.Context, memberID string, visit func(claimID string)) (isComplete bool) {
+func visitClaimIDs(ctx *sdk.Context, claims *ClaimTable, memberID string, visit func(id string)) (isComplete bool) {
 	start := ""
 	for range maxPageCount {
-		page := Claims.Scan(ctx, memberID, sdk.Range{Start: start, Limit: claimPageSize})
+		page := claims.Scan(ctx, memberID, sdk.Range{Start: start, Limit: claimPageSize})
 		for index := range page.Entries {
 			visit(page.Entries[index].Key)
 		}
@@ -69,9 +70,9 @@ func visitClaimIDs(ctx *sdk.Context, memberID string, visit func(claimID string)
 }
 
 // rebuildCases assumes both cases at every index if the member has more claims than it can read.
-func rebuildCases(ctx *sdk.Context, memberID string, cases *eligibility.ClaimIDCases) {
+func rebuildCases(ctx *sdk.Context, claims *ClaimTable, memberID string, cases *eligibility.ClaimIDCases) {
 	cases.Generation = eligibility.ClaimIDCasesGeneration
-	isComplete := visitClaimIDs(ctx, memberID, func(storedID string) {
+	isComplete := visitClaimIDs(ctx, claims, memberID, func(storedID string) {
 		upperMask, lowerMask := computeCaseMasks(storedID)
 		cases.UpperMask |= upperMask
 		cases.LowerMask |= lowerMask
@@ -83,9 +84,9 @@ func rebuildCases(ctx *sdk.Context, memberID string, cases *eligibility.ClaimIDC
 }
 
 // hasPaddedVariant reports whether a stored ID, without its padding, is claimID in any letter case.
-func hasPaddedVariant(ctx *sdk.Context, memberID, claimID string) (isFound bool) {
+func hasPaddedVariant(ctx *sdk.Context, claims *ClaimTable, memberID, claimID string) (isFound bool) {
 	upper := convertCase(claimID, 'a')
-	visitClaimIDs(ctx, memberID, func(storedID string) {
+	visitClaimIDs(ctx, claims, memberID, func(storedID string) {
 		isFound = isFound || convertCase(identifier.TrimPadding(storedID), 'a') == upper
 	})
 	return isFound
@@ -94,10 +95,10 @@ func hasPaddedVariant(ctx *sdk.Context, memberID, claimID string) (isFound bool)
 // hasCaseVariant scans from the upper-case to the lower-case form of claimID, between which all its variants
 // sort. Each further page starts at a variant, so a run of other claims costs one page however long it is.
 // The runtime's limit on reads bounds the loop, and exceeding it rejects the claim.
-func hasCaseVariant(ctx *sdk.Context, memberID, claimID string) bool {
+func hasCaseVariant(ctx *sdk.Context, claims *ClaimTable, memberID, claimID string) bool {
 	upper, lower := convertCase(claimID, 'a'), convertCase(claimID, 'A')
 	for start := upper; start != ""; {
-		page := Claims.Scan(ctx, memberID, sdk.Range{Start: start, End: lower + "\x00", Limit: claimPageSize})
+		page := claims.Scan(ctx, memberID, sdk.Range{Start: start, End: lower + "\x00", Limit: claimPageSize})
 		for index := range page.Entries {
 			if key := page.Entries[index].Key; len(key) == len(upper) && countVariantPrefix(key, upper, lower) == len(key) {
 				return true

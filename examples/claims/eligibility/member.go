@@ -12,6 +12,9 @@ var (
 	Members      = sdk.NewRecord[Member](MemberEntity, "member")
 )
 
+// ErrNotCovered rejects a claim whose date Plan.IsCovered has refused.
+var ErrNotCovered = sdk.Reject("not_covered", "service_date is outside the member's coverage")
+
 var errUnknownMember = sdk.Reject("unknown_member", "no member has this member_id")
 
 // LoadMember returns the row of an enrolled member.
@@ -66,6 +69,16 @@ type Accumulator struct {
 // RemainingBenefits is what the member may still have to pay in one year.
 type RemainingBenefits struct {
 	DeductibleCents, OutOfPocketCents, CoinsurancePercent int64
+}
+
+// ComputeShare returns the member's share of allowedCents: the deductible, then coinsurance
+// on the rest, rounded down. The out-of-pocket maximum cuts coinsurance first.
+func (r RemainingBenefits) ComputeShare(allowedCents int64) (deductibleCents, coinsuranceCents int64) {
+	deductibleCents = min(allowedCents, r.DeductibleCents, r.OutOfPocketCents)
+	restCents, percent := allowedCents-deductibleCents, r.CoinsurancePercent
+	// This equals restCents*percent/100, but cannot overflow.
+	coinsuranceCents = restCents/100*percent + restCents%100*percent/100
+	return deductibleCents, min(coinsuranceCents, r.OutOfPocketCents-deductibleCents)
 }
 
 // IsCovered reports whether the valid date serviceDate is within the coverage.

@@ -1,0 +1,88 @@
+package adjudication
+
+import (
+	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/examples/claims/identifier"
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// maxClaimIDBytes lets a member ID and a claim ID fit in one row key.
+const maxClaimIDBytes = 200
+
+// ErrDuplicateClaim rejects a claim whose ID ReserveClaimID has refused.
+var ErrDuplicateClaim = sdk.Reject("duplicate_claim",
+	"the member has or had a claim with this claim_id, in some letter case")
+
+var errUnknownClaim = sdk.Reject("unknown_claim", "the member has no such claim")
+
+// SubmitClaimRequest is the request of submit_claim.
+type SubmitClaimRequest struct {
+	ClaimID     string `quorate:"1,claim_id"`
+	MemberID    string `quorate:"2,member_id"`
+	ProviderID  string `quorate:"3,provider_id"`
+	ServiceDate string `quorate:"4,service_date"`
+	Lines       []Line `quorate:"5,lines"`
+}
+
+// GetClaimRequest is the request of get_claim.
+type GetClaimRequest struct {
+	ClaimID  string `quorate:"1,claim_id"`
+	MemberID string `quorate:"2,member_id"`
+}
+
+// GetClaimResult is the result of get_claim.
+type GetClaimResult struct {
+	Result
+	Status string `quorate:"15,status"`
+}
+
+// PriceRequest validates request, and fills the zero claim c with all but the member's share.
+func (c *Claim) PriceRequest(ctx *sdk.Context, request *SubmitClaimRequest) (err error) {
+	if err := ValidateClaimIDLength(request.ClaimID); err != nil {
+		return err
+	}
+	if err := identifier.Validate("claim_id", request.ClaimID); err != nil {
+		return err
+	}
+	if err := identifier.Validate("member_id", request.MemberID); err != nil {
+		return err
+	}
+	if err := identifier.Validate("provider_id", request.ProviderID); err != nil {
+		return err
+	}
+	if c.Year, err = eligibility.ParseServiceYear(request.ServiceDate, ctx.Now()); err != nil {
+		return err
+	}
+	c.ProviderID = request.ProviderID
+	c.Amounts, err = PriceLines(request.Lines)
+	return err
+}
+
+// ValidateClaimIDLength is the only check of a claim ID that an earlier version may have stored.
+func ValidateClaimIDLength(claimID string) error {
+	if claimID == "" || len(claimID) > maxClaimIDBytes {
+		return sdk.Reject("invalid_claim", "claim_id must have 1 to 200 bytes")
+	}
+	return nil
+}
+
+// LoadClaim returns a member's row of claims.
+func LoadClaim(ctx *sdk.Context, claims *ClaimTable, memberID, claimID string) (Claim, error) {
+	claim, found := claims.Get(ctx, memberID, claimID)
+	if !found {
+		return claim, identifier.RejectMissing("claim_id", claimID, errUnknownClaim)
+	}
+	return claim, nil
+}
+
+// MarkReversed rejects the reversal of another provider's claim, and a second reversal.
+func (c *Claim) MarkReversed(providerID string) error {
+	if c.ProviderID != providerID {
+		return identifier.RejectMissing("provider_id", providerID, errUnknownClaim)
+	}
+	if c.IsReversed {
+		return sdk.Reject("already_reversed", "the claim is already reversed")
+	}
+	c.IsReversed = true
+	return nil
+}
