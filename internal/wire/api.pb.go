@@ -1424,7 +1424,9 @@ type Proof struct {
 	Checkpoint      string   `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	MembershipChain []string `protobuf:"bytes,10,rep,name=membership_chain,json=membershipChain,proto3" json:"membership_chain,omitempty"`
 	// Unset if the leaf names no code.
-	Code          *CodeDescription `protobuf:"bytes,11,opt,name=code,proto3" json:"code,omitempty"`
+	Code *CodeDescription `protobuf:"bytes,11,opt,name=code,proto3" json:"code,omitempty"`
+	// One for each callee that the leaf names, in its order.
+	Callees       []*ProofCallee `protobuf:"bytes,70,rep,name=callees,proto3" json:"callees,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,6 +1538,74 @@ func (x *Proof) GetCode() *CodeDescription {
 	return nil
 }
 
+func (x *Proof) GetCallees() []*ProofCallee {
+	if x != nil {
+		return x.Callees
+	}
+	return nil
+}
+
+// ProofCallee is a module version that a command has called.
+type ProofCallee struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	CodeHash      []byte                 `protobuf:"bytes,2,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	Code          *CodeDescription       `protobuf:"bytes,3,opt,name=code,proto3" json:"code,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofCallee) Reset() {
+	*x = ProofCallee{}
+	mi := &file_internal_wire_api_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofCallee) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofCallee) ProtoMessage() {}
+
+func (x *ProofCallee) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_api_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofCallee.ProtoReflect.Descriptor instead.
+func (*ProofCallee) Descriptor() ([]byte, []int) {
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ProofCallee) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *ProofCallee) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *ProofCallee) GetCode() *CodeDescription {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
 // CodeDescription ties a manifest to a code hash.
 type CodeDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1548,7 +1618,7 @@ type CodeDescription struct {
 
 func (x *CodeDescription) Reset() {
 	*x = CodeDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1630,7 @@ func (x *CodeDescription) String() string {
 func (*CodeDescription) ProtoMessage() {}
 
 func (x *CodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[14]
+	mi := &file_internal_wire_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1643,7 @@ func (x *CodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CodeDescription.ProtoReflect.Descriptor instead.
 func (*CodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CodeDescription) GetPreimage() []byte {
@@ -1600,7 +1670,7 @@ type Root struct {
 
 func (x *Root) Reset() {
 	*x = Root{}
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1682,7 @@ func (x *Root) String() string {
 func (*Root) ProtoMessage() {}
 
 func (x *Root) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[15]
+	mi := &file_internal_wire_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1695,7 @@ func (x *Root) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Root.ProtoReflect.Descriptor instead.
 func (*Root) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Root) GetTreeSize() uint64 {
@@ -1681,7 +1751,7 @@ type PartitionStatus struct {
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_internal_wire_api_proto_msgTypes[16]
+	mi := &file_internal_wire_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1763,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[16]
+	mi := &file_internal_wire_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1776,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -1891,7 +1961,7 @@ type SendQueueState struct {
 
 func (x *SendQueueState) Reset() {
 	*x = SendQueueState{}
-	mi := &file_internal_wire_api_proto_msgTypes[17]
+	mi := &file_internal_wire_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +1973,7 @@ func (x *SendQueueState) String() string {
 func (*SendQueueState) ProtoMessage() {}
 
 func (x *SendQueueState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[17]
+	mi := &file_internal_wire_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +1986,7 @@ func (x *SendQueueState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendQueueState.ProtoReflect.Descriptor instead.
 func (*SendQueueState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SendQueueState) GetQueuedCount() uint64 {
@@ -2005,7 +2075,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_internal_wire_api_proto_msgTypes[18]
+	mi := &file_internal_wire_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2087,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[18]
+	mi := &file_internal_wire_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2100,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2055,7 +2125,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_internal_wire_api_proto_msgTypes[19]
+	mi := &file_internal_wire_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2137,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[19]
+	mi := &file_internal_wire_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2150,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2116,7 +2186,7 @@ type LeaderNotice struct {
 
 func (x *LeaderNotice) Reset() {
 	*x = LeaderNotice{}
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2198,7 @@ func (x *LeaderNotice) String() string {
 func (*LeaderNotice) ProtoMessage() {}
 
 func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[20]
+	mi := &file_internal_wire_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2211,7 @@ func (x *LeaderNotice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderNotice.ProtoReflect.Descriptor instead.
 func (*LeaderNotice) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LeaderNotice) GetPartition() uint32 {
@@ -2173,7 +2243,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_wire_api_proto_msgTypes[21]
+	mi := &file_internal_wire_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2255,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[21]
+	mi := &file_internal_wire_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2268,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{22}
 }
 
 // ClusterDescription lets a client convert requests and send them to leaders.
@@ -2220,7 +2290,7 @@ type ClusterDescription struct {
 
 func (x *ClusterDescription) Reset() {
 	*x = ClusterDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[22]
+	mi := &file_internal_wire_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2232,7 +2302,7 @@ func (x *ClusterDescription) String() string {
 func (*ClusterDescription) ProtoMessage() {}
 
 func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[22]
+	mi := &file_internal_wire_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2245,7 +2315,7 @@ func (x *ClusterDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterDescription.ProtoReflect.Descriptor instead.
 func (*ClusterDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ClusterDescription) GetCatalog() *Catalog {
@@ -2316,7 +2386,7 @@ type GatewayError struct {
 
 func (x *GatewayError) Reset() {
 	*x = GatewayError{}
-	mi := &file_internal_wire_api_proto_msgTypes[23]
+	mi := &file_internal_wire_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2398,7 @@ func (x *GatewayError) String() string {
 func (*GatewayError) ProtoMessage() {}
 
 func (x *GatewayError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[23]
+	mi := &file_internal_wire_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2411,7 @@ func (x *GatewayError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayError.ProtoReflect.Descriptor instead.
 func (*GatewayError) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{23}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayError) GetGateway() string {
@@ -2374,7 +2444,7 @@ type ActivationList struct {
 
 func (x *ActivationList) Reset() {
 	*x = ActivationList{}
-	mi := &file_internal_wire_api_proto_msgTypes[24]
+	mi := &file_internal_wire_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2456,7 @@ func (x *ActivationList) String() string {
 func (*ActivationList) ProtoMessage() {}
 
 func (x *ActivationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[24]
+	mi := &file_internal_wire_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2469,7 @@ func (x *ActivationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivationList.ProtoReflect.Descriptor instead.
 func (*ActivationList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{24}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ActivationList) GetActivations() []*PendingActivation {
@@ -2423,7 +2493,7 @@ type PendingActivation struct {
 
 func (x *PendingActivation) Reset() {
 	*x = PendingActivation{}
-	mi := &file_internal_wire_api_proto_msgTypes[25]
+	mi := &file_internal_wire_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2505,7 @@ func (x *PendingActivation) String() string {
 func (*PendingActivation) ProtoMessage() {}
 
 func (x *PendingActivation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[25]
+	mi := &file_internal_wire_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2518,7 @@ func (x *PendingActivation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingActivation.ProtoReflect.Descriptor instead.
 func (*PendingActivation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{25}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PendingActivation) GetModule() string {
@@ -2489,7 +2559,7 @@ type NodeDescription struct {
 
 func (x *NodeDescription) Reset() {
 	*x = NodeDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[26]
+	mi := &file_internal_wire_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2571,7 @@ func (x *NodeDescription) String() string {
 func (*NodeDescription) ProtoMessage() {}
 
 func (x *NodeDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[26]
+	mi := &file_internal_wire_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2584,7 @@ func (x *NodeDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
 func (*NodeDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{26}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeDescription) GetId() uint32 {
@@ -2543,7 +2613,7 @@ type GroupDescription struct {
 
 func (x *GroupDescription) Reset() {
 	*x = GroupDescription{}
-	mi := &file_internal_wire_api_proto_msgTypes[27]
+	mi := &file_internal_wire_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2625,7 @@ func (x *GroupDescription) String() string {
 func (*GroupDescription) ProtoMessage() {}
 
 func (x *GroupDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_api_proto_msgTypes[27]
+	mi := &file_internal_wire_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2638,7 @@ func (x *GroupDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupDescription.ProtoReflect.Descriptor instead.
 func (*GroupDescription) Descriptor() ([]byte, []int) {
-	return file_internal_wire_api_proto_rawDescGZIP(), []int{27}
+	return file_internal_wire_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GroupDescription) GetId() uint32 {
@@ -2697,7 +2767,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\ttree_size\x18\x06 \x01(\x04R\btreeSize\x12\x1d\n" +
 	"\n" +
 	"audit_root\x18\a \x01(\fR\tauditRoot\x12\x1b\n" +
-	"\tcode_hash\x18\b \x01(\fR\bcodeHash\"\xff\x02\n" +
+	"\tcode_hash\x18\b \x01(\fR\bcodeHash\"\xb2\x03\n" +
 	"\x05Proof\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1d\n" +
 	"\n" +
@@ -2714,7 +2784,12 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"checkpoint\x12)\n" +
 	"\x10membership_chain\x18\n" +
 	" \x03(\tR\x0fmembershipChain\x12/\n" +
-	"\x04code\x18\v \x01(\v2\x1b.quorate.v1.CodeDescriptionR\x04code\"I\n" +
+	"\x04code\x18\v \x01(\v2\x1b.quorate.v1.CodeDescriptionR\x04code\x121\n" +
+	"\acallees\x18F \x03(\v2\x17.quorate.v1.ProofCalleeR\acallees\"s\n" +
+	"\vProofCallee\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x1b\n" +
+	"\tcode_hash\x18\x02 \x01(\fR\bcodeHash\x12/\n" +
+	"\x04code\x18\x03 \x01(\v2\x1b.quorate.v1.CodeDescriptionR\x04code\"I\n" +
 	"\x0fCodeDescription\x12\x1a\n" +
 	"\bpreimage\x18\x01 \x01(\fR\bpreimage\x12\x1a\n" +
 	"\bmanifest\x18\x02 \x01(\fR\bmanifest\"B\n" +
@@ -2845,7 +2920,7 @@ func file_internal_wire_api_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_api_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_wire_api_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_wire_api_proto_goTypes = []any{
 	(Code)(0),                      // 0: quorate.v1.Code
 	(*Request)(nil),                // 1: quorate.v1.Request
@@ -2862,37 +2937,38 @@ var file_internal_wire_api_proto_goTypes = []any{
 	(*Rejection)(nil),              // 12: quorate.v1.Rejection
 	(*Receipt)(nil),                // 13: quorate.v1.Receipt
 	(*Proof)(nil),                  // 14: quorate.v1.Proof
-	(*CodeDescription)(nil),        // 15: quorate.v1.CodeDescription
-	(*Root)(nil),                   // 16: quorate.v1.Root
-	(*PartitionStatus)(nil),        // 17: quorate.v1.PartitionStatus
-	(*SendQueueState)(nil),         // 18: quorate.v1.SendQueueState
-	(*RequestBatch)(nil),           // 19: quorate.v1.RequestBatch
-	(*ResponseBatch)(nil),          // 20: quorate.v1.ResponseBatch
-	(*LeaderNotice)(nil),           // 21: quorate.v1.LeaderNotice
-	(*DescribeRequest)(nil),        // 22: quorate.v1.DescribeRequest
-	(*ClusterDescription)(nil),     // 23: quorate.v1.ClusterDescription
-	(*GatewayError)(nil),           // 24: quorate.v1.GatewayError
-	(*ActivationList)(nil),         // 25: quorate.v1.ActivationList
-	(*PendingActivation)(nil),      // 26: quorate.v1.PendingActivation
-	(*NodeDescription)(nil),        // 27: quorate.v1.NodeDescription
-	(*GroupDescription)(nil),       // 28: quorate.v1.GroupDescription
-	nil,                            // 29: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	nil,                            // 30: quorate.v1.ClusterDescription.PlacementGroupsEntry
-	(*ListEffectsRequest)(nil),     // 31: quorate.v1.ListEffectsRequest
-	(*EffectOperation)(nil),        // 32: quorate.v1.EffectOperation
-	(*TraceEffectsRequest)(nil),    // 33: quorate.v1.TraceEffectsRequest
-	(*ListFailedSendsRequest)(nil), // 34: quorate.v1.ListFailedSendsRequest
-	(*AdministrationRequest)(nil),  // 35: quorate.v1.AdministrationRequest
-	(*NodeChange)(nil),             // 36: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 37: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 38: quorate.v1.EffectTrace
-	(*FailedSendList)(nil),         // 39: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 40: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 41: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 42: quorate.v1.PartitionActivity
-	(*Subqueue)(nil),               // 43: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 44: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 45: quorate.v1.Catalog
+	(*ProofCallee)(nil),            // 15: quorate.v1.ProofCallee
+	(*CodeDescription)(nil),        // 16: quorate.v1.CodeDescription
+	(*Root)(nil),                   // 17: quorate.v1.Root
+	(*PartitionStatus)(nil),        // 18: quorate.v1.PartitionStatus
+	(*SendQueueState)(nil),         // 19: quorate.v1.SendQueueState
+	(*RequestBatch)(nil),           // 20: quorate.v1.RequestBatch
+	(*ResponseBatch)(nil),          // 21: quorate.v1.ResponseBatch
+	(*LeaderNotice)(nil),           // 22: quorate.v1.LeaderNotice
+	(*DescribeRequest)(nil),        // 23: quorate.v1.DescribeRequest
+	(*ClusterDescription)(nil),     // 24: quorate.v1.ClusterDescription
+	(*GatewayError)(nil),           // 25: quorate.v1.GatewayError
+	(*ActivationList)(nil),         // 26: quorate.v1.ActivationList
+	(*PendingActivation)(nil),      // 27: quorate.v1.PendingActivation
+	(*NodeDescription)(nil),        // 28: quorate.v1.NodeDescription
+	(*GroupDescription)(nil),       // 29: quorate.v1.GroupDescription
+	nil,                            // 30: quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	nil,                            // 31: quorate.v1.ClusterDescription.PlacementGroupsEntry
+	(*ListEffectsRequest)(nil),     // 32: quorate.v1.ListEffectsRequest
+	(*EffectOperation)(nil),        // 33: quorate.v1.EffectOperation
+	(*TraceEffectsRequest)(nil),    // 34: quorate.v1.TraceEffectsRequest
+	(*ListFailedSendsRequest)(nil), // 35: quorate.v1.ListFailedSendsRequest
+	(*AdministrationRequest)(nil),  // 36: quorate.v1.AdministrationRequest
+	(*NodeChange)(nil),             // 37: quorate.v1.NodeChange
+	(*EffectList)(nil),             // 38: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 39: quorate.v1.EffectTrace
+	(*FailedSendList)(nil),         // 40: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 41: quorate.v1.OperatorActionList
+	(*OutboxState)(nil),            // 42: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 43: quorate.v1.PartitionActivity
+	(*Subqueue)(nil),               // 44: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 45: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 46: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2900,53 +2976,55 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	4,  // 2: quorate.v1.Request.proof:type_name -> quorate.v1.ProofRequest
 	6,  // 3: quorate.v1.Request.root:type_name -> quorate.v1.RootRequest
 	7,  // 4: quorate.v1.Request.partition_status:type_name -> quorate.v1.PartitionStatusRequest
-	31, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
-	32, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
+	32, // 5: quorate.v1.Request.list_effects:type_name -> quorate.v1.ListEffectsRequest
+	33, // 6: quorate.v1.Request.effect_operation:type_name -> quorate.v1.EffectOperation
 	8,  // 7: quorate.v1.Request.stage_module:type_name -> quorate.v1.StageModule
 	9,  // 8: quorate.v1.Request.activate_module:type_name -> quorate.v1.ActivateModule
 	10, // 9: quorate.v1.Request.deploy:type_name -> quorate.v1.DeployRequest
 	5,  // 10: quorate.v1.Request.find_receipt:type_name -> quorate.v1.ReceiptRequest
-	33, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
-	34, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
-	35, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
-	36, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
+	34, // 11: quorate.v1.Request.trace_effects:type_name -> quorate.v1.TraceEffectsRequest
+	35, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
+	36, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
+	37, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
 	0,  // 15: quorate.v1.Response.code:type_name -> quorate.v1.Code
 	12, // 16: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
 	13, // 17: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
 	14, // 18: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	16, // 19: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	17, // 20: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	37, // 21: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	38, // 22: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	39, // 23: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	40, // 24: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	15, // 25: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	41, // 26: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	29, // 27: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	42, // 28: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	18, // 29: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	25, // 30: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	24, // 31: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	43, // 32: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	44, // 33: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 34: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 35: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	21, // 36: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	45, // 37: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	30, // 38: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	27, // 39: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	28, // 40: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	28, // 41: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	26, // 42: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	22, // 43: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	19, // 44: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	23, // 45: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	20, // 46: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	45, // [45:47] is the sub-list for method output_type
-	43, // [43:45] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	17, // 19: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 20: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	38, // 21: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	39, // 22: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	40, // 23: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	41, // 24: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	16, // 25: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 26: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 27: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	42, // 28: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 29: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	43, // 30: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 31: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 32: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 33: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	44, // 34: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	45, // 35: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 36: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 37: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 38: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	46, // 39: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 40: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 41: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 42: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 43: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 44: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 45: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 46: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 47: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 48: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	47, // [47:49] is the sub-list for method output_type
+	45, // [45:47] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -2992,7 +3070,7 @@ func file_internal_wire_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_api_proto_rawDesc), len(file_internal_wire_api_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -279,7 +279,9 @@ type Manifest struct {
 	Effects     []*Effect     `protobuf:"bytes,4,rep,name=effects,proto3" json:"effects,omitempty"`
 	Targets     []*Target     `protobuf:"bytes,5,rep,name=targets,proto3" json:"targets,omitempty"`
 	// Permanent names of earlier versions whose data the module abandons, such as "table account/balances".
-	Dropped       []string `protobuf:"bytes,20,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped []string `protobuf:"bytes,20,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// From protocol version 2.
+	Imports       []*Import `protobuf:"bytes,70,rep,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -356,6 +358,13 @@ func (x *Manifest) GetDropped() []string {
 	return nil
 }
 
+func (x *Manifest) GetImports() []*Import {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
 // Target is a command that the module sends, with the request as the sender declares it.
 type Target struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -417,6 +426,191 @@ func (x *Target) GetRequest() []*Field {
 	return nil
 }
 
+// Import is a handler of another module that the module calls, with the request and result as the caller declares them.
+type Import struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	Handler       string                 `protobuf:"bytes,2,opt,name=handler,proto3" json:"handler,omitempty"`
+	Request       []*Field               `protobuf:"bytes,3,rep,name=request,proto3" json:"request,omitempty"`
+	Result        []*Field               `protobuf:"bytes,4,rep,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_internal_wire_module_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_module_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Import) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *Import) GetHandler() string {
+	if x != nil {
+		return x.Handler
+	}
+	return ""
+}
+
+func (x *Import) GetRequest() []*Field {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Import) GetResult() []*Field {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+// CallDeclaration stands for the entities that a callee declares.
+type CallDeclaration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "module/handler".
+	ImportName string `protobuf:"bytes,1,opt,name=import_name,json=importName,proto3" json:"import_name,omitempty"`
+	// How many of the caller's own entity declarations precede it.
+	EntityCount   uint32          `protobuf:"varint,2,opt,name=entity_count,json=entityCount,proto3" json:"entity_count,omitempty"`
+	Arguments     []*CallArgument `protobuf:"bytes,3,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallDeclaration) Reset() {
+	*x = CallDeclaration{}
+	mi := &file_internal_wire_module_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallDeclaration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallDeclaration) ProtoMessage() {}
+
+func (x *CallDeclaration) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_module_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallDeclaration.ProtoReflect.Descriptor instead.
+func (*CallDeclaration) Descriptor() ([]byte, []int) {
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CallDeclaration) GetImportName() string {
+	if x != nil {
+		return x.ImportName
+	}
+	return ""
+}
+
+func (x *CallDeclaration) GetEntityCount() uint32 {
+	if x != nil {
+		return x.EntityCount
+	}
+	return 0
+}
+
+func (x *CallDeclaration) GetArguments() []*CallArgument {
+	if x != nil {
+		return x.Arguments
+	}
+	return nil
+}
+
+// CallArgument gives a string field of a callee's request as a template over the caller's.
+type CallArgument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FieldPath     string                 `protobuf:"bytes,1,opt,name=field_path,json=fieldPath,proto3" json:"field_path,omitempty"`
+	Template      string                 `protobuf:"bytes,2,opt,name=template,proto3" json:"template,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallArgument) Reset() {
+	*x = CallArgument{}
+	mi := &file_internal_wire_module_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallArgument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallArgument) ProtoMessage() {}
+
+func (x *CallArgument) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_module_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallArgument.ProtoReflect.Descriptor instead.
+func (*CallArgument) Descriptor() ([]byte, []int) {
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CallArgument) GetFieldPath() string {
+	if x != nil {
+		return x.FieldPath
+	}
+	return ""
+}
+
+func (x *CallArgument) GetTemplate() string {
+	if x != nil {
+		return x.Template
+	}
+	return ""
+}
+
 type Handler struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -425,17 +619,20 @@ type Handler struct {
 	Result  []*Field               `protobuf:"bytes,4,rep,name=result,proto3" json:"result,omitempty"`
 	// The first entity is the home. The handler runs on the partition of the last.
 	Entities []*EntityDeclaration `protobuf:"bytes,5,rep,name=entities,proto3" json:"entities,omitempty"`
-	// Whether only a module's send may run this command.
+	// Whether only a module's send or call may run this command.
 	HiddenFromClients bool `protobuf:"varint,6,opt,name=hidden_from_clients,json=hiddenFromClients,proto3" json:"hidden_from_clients,omitempty"`
 	// The target, "module/handler", whose rejections of this module's sends the command receives.
 	RejectedTarget string `protobuf:"bytes,20,opt,name=rejected_target,json=rejectedTarget,proto3" json:"rejected_target,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the handlers of other modules may call it.
+	Exported      bool               `protobuf:"varint,70,opt,name=exported,proto3" json:"exported,omitempty"`
+	Calls         []*CallDeclaration `protobuf:"bytes,71,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handler) Reset() {
 	*x = Handler{}
-	mi := &file_internal_wire_module_proto_msgTypes[3]
+	mi := &file_internal_wire_module_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +644,7 @@ func (x *Handler) String() string {
 func (*Handler) ProtoMessage() {}
 
 func (x *Handler) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[3]
+	mi := &file_internal_wire_module_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +657,7 @@ func (x *Handler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handler.ProtoReflect.Descriptor instead.
 func (*Handler) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Handler) GetName() string {
@@ -512,6 +709,20 @@ func (x *Handler) GetRejectedTarget() string {
 	return ""
 }
 
+func (x *Handler) GetExported() bool {
+	if x != nil {
+		return x.Exported
+	}
+	return false
+}
+
+func (x *Handler) GetCalls() []*CallDeclaration {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 // EntityDeclaration names an entity and the rows that a handler expects to read.
 // A template is literal text with placeholders for string fields of the request:
 // "{member_id}", "{outer.inner}", or "{service_date:4}" for the first 4 bytes.
@@ -526,7 +737,7 @@ type EntityDeclaration struct {
 
 func (x *EntityDeclaration) Reset() {
 	*x = EntityDeclaration{}
-	mi := &file_internal_wire_module_proto_msgTypes[4]
+	mi := &file_internal_wire_module_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +749,7 @@ func (x *EntityDeclaration) String() string {
 func (*EntityDeclaration) ProtoMessage() {}
 
 func (x *EntityDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[4]
+	mi := &file_internal_wire_module_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +762,7 @@ func (x *EntityDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntityDeclaration.ProtoReflect.Descriptor instead.
 func (*EntityDeclaration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EntityDeclaration) GetEntityType() string {
@@ -585,7 +796,7 @@ type RowDeclaration struct {
 
 func (x *RowDeclaration) Reset() {
 	*x = RowDeclaration{}
-	mi := &file_internal_wire_module_proto_msgTypes[5]
+	mi := &file_internal_wire_module_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +808,7 @@ func (x *RowDeclaration) String() string {
 func (*RowDeclaration) ProtoMessage() {}
 
 func (x *RowDeclaration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[5]
+	mi := &file_internal_wire_module_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +821,7 @@ func (x *RowDeclaration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowDeclaration.ProtoReflect.Descriptor instead.
 func (*RowDeclaration) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RowDeclaration) GetTable() string {
@@ -640,7 +851,7 @@ type EntityType struct {
 
 func (x *EntityType) Reset() {
 	*x = EntityType{}
-	mi := &file_internal_wire_module_proto_msgTypes[6]
+	mi := &file_internal_wire_module_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +863,7 @@ func (x *EntityType) String() string {
 func (*EntityType) ProtoMessage() {}
 
 func (x *EntityType) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[6]
+	mi := &file_internal_wire_module_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +876,7 @@ func (x *EntityType) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntityType.ProtoReflect.Descriptor instead.
 func (*EntityType) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EntityType) GetName() string {
@@ -707,7 +918,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_internal_wire_module_proto_msgTypes[7]
+	mi := &file_internal_wire_module_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +930,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[7]
+	mi := &file_internal_wire_module_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +943,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Table) GetName() string {
@@ -772,7 +983,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_wire_module_proto_msgTypes[8]
+	mi := &file_internal_wire_module_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +995,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[8]
+	mi := &file_internal_wire_module_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1008,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Effect) GetName() string {
@@ -860,7 +1071,7 @@ type Field struct {
 
 func (x *Field) Reset() {
 	*x = Field{}
-	mi := &file_internal_wire_module_proto_msgTypes[9]
+	mi := &file_internal_wire_module_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1083,7 @@ func (x *Field) String() string {
 func (*Field) ProtoMessage() {}
 
 func (x *Field) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[9]
+	mi := &file_internal_wire_module_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +1096,7 @@ func (x *Field) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Field.ProtoReflect.Descriptor instead.
 func (*Field) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Field) GetNumber() uint32 {
@@ -956,7 +1167,7 @@ type CallbackRequest struct {
 
 func (x *CallbackRequest) Reset() {
 	*x = CallbackRequest{}
-	mi := &file_internal_wire_module_proto_msgTypes[10]
+	mi := &file_internal_wire_module_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1179,7 @@ func (x *CallbackRequest) String() string {
 func (*CallbackRequest) ProtoMessage() {}
 
 func (x *CallbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[10]
+	mi := &file_internal_wire_module_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1192,7 @@ func (x *CallbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallbackRequest.ProtoReflect.Descriptor instead.
 func (*CallbackRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CallbackRequest) GetPayload() []byte {
@@ -1038,7 +1249,7 @@ type ModuleVersion struct {
 
 func (x *ModuleVersion) Reset() {
 	*x = ModuleVersion{}
-	mi := &file_internal_wire_module_proto_msgTypes[11]
+	mi := &file_internal_wire_module_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1261,7 @@ func (x *ModuleVersion) String() string {
 func (*ModuleVersion) ProtoMessage() {}
 
 func (x *ModuleVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[11]
+	mi := &file_internal_wire_module_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1274,7 @@ func (x *ModuleVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ModuleVersion.ProtoReflect.Descriptor instead.
 func (*ModuleVersion) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ModuleVersion) GetCodeHash() []byte {
@@ -1100,7 +1311,7 @@ type CatalogModule struct {
 
 func (x *CatalogModule) Reset() {
 	*x = CatalogModule{}
-	mi := &file_internal_wire_module_proto_msgTypes[12]
+	mi := &file_internal_wire_module_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1323,7 @@ func (x *CatalogModule) String() string {
 func (*CatalogModule) ProtoMessage() {}
 
 func (x *CatalogModule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[12]
+	mi := &file_internal_wire_module_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1336,7 @@ func (x *CatalogModule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogModule.ProtoReflect.Descriptor instead.
 func (*CatalogModule) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CatalogModule) GetName() string {
@@ -1168,7 +1379,7 @@ type Catalog struct {
 
 func (x *Catalog) Reset() {
 	*x = Catalog{}
-	mi := &file_internal_wire_module_proto_msgTypes[13]
+	mi := &file_internal_wire_module_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1391,7 @@ func (x *Catalog) String() string {
 func (*Catalog) ProtoMessage() {}
 
 func (x *Catalog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_module_proto_msgTypes[13]
+	mi := &file_internal_wire_module_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1404,7 @@ func (x *Catalog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Catalog.ProtoReflect.Descriptor instead.
 func (*Catalog) Descriptor() ([]byte, []int) {
-	return file_internal_wire_module_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_module_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Catalog) GetEpoch() uint64 {
@@ -1250,18 +1461,33 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"fuel_limit\x18\x03 \x01(\x04R\tfuelLimit\x12,\n" +
 	"\x12memory_limit_pages\x18\x04 \x01(\rR\x10memoryLimitPages\x12'\n" +
-	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\x84\x02\n" +
+	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xb2\x02\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12/\n" +
 	"\bhandlers\x18\x02 \x03(\v2\x13.quorate.v1.HandlerR\bhandlers\x129\n" +
 	"\fentity_types\x18\x03 \x03(\v2\x16.quorate.v1.EntityTypeR\ventityTypes\x12,\n" +
 	"\aeffects\x18\x04 \x03(\v2\x12.quorate.v1.EffectR\aeffects\x12,\n" +
 	"\atargets\x18\x05 \x03(\v2\x12.quorate.v1.TargetR\atargets\x12\x18\n" +
-	"\adropped\x18\x14 \x03(\tR\adropped\"g\n" +
+	"\adropped\x18\x14 \x03(\tR\adropped\x12,\n" +
+	"\aimports\x18F \x03(\v2\x12.quorate.v1.ImportR\aimports\"g\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
 	"\ahandler\x18\x02 \x01(\tR\ahandler\x12+\n" +
-	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\"\xb6\x02\n" +
+	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\"\x92\x01\n" +
+	"\x06Import\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +
+	"\ahandler\x18\x02 \x01(\tR\ahandler\x12+\n" +
+	"\arequest\x18\x03 \x03(\v2\x11.quorate.v1.FieldR\arequest\x12)\n" +
+	"\x06result\x18\x04 \x03(\v2\x11.quorate.v1.FieldR\x06result\"\x8d\x01\n" +
+	"\x0fCallDeclaration\x12\x1f\n" +
+	"\vimport_name\x18\x01 \x01(\tR\n" +
+	"importName\x12!\n" +
+	"\fentity_count\x18\x02 \x01(\rR\ventityCount\x126\n" +
+	"\targuments\x18\x03 \x03(\v2\x18.quorate.v1.CallArgumentR\targuments\"I\n" +
+	"\fCallArgument\x12\x1d\n" +
+	"\n" +
+	"field_path\x18\x01 \x01(\tR\tfieldPath\x12\x1a\n" +
+	"\btemplate\x18\x02 \x01(\tR\btemplate\"\x85\x03\n" +
 	"\aHandler\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.quorate.v1.HandlerKindR\x04kind\x12+\n" +
@@ -1269,7 +1495,9 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\x06result\x18\x04 \x03(\v2\x11.quorate.v1.FieldR\x06result\x129\n" +
 	"\bentities\x18\x05 \x03(\v2\x1d.quorate.v1.EntityDeclarationR\bentities\x12.\n" +
 	"\x13hidden_from_clients\x18\x06 \x01(\bR\x11hiddenFromClients\x12'\n" +
-	"\x0frejected_target\x18\x14 \x01(\tR\x0erejectedTarget\"\x85\x01\n" +
+	"\x0frejected_target\x18\x14 \x01(\tR\x0erejectedTarget\x12\x1a\n" +
+	"\bexported\x18F \x01(\bR\bexported\x121\n" +
+	"\x05calls\x18G \x03(\v2\x1b.quorate.v1.CallDeclarationR\x05calls\"\x85\x01\n" +
 	"\x11EntityDeclaration\x12\x1f\n" +
 	"\ventity_type\x18\x01 \x01(\tR\n" +
 	"entityType\x12\x1f\n" +
@@ -1359,7 +1587,7 @@ func file_internal_wire_module_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_module_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_module_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_module_proto_goTypes = []any{
 	(HandlerKind)(0),          // 0: quorate.v1.HandlerKind
 	(TableKind)(0),            // 1: quorate.v1.TableKind
@@ -1367,47 +1595,55 @@ var file_internal_wire_module_proto_goTypes = []any{
 	(*Artifact)(nil),          // 3: quorate.v1.Artifact
 	(*Manifest)(nil),          // 4: quorate.v1.Manifest
 	(*Target)(nil),            // 5: quorate.v1.Target
-	(*Handler)(nil),           // 6: quorate.v1.Handler
-	(*EntityDeclaration)(nil), // 7: quorate.v1.EntityDeclaration
-	(*RowDeclaration)(nil),    // 8: quorate.v1.RowDeclaration
-	(*EntityType)(nil),        // 9: quorate.v1.EntityType
-	(*Table)(nil),             // 10: quorate.v1.Table
-	(*Effect)(nil),            // 11: quorate.v1.Effect
-	(*Field)(nil),             // 12: quorate.v1.Field
-	(*CallbackRequest)(nil),   // 13: quorate.v1.CallbackRequest
-	(*ModuleVersion)(nil),     // 14: quorate.v1.ModuleVersion
-	(*CatalogModule)(nil),     // 15: quorate.v1.CatalogModule
-	(*Catalog)(nil),           // 16: quorate.v1.Catalog
-	(*Credential)(nil),        // 17: quorate.v1.Credential
-	(*Topology)(nil),          // 18: quorate.v1.Topology
+	(*Import)(nil),            // 6: quorate.v1.Import
+	(*CallDeclaration)(nil),   // 7: quorate.v1.CallDeclaration
+	(*CallArgument)(nil),      // 8: quorate.v1.CallArgument
+	(*Handler)(nil),           // 9: quorate.v1.Handler
+	(*EntityDeclaration)(nil), // 10: quorate.v1.EntityDeclaration
+	(*RowDeclaration)(nil),    // 11: quorate.v1.RowDeclaration
+	(*EntityType)(nil),        // 12: quorate.v1.EntityType
+	(*Table)(nil),             // 13: quorate.v1.Table
+	(*Effect)(nil),            // 14: quorate.v1.Effect
+	(*Field)(nil),             // 15: quorate.v1.Field
+	(*CallbackRequest)(nil),   // 16: quorate.v1.CallbackRequest
+	(*ModuleVersion)(nil),     // 17: quorate.v1.ModuleVersion
+	(*CatalogModule)(nil),     // 18: quorate.v1.CatalogModule
+	(*Catalog)(nil),           // 19: quorate.v1.Catalog
+	(*Credential)(nil),        // 20: quorate.v1.Credential
+	(*Topology)(nil),          // 21: quorate.v1.Topology
 }
 var file_internal_wire_module_proto_depIdxs = []int32{
-	6,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
-	9,  // 1: quorate.v1.Manifest.entity_types:type_name -> quorate.v1.EntityType
-	11, // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
+	9,  // 0: quorate.v1.Manifest.handlers:type_name -> quorate.v1.Handler
+	12, // 1: quorate.v1.Manifest.entity_types:type_name -> quorate.v1.EntityType
+	14, // 2: quorate.v1.Manifest.effects:type_name -> quorate.v1.Effect
 	5,  // 3: quorate.v1.Manifest.targets:type_name -> quorate.v1.Target
-	12, // 4: quorate.v1.Target.request:type_name -> quorate.v1.Field
-	0,  // 5: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
-	12, // 6: quorate.v1.Handler.request:type_name -> quorate.v1.Field
-	12, // 7: quorate.v1.Handler.result:type_name -> quorate.v1.Field
-	7,  // 8: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
-	8,  // 9: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
-	10, // 10: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
-	12, // 11: quorate.v1.Table.row:type_name -> quorate.v1.Field
-	1,  // 12: quorate.v1.Table.kind:type_name -> quorate.v1.TableKind
-	12, // 13: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
-	2,  // 14: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
-	12, // 15: quorate.v1.Field.fields:type_name -> quorate.v1.Field
-	4,  // 16: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
-	14, // 17: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
-	15, // 18: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
-	17, // 19: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
-	18, // 20: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	6,  // 4: quorate.v1.Manifest.imports:type_name -> quorate.v1.Import
+	15, // 5: quorate.v1.Target.request:type_name -> quorate.v1.Field
+	15, // 6: quorate.v1.Import.request:type_name -> quorate.v1.Field
+	15, // 7: quorate.v1.Import.result:type_name -> quorate.v1.Field
+	8,  // 8: quorate.v1.CallDeclaration.arguments:type_name -> quorate.v1.CallArgument
+	0,  // 9: quorate.v1.Handler.kind:type_name -> quorate.v1.HandlerKind
+	15, // 10: quorate.v1.Handler.request:type_name -> quorate.v1.Field
+	15, // 11: quorate.v1.Handler.result:type_name -> quorate.v1.Field
+	10, // 12: quorate.v1.Handler.entities:type_name -> quorate.v1.EntityDeclaration
+	7,  // 13: quorate.v1.Handler.calls:type_name -> quorate.v1.CallDeclaration
+	11, // 14: quorate.v1.EntityDeclaration.rows:type_name -> quorate.v1.RowDeclaration
+	13, // 15: quorate.v1.EntityType.tables:type_name -> quorate.v1.Table
+	15, // 16: quorate.v1.Table.row:type_name -> quorate.v1.Field
+	1,  // 17: quorate.v1.Table.kind:type_name -> quorate.v1.TableKind
+	15, // 18: quorate.v1.Effect.payload:type_name -> quorate.v1.Field
+	2,  // 19: quorate.v1.Field.kind:type_name -> quorate.v1.FieldKind
+	15, // 20: quorate.v1.Field.fields:type_name -> quorate.v1.Field
+	4,  // 21: quorate.v1.ModuleVersion.manifest:type_name -> quorate.v1.Manifest
+	17, // 22: quorate.v1.CatalogModule.versions:type_name -> quorate.v1.ModuleVersion
+	18, // 23: quorate.v1.Catalog.modules:type_name -> quorate.v1.CatalogModule
+	20, // 24: quorate.v1.Catalog.credentials:type_name -> quorate.v1.Credential
+	21, // 25: quorate.v1.Catalog.topology:type_name -> quorate.v1.Topology
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_module_proto_init() }
@@ -1423,7 +1659,7 @@ func file_internal_wire_module_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_module_proto_rawDesc), len(file_internal_wire_module_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
