@@ -7,11 +7,15 @@ import (
 )
 
 type gatewayStubCommand struct {
-	DataDir string `required:"" placeholder:"DIR" help:"Directory of the call log, from which the keys are restored."`
-	Listen  string `default:"${gateway_address}" help:"Host and port to listen on."`
+	DataDir    string   `required:"" placeholder:"DIR" help:"Directory of the call log, from which the keys are restored."`
+	Listen     string   `default:"${gateway_address}" help:"Host and port to listen on."`
+	Shards     []string `placeholder:"URL" help:"All stubs that act as one bank, as http://HOST:PORT, in the same order on each."`
+	ShardIndex int      `placeholder:"N" help:"Index of this stub in --shards, from 0."`
 	logFlags
 }
 
 func (c *gatewayStubCommand) Run(ctx context.Context) error {
-	return gatewaystub.Run(ctx, gatewaystub.Options{Address: c.Listen, DataDirectory: c.DataDir, Logger: c.newLogger()})
+	return gatewaystub.Run(ctx, gatewaystub.Options{
+		Address: c.Listen, DataDirectory: c.DataDir, ShardURLs: c.Shards, ShardIndex: c.ShardIndex, Logger: c.newLogger(),
+	})
 }

@@ -365,7 +365,11 @@ func (r *runner) recordAudit(ctx context.Context) error {
 }
 
 func (r *runner) recordGatewayCalls() error {
-	return gatewaystub.ReadCallLog(r.ClusterFile.Gateway.CallLog, func(call *gatewaystub.Call) error {
+	source := r.ClusterFile.Gateway.CallLog
+	if r.isAttached {
+		source = gatewaystub.AddLineFilter(source, r.registers.runID)
+	}
+	return gatewaystub.ReadCallLog(source, func(call *gatewaystub.Call) error {
 		// An existing cluster also pays the claims of other runs.
 		if r.isAttached && !strings.HasSuffix(parseClaimKey(call.Body).MemberID, r.registers.runID) {
 			return nil

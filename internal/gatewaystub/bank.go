@@ -174,7 +174,7 @@ func (b *Bank) RestoreCall(call *Call, location Location) {
 }
 
 func (b *Bank) storeAnswer(hash keyHash, call *Call, location Location) {
-	if call.Outcome != OutcomeApplied && call.Outcome != OutcomeDeclined && call.Outcome != OutcomeFailed {
+	if !call.Outcome.isStored() {
 		return
 	}
 	answer := b.answers[hash]

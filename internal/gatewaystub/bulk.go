@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -68,17 +69,41 @@ func (s *server) handleBulkCall(writer http.ResponseWriter, httpRequest *http.Re
 		http.Error(writer, message, http.StatusBadRequest)
 		return
 	}
+	localRequests, bodies := s.shards.splitRequests(requests)
+	answers := make([][]byte, len(bodies))
+	var forwarding sync.WaitGroup
+	for index, body := range bodies {
+		if len(body) > 0 {
+			forwarding.Go(func() {
+				// The lines of a shard that fails are left out, so their outcome is unknown.
+				var answer bytes.Buffer
+				if s.shards.copyResponse(httpRequest.Context(), &answer, index, http.MethodPost, BulkPath, body) == nil {
+					answers[index] = answer.Bytes()
+				}
+			})
+		}
+	}
+	answers[s.shards.ownIndex] = s.executeBulkRequests(localRequests)
+	forwarding.Wait()
+	lines := bytes.Join(answers, nil)
+	if len(lines) == 0 {
+		panic(http.ErrAbortHandler)
+	}
+	writer.Header().Set("Content-Type", "application/x-ndjson")
+	writer.Header().Set("Content-Length", strconv.Itoa(len(lines)))
+	_, _ = writer.Write(lines)
+}
+
+// executeBulkRequests returns a line for each of requests whose response is not dropped.
+func (s *server) executeBulkRequests(requests []Request) (lines []byte) {
 	calls := make([]*PendingCall, len(requests))
 	for index, request := range requests {
 		calls[index] = ParseRequest(request)
 	}
-	var lines []byte
 	for index, response := range s.executeCalls(calls...) {
 		if !response.Dropped {
 			lines = response.AppendBulkLine(lines, calls[index].request.Key)
 		}
 	}
-	writer.Header().Set("Content-Type", "application/x-ndjson")
-	writer.Header().Set("Content-Length", strconv.Itoa(len(lines)))
-	_, _ = writer.Write(lines)
+	return lines
 }

@@ -111,6 +111,12 @@ func (s *server) handleListing(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, "cannot read the call log", http.StatusInternalServerError)
 		return
 	}
+	if response.Status == http.StatusOK && !s.shards.isLocalRequest(request) {
+		if response.Body, err = s.shards.listPayments(request.Context(), request.URL.Query()); err != nil {
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+			return
+		}
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(response.Status)
 	_, _ = writer.Write(response.Body)

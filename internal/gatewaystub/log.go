@@ -133,12 +133,9 @@ type fileLog struct {
 	writeError error
 }
 
-// restoreCalls passes the file's calls to bank and truncates a torn last line.
-func (l *fileLog) restoreCalls(bank *Bank) error {
-	size, err := scanCalls(l.file, l.file.Name(), func(call *Call, location Location) error {
-		bank.RestoreCall(call, location)
-		return nil
-	})
+// restoreCalls passes the file's calls to restore, and truncates a torn last line.
+func (l *fileLog) restoreCalls(restore func(*Call, Location) error) error {
+	size, err := scanCalls(l.file, l.file.Name(), restore)
 	if err != nil {
 		return err
 	}

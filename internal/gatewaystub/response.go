@@ -36,6 +36,11 @@ const (
 	OutcomeNotFound Outcome = "not_found"
 )
 
+// isStored reports whether the bank remembers the key of a call with this outcome.
+func (o Outcome) isStored() bool {
+	return o == OutcomeApplied || o == OutcomeDeclined || o == OutcomeFailed
+}
+
 var statusByOutcome = map[Outcome]int{
 	OutcomeInFlight:    http.StatusConflict,
 	OutcomeMismatch:    http.StatusUnprocessableEntity,

@@ -13,7 +13,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 )
@@ -39,13 +38,21 @@ type Options struct {
 	Address string
 	// DataDirectory holds the call log, from which the keys are restored. Run creates it.
 	DataDirectory string
-	Logger        *slog.Logger
+	// ShardURLs, if set, are the base URLs of all stubs of one bank. This stub is the one at ShardIndex.
+	ShardURLs  []string
+	ShardIndex int
+	Logger     *slog.Logger
 	// OnListen, if set, receives the base URL once the keys are restored.
 	OnListen func(url string)
 }
 
 // Run serves the stub until ctx ends, and then returns nil; or until the call log fails.
 func Run(ctx context.Context, options Options) error {
+	shards, err := newShardSet(options.ShardURLs, options.ShardIndex)
+	if err != nil {
+		return err
+	}
+	defer shards.transport.CloseIdleConnections()
 	// Listening first keeps a second stub with the same options from truncating the first one's log.
 	listener, err := net.Listen("tcp", cmp.Or(options.Address, DefaultAddress))
 	if err != nil {
@@ -54,13 +61,13 @@ func Run(ctx context.Context, options Options) error {
 	defer listener.Close()
 	serveContext, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	s, err := openServer(options.DataDirectory, stop)
-	if err != nil {
+	logger := cmp.Or(options.Logger, slog.Default())
+	s := &server{shards: shards, logger: logger, stop: stop}
+	if err := s.openLog(options.DataDirectory); err != nil {
 		return fmt.Errorf("open the call log: %w", err)
 	}
 	defer s.log.file.Close()
 
-	logger := cmp.Or(options.Logger, slog.Default())
 	httpServer := &http.Server{
 		Handler: s.newHandler(), ReadTimeout: readTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
@@ -80,27 +87,34 @@ func Run(ctx context.Context, options Options) error {
 }
 
 type server struct {
-	log  *fileLog
-	stop func(cause error)
+	log    *fileLog
+	shards *shardSet
+	logger *slog.Logger
+	stop   func(cause error)
 
 	mutex sync.Mutex
 	bank  *Bank
 }
 
-func openServer(dataDirectory string, stop func(error)) (*server, error) {
+// openLog opens the call log in dataDirectory, and restores the bank from it.
+func (s *server) openLog(dataDirectory string) error {
 	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
-		return nil, err
+		return err
 	}
 	file, err := os.OpenFile(filepath.Join(dataDirectory, CallLogName), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := &server{log: &fileLog{file: file}, stop: stop}
+	s.log = &fileLog{file: file}
 	s.bank = NewBank(s.log, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	if err := s.log.restoreCalls(s.bank); err != nil {
-		return nil, errors.Join(err, file.Close())
+	err = s.log.restoreCalls(func(call *Call, location Location) error {
+		s.bank.RestoreCall(call, location)
+		return s.shards.checkOwnership(call)
+	})
+	if err != nil {
+		return errors.Join(err, file.Close())
 	}
-	return s, nil
+	return nil
 }
 
 func (s *server) newHandler() http.Handler {
@@ -110,11 +124,9 @@ func (s *server) newHandler() http.Handler {
 	mux.HandleFunc("GET "+PayoutsPath, s.handleCall)
 	mux.HandleFunc("GET "+PaymentsPath, s.handleListing)
 	mux.HandleFunc("POST "+controlPath, s.handleControl)
-	mux.HandleFunc("GET "+CallLogURLPath, func(writer http.ResponseWriter, request *http.Request) {
-		http.ServeFile(writer, request, s.log.file.Name())
-	})
+	mux.HandleFunc("GET "+CallLogURLPath, s.handleCallLog)
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	return mux
+	return s.shards.rejectMisdirected(mux)
 }
 
 func readRequest(httpRequest *http.Request) Request {
@@ -140,7 +152,15 @@ func readRequest(httpRequest *http.Request) Request {
 }
 
 func (s *server) handleCall(writer http.ResponseWriter, httpRequest *http.Request) {
-	response := s.executeCalls(ParseRequest(readRequest(httpRequest)))[0]
+	request := readRequest(httpRequest)
+	if owner := s.shards.findOwner(request.Key); owner != s.shards.ownIndex && request.Fault == "" {
+		s.shards.forwardCall(writer, httpRequest, owner, request.Body)
+		return
+	}
+	response := s.executeCalls(ParseRequest(request))[0]
+	if response.Dropped {
+		panic(http.ErrAbortHandler)
+	}
 	writer.Header().Set("Content-Type", "application/json")
 	if response.Replayed {
 		writer.Header().Set("Idempotent-Replayed", "true")
@@ -150,7 +170,7 @@ func (s *server) handleCall(writer http.ResponseWriter, httpRequest *http.Reques
 }
 
 // executeCalls returns once calls are in the log file. Like a real bank, it continues if the caller
-// disconnects. It aborts the HTTP handler if the log fails or every response is dropped.
+// disconnects. It aborts the HTTP handler if the log fails.
 func (s *server) executeCalls(calls ...*PendingCall) []Response {
 	s.mutex.Lock()
 	var latency time.Duration
@@ -175,8 +195,6 @@ func (s *server) executeCalls(calls ...*PendingCall) []Response {
 	}
 	if err != nil {
 		s.stop(fmt.Errorf("call log: %w", err))
-	}
-	if err != nil || !slices.ContainsFunc(responses, func(response Response) bool { return !response.Dropped }) {
 		// net/http closes the connection without a response.
 		panic(http.ErrAbortHandler)
 	}

@@ -22,12 +22,13 @@ const callBatchSize = 1024
 // readRunCalls passes each call of the run runID to visit, in the order of the log, with the error of decoding it.
 // It ignores an incomplete last line, so the stub may be running.
 func readRunCalls(ctx context.Context, source, runID string, visit func(*gatewayCall, error)) error {
-	content, err := gatewaystub.OpenCallLog(source)
+	runSuffix := []byte("-" + runID + `"`)
+	content, err := gatewaystub.OpenCallLog(gatewaystub.AddLineFilter(source, string(runSuffix)))
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	reader, runSuffix := bufio.NewReader(content), []byte("-"+runID+`"`)
+	reader := bufio.NewReader(content)
 	lines := make([][]byte, 0, callBatchSize*runtime.GOMAXPROCS(0))
 	for err == nil && ctx.Err() == nil {
 		for lines = lines[:0]; err == nil && len(lines) < cap(lines); {

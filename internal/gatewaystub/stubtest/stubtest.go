@@ -23,16 +23,17 @@ type Stub struct {
 
 // Start runs a stub on a free loopback port.
 func Start(t testing.TB, dataDirectory string) *Stub {
+	return StartWithOptions(t, gatewaystub.Options{Address: "127.0.0.1:0", DataDirectory: dataDirectory})
+}
+
+// StartWithOptions runs a stub. It sets the Logger and OnListen of options.
+func StartWithOptions(t testing.TB, options gatewaystub.Options) *Stub {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
 	urls, exitErrors := make(chan string, 1), make(chan error, 1)
-	go func() {
-		exitErrors <- gatewaystub.Run(ctx, gatewaystub.Options{
-			Address: "127.0.0.1:0", DataDirectory: dataDirectory, Logger: slog.New(slog.DiscardHandler),
-			OnListen: func(url string) { urls <- url },
-		})
-	}()
-	stub := &Stub{CallLogPath: filepath.Join(dataDirectory, gatewaystub.CallLogName)}
+	options.Logger, options.OnListen = slog.New(slog.DiscardHandler), func(url string) { urls <- url }
+	go func() { exitErrors <- gatewaystub.Run(ctx, options) }()
+	stub := &Stub{CallLogPath: filepath.Join(options.DataDirectory, gatewaystub.CallLogName)}
 	select {
 	case stub.URL = <-urls:
 	case err := <-exitErrors:
