@@ -30,6 +30,10 @@ func TestBenchAndCheckUseAnExistingCluster(t *testing.T) {
 	}
 	output := runOnCluster(0, "bench", "--scenario", "timeline", "--rates", "100,200", "--duration", "1s", "--warmup", "0s", "--providers", "50", "--members", "200")
 	require.Regexp(t, `(?s)\d\d:\d\d:\d\d\.\d +100 .*\d\d:\d\d:\d\d\.\d +200 .*passed`, output)
+	recordPath := filepath.Join(t.TempDir(), "timeline")
+	runOnCluster(0, "bench", "--scenario", "timeline", "--rate", "100", "--duration", "1s", "--warmup", "0s",
+		"--providers", "50", "--members", "200", "--record", recordPath)
+	require.Regexp(t, `Trial 1 +100 `, runCommand(t, 0, "bench", "--merge", recordPath).stdout)
 	require.Contains(t, runOnCluster(0, "check", "--rate", "100", "--duration", "2s"), "All checks passed")
 	runOnCluster(2, "check", "--faults", "kill")
 

@@ -46,25 +46,28 @@ type benchCommand struct {
 }
 
 type scenarioFlags struct {
-	Scenario       string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
-	Faults         []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
-	Deployments    int           `default:"3" help:"deployment: new versions to deploy and roll back."`
-	FaultDuration  time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
-	OverloadFactor int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
-	LargeClaims    int           `default:"100" help:"interference: claims of 999 lines a second."`
-	DropPercent    float64       `default:"10" help:"outage: share of the gateway's replies that are lost."`
-	QueuedPayouts  int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
-	GatewayRate    int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
-	GatewayLatency time.Duration `default:"200ms" help:"outage: duration of a gateway call."`
-	KillInterval   time.Duration `default:"5s" help:"outage: time between two kills of a leader."`
-	Rates          []int         `placeholder:"N" help:"timeline: rates to offer in turn, instead of --rate."`
-	Interval       time.Duration `default:"1s" help:"timeline: length of each reported interval."`
-	StartAt        time.Time     `placeholder:"TIME" help:"timeline: when the load starts (RFC 3339), so that several generators run together."`
-	Operations     int           `default:"10400000" help:"state: operations to load before the measurement."`
-	LoadTimeout    time.Duration `default:"1h" help:"state: time after which the loading ends early."`
-	Preload        int           `default:"20000000" help:"steady: operations to load before the search."`
-	SteadyDuration time.Duration `default:"10m" help:"steady: time for which the rate must hold."`
-	LiveIDs        int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
+	Scenario         string        `enum:",backup,deployment,failover,overload,interference,interfaces,outage,stranded,state,steady,timeline,dedup" default:"" placeholder:"NAME" help:"Run backup, deployment, failover, overload, interference, interfaces, outage, stranded, state, steady, timeline or dedup. Except for steady, --rate then defaults to 25000."`
+	Faults           []string      `enum:"kill,pause,cut,restart,slow" default:"kill,pause" help:"failover: faults of the leader's node, one trial each: kill, pause, cut, restart or slow."`
+	Deployments      int           `default:"3" help:"deployment: new versions to deploy and roll back."`
+	FaultDuration    time.Duration `default:"5s" help:"failover, stranded: how long each fault lasts."`
+	OverloadFactor   int           `default:"3" help:"overload: the offered multiple of --rate, which is the capacity."`
+	LargeClaims      int           `default:"100" help:"interference: claims of 999 lines a second."`
+	DropPercent      float64       `default:"10" help:"outage: share of the gateway's replies that are lost."`
+	QueuedPayouts    int           `default:"2000000" help:"outage: payouts to queue while the gateway is down."`
+	GatewayRate      int           `default:"10000" help:"outage: calls a second that the gateway accepts."`
+	GatewayLatency   time.Duration `default:"200ms" help:"outage: duration of a gateway call."`
+	KillInterval     time.Duration `default:"5s" help:"outage: time between two kills of a leader."`
+	Rates            []int         `placeholder:"N" help:"timeline: rates to offer in turn, instead of --rate."`
+	Interval         time.Duration `default:"1s" help:"timeline: length of each reported interval."`
+	StartAt          time.Time     `placeholder:"TIME" help:"timeline: when the load starts (RFC 3339), so that several generators run together."`
+	Record           string        `placeholder:"FILE" help:"timeline: write every operation to this file, for --merge."`
+	Merge            []string      `placeholder:"FILE" help:"Print one timeline from these files of --record, and run nothing."`
+	FailedPartitions []int         `placeholder:"N" help:"timeline: partitions that count as failed, instead of those whose leader changes."`
+	Operations       int           `default:"10400000" help:"state: operations to load before the measurement."`
+	LoadTimeout      time.Duration `default:"1h" help:"state: time after which the loading ends early."`
+	Preload          int           `default:"20000000" help:"steady: operations to load before the search."`
+	SteadyDuration   time.Duration `default:"10m" help:"steady: time for which the rate must hold."`
+	LiveIDs          int           `name:"live-ids" default:"12000000" help:"dedup: command IDs inside the retention at once."`
 }
 
 // configureScenario sets the scenario of options, and the cluster that it needs.
@@ -98,12 +101,30 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 		if len(f.Rates) == 0 {
 			f.Rates = []int{rate}
 		}
-		return bench.Timeline{Rates: f.Rates, Interval: f.Interval, StartTime: f.StartAt}.Configure(options)
+		return bench.Timeline{
+			ReportOptions: f.getReportOptions(), Rates: f.Rates, StartTime: f.StartAt, RecordPath: f.Record,
+		}.Configure(options)
 	case "backup":
 		return bench.Backup{Rate: rate}.Configure(options)
 	case "dedup":
 		return bench.Dedup{Rate: rate, LiveIDCount: f.LiveIDs}.Configure(options)
 	}
+	return nil
+}
+
+func (f *scenarioFlags) getReportOptions() bench.ReportOptions {
+	return bench.ReportOptions{Interval: f.Interval, FailedPartitions: f.FailedPartitions}
+}
+
+func (c *benchCommand) printMergedTimeline() error {
+	report, err := bench.MergeTimelines(c.Scenario.Merge, c.Scenario.getReportOptions())
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(report)
+	}
+	fmt.Print(report.FormatText())
 	return nil
 }
 
@@ -141,6 +162,11 @@ func (c *benchCommand) getWorkload() workload.Parameters {
 
 func (c *benchCommand) Run(ctx context.Context) error {
 	catchBrokenPipe()
+	if f := &c.Scenario; len(f.Merge) > 0 {
+		return c.printMergedTimeline()
+	} else if f.Scenario != "timeline" && (f.Record != "" || len(f.FailedPartitions) > 0) {
+		return newUsageError("--record and --failed-partitions require --scenario timeline")
+	}
 	options := bench.Options{
 		Workload:       c.getWorkload(),
 		Scenario:       bench.NewSearchScenario(c.StartRate, c.P99),

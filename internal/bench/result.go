@@ -17,6 +17,12 @@ type Summary interface {
 // rowWriter writes one labelled line of a result.
 type rowWriter func(label, format string, arguments ...any)
 
+func newRowWriter(text *strings.Builder) rowWriter {
+	return func(label, format string, arguments ...any) {
+		fmt.Fprintf(text, "%-13s %s\n", label, fmt.Sprintf(format, arguments...))
+	}
+}
+
 // Result is the outcome of a run.
 type Result struct {
 	Environment   Environment         `json:"environment"`
@@ -35,9 +41,7 @@ type Result struct {
 // FormatText returns the result for a person to read.
 func (r *Result) FormatText() string {
 	var text strings.Builder
-	writeRow := func(label, format string, arguments ...any) {
-		fmt.Fprintf(&text, "%-13s %s\n", label, fmt.Sprintf(format, arguments...))
-	}
+	writeRow := newRowWriter(&text)
 	environment, parameters := r.Environment, r.Workload
 	nodeCPUs := "nodes not pinned"
 	if len(environment.NodeCPUs) > 0 {

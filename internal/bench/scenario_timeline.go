@@ -6,112 +6,135 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/workload"
 )
 
-const (
-	// maxIntervalCount bounds the intervals of one trial. Each has four histograms of about 200 KB.
-	maxIntervalCount = 1000
-	// trialSeparation is the time between two trials, in which the first one's last answers arrive.
-	trialSeparation = time.Second
-)
+// trialSeparation is the time between two trials, in which the first one's last answers arrive.
+const trialSeparation = time.Second
 
 // Timeline offers each rate in turn and reports every interval, so that faults
 // from another tool can be matched by their time. Generators with the same
 // StartTime and durations run their trials simultaneously.
 type Timeline struct {
-	Rates    []int
-	Interval time.Duration
+	ReportOptions
+	Rates []int
 	// StartTime is the start of the first warmup. If it is zero, each trial starts as soon as it can.
 	StartTime time.Time
-}
-
-type timelineSummary struct {
-	Intervals []timelineInterval `json:"intervals"`
-}
-
-type timelineInterval struct {
-	StartTime         time.Time `json:"start_time"`
-	OfferedRate       int       `json:"offered_per_second"`
-	ReceiptsPerSecond float64   `json:"receipts_per_second"`
-	Commands          Latency   `json:"commands"`
-	SinglePartition   Latency   `json:"single_partition"`
-	CrossPartition    Latency   `json:"cross_partition"`
-	Reads             Latency   `json:"reads"`
-	// LongestGap is the whole length of the longest gap, on any partition, that overlaps the interval.
-	LongestGap float64 `json:"longest_gap_ms"`
-	// LongestStall is the longest part of a gap during which a command waited. It counts in the interval in which it begins.
-	LongestStall float64 `json:"longest_stall_ms"`
+	// RecordPath, if set, receives every operation for MergeTimelines.
+	RecordPath string
 }
 
 // Configure selects the scenario in options.
 func (s Timeline) Configure(options *Options) error {
 	options.Scenario = s.runTrials
-	if err := errors.Join(requirePositive("interval", s.Interval), requirePositive("rate count", len(s.Rates))); err != nil {
+	if err := errors.Join(s.validateInterval(options.Duration), requirePositive("rate count", len(s.Rates))); err != nil {
 		return err
-	}
-	if options.Duration%s.Interval != 0 || options.Duration/s.Interval > maxIntervalCount {
-		return fmt.Errorf("duration is %s, expected 1 to %d times the interval of %s", options.Duration, maxIntervalCount, s.Interval)
 	}
 	if slices.Min(s.Rates) < 1 || slices.Max(s.Rates) > MaxRate {
 		return fmt.Errorf("rates are %v, expected 1 to %d each", s.Rates, MaxRate)
 	}
-	return nil
+	// A path that cannot be written fails before the run.
+	return s.writeRecord(nil)
 }
 
+// runTrials reports and records after the last trial, so that neither delays the start of one.
 func (s Timeline) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
-	summary := &timelineSummary{}
-	h.summary = summary
+	partitionCount := h.run.GetGenerator().GetPartitionCount()
+	if err := s.validatePartitions(partitionCount); err != nil {
+		return nil, err
+	}
+	var completed []*timelineTrial
 	for index, rate := range s.Rates {
 		if !s.StartTime.IsZero() {
 			start := s.StartTime.Add(time.Duration(index) * (h.options.Warmup + h.options.Duration + trialSeparation))
 			if delay := time.Since(start); delay > 0 && index == 0 {
 				return nil, fmt.Errorf("the set-up ended %s after the start time", delay.Round(time.Millisecond))
 			} else if delay > 0 {
-				h.options.ReportProgress(fmt.Sprintf("Skipping the rates %v: the previous trial overran by %s", s.Rates[index:], delay.Round(time.Millisecond)))
+				h.options.ReportProgress(fmt.Sprintf("Skipping the rates %v: the previous trial overran by %s",
+					s.Rates[index:], delay.Round(time.Millisecond)))
 				break
 			}
 			sleepUntil(ctx, start)
 		}
-		if trial, err = s.runRate(ctx, h, rate, summary); err != nil {
-			return nil, err
+		events := newTimelineTrial(partitionCount, time.Now().Add(h.options.Warmup), h.options.Duration)
+		events.offeredRate = rate
+		if trial, err = events.runTrial(ctx, h); err != nil {
+			return nil, errors.Join(err, s.writeRecord(completed))
 		}
+		completed = append(completed, events)
 	}
-	return trial, nil
+	report := &TimelineReport{}
+	for _, events := range completed {
+		report.addTrial(events, s.ReportOptions)
+	}
+	h.summary = report
+	return trial, s.writeRecord(completed)
 }
 
-func (s Timeline) runRate(ctx context.Context, h *Harness, rate int, summary *timelineSummary) (*Trial, error) {
-	partitionCount := h.run.GetGenerator().GetPartitionCount()
-	recorders := make([]*recorder, h.options.Duration/s.Interval)
-	windowStart := time.Now().Add(h.options.Warmup)
-	for index := range recorders {
-		intervalStart := windowStart.Add(time.Duration(index) * s.Interval)
-		recorders[index] = newRecorder(partitionCount, intervalStart, intervalStart.Add(s.Interval))
+func (s Timeline) writeRecord(trials []*timelineTrial) error {
+	if s.RecordPath == "" {
+		return nil
 	}
-	events := newTimeline(partitionCount)
-	trial, err := h.RunTrial(ctx, TrialOptions{Rate: rate, KeepsBacklog: true, Observe: func(completion workload.Completion) {
-		events.recordCompletion(completion)
-		if index := int(completion.IntendedTime.Sub(windowStart) / s.Interval); index >= 0 && index < len(recorders) {
-			recorders[index].recordCompletion(completion)
+	record := &timelineRecord{Version: recordVersion, GeneratorID: rand.Uint64()}
+	for _, trial := range trials {
+		record.PartitionCount, record.Trials = trial.commands.partitionCount, append(record.Trials, encodeTrial(trial))
+	}
+	return record.writeFile(s.RecordPath)
+}
+
+func (t *timelineTrial) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
+	tracker := &leaderTracker{lastAnswers: make([]partitionAnswer, t.commands.partitionCount)}
+	observeAttempt := func(attempt client.Attempt) { tracker.recordAttempt(attempt, time.Now()) }
+	h.observeAttempt.Store(&observeAttempt)
+	defer h.observeAttempt.Store(nil)
+	observeCompletion := func(completion workload.Completion) {
+		if completion.Operation.Kind.IsRead() {
+			t.reads.recordOperation(completion)
+		} else {
+			t.commands.recordOperation(completion)
 		}
-	}})
-	if err != nil {
-		return nil, err
 	}
-	receiptCounts, longestGaps := events.summarizeIntervals(windowStart.Sub(events.origin), s.Interval, len(recorders))
-	longestStalls := events.findLongestStalls(windowStart.Sub(events.origin), s.Interval, len(recorders))
-	for index, current := range recorders {
-		summary.Intervals = append(summary.Intervals, timelineInterval{
-			StartTime: current.windowStart, OfferedRate: rate, ReceiptsPerSecond: float64(receiptCounts[index]) / s.Interval.Seconds(),
-			Commands: current.commands.summarizeLatency(), Reads: current.reads.summarizeLatency(),
-			SinglePartition: current.singlePartition.summarizeLatency(), CrossPartition: current.crossPartition.summarizeLatency(),
-			LongestGap: convertToMilliseconds(longestGaps[index]), LongestStall: convertToMilliseconds(longestStalls[index]),
-		})
+	trial, err := h.RunTrial(ctx, TrialOptions{Rate: t.offeredRate, KeepsBacklog: true, Observe: observeCompletion})
+	t.leaderChanges = tracker.listChanges()
+	return trial, err
+}
+
+// leaderTracker infers changes of leader from the nodes that answer, at no cost to the cluster.
+// It is safe for concurrent use.
+type leaderTracker struct {
+	mutex sync.Mutex
+	// lastAnswers is indexed by partition.
+	lastAnswers []partitionAnswer
+	changes     []leaderChange
+}
+
+type partitionAnswer struct {
+	nodeURL    string
+	answerTime time.Time
+}
+
+func (t *leaderTracker) recordAttempt(attempt client.Attempt, now time.Time) {
+	if attempt.Code != "" || attempt.IsQuery {
+		return
 	}
-	return trial, nil
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last := t.lastAnswers[attempt.Partition]; last.nodeURL != "" && last.nodeURL != attempt.Node {
+		t.changes = append(t.changes, leaderChange{attempt.Partition, last.answerTime, now})
+	}
+	t.lastAnswers[attempt.Partition] = partitionAnswer{attempt.Node, now}
+}
+
+func (t *leaderTracker) listChanges() []leaderChange {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.changes)
 }
 
 // summarizeIntervals returns, for count consecutive intervals, the number of receipts and the longest overlapping gap of any partition.
@@ -162,12 +185,4 @@ func (t *timeline) findLongestStalls(start, length time.Duration, count int) []t
 		}
 	}
 	return longestStalls
-}
-
-func (s *timelineSummary) writeRows(writeRow rowWriter) {
-	writeRow("Time (UTC)", "%9s %10s %8s %10s %10s %10s %8s %8s", "offered/s", "receipts/s", "p50 ms", "p99 single", "p99 cross", "p99 reads", "gap ms", "stall ms")
-	for _, row := range s.Intervals {
-		writeRow(row.StartTime.UTC().Format("15:04:05.0"), "%9d %10.0f %8.1f %10.1f %10.1f %10.1f %8.0f %8.0f",
-			row.OfferedRate, row.ReceiptsPerSecond, row.Commands.P50, row.SinglePartition.P99, row.CrossPartition.P99, row.Reads.P99, row.LongestGap, row.LongestStall)
-	}
 }

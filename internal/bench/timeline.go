@@ -26,7 +26,7 @@ func (e commandEvent) touchesAny(partitions []int) bool {
 }
 
 // timeline keeps every command of a trial, so that they can be classified once
-// the times and partitions of its faults are known. Only recordCompletion is safe for concurrent use.
+// the times and partitions of its faults are known. Only the record methods are safe for concurrent use.
 type timeline struct {
 	origin         time.Time
 	partitionCount int
@@ -44,22 +44,30 @@ func newTimeline(partitionCount int) *timeline {
 
 func (t *timeline) getOffset() time.Duration { return time.Since(t.origin) }
 
+// recordCompletion ignores reads.
 func (t *timeline) recordCompletion(completion workload.Completion) {
-	operation := completion.Operation
-	if operation.Kind.IsRead() {
-		return
+	if !completion.Operation.Kind.IsRead() {
+		t.recordOperation(completion)
 	}
+}
+
+func (t *timeline) recordOperation(completion workload.Completion) {
+	operation := completion.Operation
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1]) == eventsPerChunk {
-		t.chunks = append(t.chunks, make([]commandEvent, 0, eventsPerChunk))
-	}
-	chunk := &t.chunks[len(t.chunks)-1]
-	*chunk = append(*chunk, commandEvent{
+	t.appendEvent(commandEvent{
 		intendedTime: completion.IntendedTime.Sub(t.origin), answerTime: completion.AnswerTime.Sub(t.origin),
 		homePartition: int32(operation.HomePartition), providerPartition: int32(operation.ProviderIndex % t.partitionCount),
 		memberIndex: int32(operation.MemberIndex), hasReceipt: completion.Err == nil,
 	})
+}
+
+func (t *timeline) appendEvent(event commandEvent) {
+	if len(t.chunks) == 0 || len(t.chunks[len(t.chunks)-1]) == eventsPerChunk {
+		t.chunks = append(t.chunks, make([]commandEvent, 0, eventsPerChunk))
+	}
+	chunk := &t.chunks[len(t.chunks)-1]
+	*chunk = append(*chunk, event)
 }
 
 func (t *timeline) iterateEvents(yield func(commandEvent) bool) {
