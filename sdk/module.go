@@ -29,6 +29,8 @@ type Module struct {
 	Name string
 	// EntityTypes lists every entity type that the handlers use. Each brings its tables and effects.
 	EntityTypes []*EntityType
+	// ReferenceTables lists every reference table that the handlers use.
+	ReferenceTables []AnyReferenceTable
 	// Handlers lists the results of [Command], [Query] and [Effect.Callback].
 	Handlers []Handler
 	// Targets lists every command that the handlers send, also through a [Timer].
@@ -66,6 +68,11 @@ func (b *programBuilder) addModule(module *Module) error {
 	for _, entityType := range module.EntityTypes {
 		if err := b.addEntityType(entityType); err != nil {
 			return wrapError("entity type", entityType.name, err)
+		}
+	}
+	for _, table := range module.ReferenceTables {
+		if err := b.addReferenceTable(table.getEntityType()); err != nil {
+			return wrapError("reference table", table.getEntityType().name, err)
 		}
 	}
 	for _, handler := range module.Handlers {
@@ -128,6 +135,9 @@ func (b *programBuilder) addHandler(handler Handler) error {
 	}
 	if handler.err != nil {
 		return handler.err
+	}
+	if err := b.checkReferenceDeclarations(handler.compiled.Entities); err != nil {
+		return err
 	}
 	for _, entity := range handler.compiled.Entities {
 		if !b.usedNames["entity "+entity.EntityType] {

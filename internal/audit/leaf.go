@@ -54,6 +54,9 @@ type Leaf struct {
 	Decision LeafReference
 	// CalleeCodeHashes names the other modules that ran, in the order of their first calls.
 	CalleeCodeHashes []Hash
+	// ReferenceVersion is the version of the reference tables that the run has read or created.
+	// It is 0 if the run accessed none, or if no command had changed one.
+	ReferenceVersion uint64
 }
 
 // LeafReference names a leaf of another partition.

@@ -13,17 +13,19 @@ import (
 )
 
 const (
-	sectionedLeafVersion = 2
-	sectionHeaderBytes   = 3
+	sectionedLeafVersion  = 2
+	sectionHeaderBytes    = 3
+	referenceVersionBytes = 8
 )
 
 // The tags of sections.
 const (
-	decisionTag = 1
-	calleesTag  = 2
+	decisionTag  = 1
+	calleesTag   = 2
+	referenceTag = 3
 )
 
-func (l *Leaf) needsSections() bool { return len(l.CalleeCodeHashes) > 0 }
+func (l *Leaf) needsSections() bool { return len(l.CalleeCodeHashes) > 0 || l.ReferenceVersion != 0 }
 
 func appendSectionHeader(buffer []byte, tag byte, bodyBytes int) []byte {
 	return binary.BigEndian.AppendUint16(append(buffer, tag), uint16(bodyBytes))
@@ -38,6 +40,10 @@ func (l *Leaf) appendSections(buffer []byte) []byte {
 		for index := range l.CalleeCodeHashes {
 			buffer = append(buffer, l.CalleeCodeHashes[index][:]...)
 		}
+	}
+	if l.ReferenceVersion != 0 {
+		buffer = appendSectionHeader(buffer, referenceTag, referenceVersionBytes)
+		buffer = binary.BigEndian.AppendUint64(buffer, l.ReferenceVersion)
 	}
 	return buffer
 }
@@ -71,6 +77,8 @@ func (l *Leaf) parseSection(tag byte, body []byte) error {
 		for codeHash := range slices.Chunk(body, len(Hash{})) {
 			l.CalleeCodeHashes = append(l.CalleeCodeHashes, Hash(codeHash))
 		}
+	case tag == referenceTag && len(body) == referenceVersionBytes:
+		l.ReferenceVersion = binary.BigEndian.Uint64(body)
 	default:
 		return fmt.Errorf("leaf section %d of %d bytes is unknown or has the wrong length", tag, len(body))
 	}

@@ -53,7 +53,10 @@ func (r *handlerRunner) listLocalReads(attempt *corepb.Attempt, c *call) *localR
 	}
 	for _, read := range attempt.Discovered {
 		if entity := getRowEntity(read.Key); r.locator.isLocal(entity) {
-			local.addEntity(entity)
+			// A query passes the owner of the reference tables only to learn its version, and locks nothing there.
+			if entity != referenceOwnerEntity {
+				local.addEntity(entity)
+			}
 			*extendList(&local.reads) = corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit}
 		}
 	}

@@ -35,6 +35,7 @@ type ChannelTable struct {
 	arePositionsChanged bool
 
 	partition group.ID
+	metadata  *corepb.Metadata
 	scratch   *scratchSlot
 	store     *recordStore
 	locator   *locator
@@ -103,6 +104,7 @@ func (t *ChannelTable) advanceCursor(cursor *corepb.ChannelCursor, message []byt
 }
 
 func (t *ChannelTable) sendMessage(peer group.ID, message *corepb.ChannelMessage) {
+	message.ReferenceVersion = t.metadata.References.GetVersion()
 	t.scratch.messageBuffer = wire.MarshalInto(resetBuffer(t.scratch.messageBuffer), message)
 	channel, encoded := t.changeChannel(peer), t.scratch.messageBuffer
 	channel.Sent = t.advanceCursor(channel.Sent, encoded)

@@ -78,7 +78,7 @@ func (s *checksumStore) verifyValue(key, stored []byte) []byte {
 			s.recordCorruption()
 		}
 		return value
-	case key[0] == rowPrefix && stored[0] != rowFormat:
+	case (key[0] == rowPrefix || key[0] == referencePrefix) && stored[0] != rowFormat:
 		s.recordCorruption()
 	case s.isEnabled && s.isCollecting:
 		s.uncheckedKeys = append(s.uncheckedKeys, bytes.Clone(key))

@@ -112,6 +112,9 @@ func (m *Machine) applyQuery(query *wire.Query) (result Result) {
 
 // runCall runs resolved here if it needs no other partition, and otherwise begins an attempt.
 func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
+	if resolved.isReferenceWriter(m.metadata) {
+		return m.runReferenceWriter(resolved, identity)
+	}
 	if !resolved.isAllLocal {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}

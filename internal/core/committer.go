@@ -27,11 +27,7 @@ func (c *committer) commitOutcome(input *leafInput) uint64 {
 
 func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafIndex uint64) {
 	for _, write := range outcome.GetWrites() {
-		if len(write.Value) == 0 {
-			c.store.Delete(write.Key)
-		} else {
-			c.store.Set(write.Key, write.Value)
-		}
+		c.store.applyWrite(write)
 	}
 	for _, intent := range outcome.GetIntents() {
 		c.outboxes.addIntent(intent, codeHash, leafIndex)

@@ -30,7 +30,11 @@ func newMachine(config Config) *Machine {
 	}
 	m.channels = ChannelTable{
 		partition: config.Partition, scratch: &m.scratch, store: &m.store, locator: &m.locator, entry: &m.entry,
-		lineage: &m.lineage,
+		lineage: &m.lineage, metadata: m.metadata,
+	}
+	m.references = referencePublisher{
+		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
+		ledger: &m.ledger, channels: &m.channels,
 	}
 	m.outboxes = OutboxTable{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, lineage: &m.lineage, modules: &m.modules,

@@ -66,6 +66,7 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 		FuelLimit: c.fuelLimit,
 	}
 	copy(space.invocation.CommandID[:], c.command.Id)
+	space.prepareReferences()
 
 	var returned execution.Outcome
 	program, err := r.loadProgram(c.version)
@@ -78,6 +79,7 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 	}
 	outcome := &space.outcome
 	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
+	outcome.ReferenceVersion = space.references.version
 	switch {
 	case err != nil:
 		r.describeInterruption(outcome, err)

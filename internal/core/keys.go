@@ -31,6 +31,8 @@ const (
 	discardPrefix     = 't'          // module, '/', handler and optionally '/', command ID -> log time of the discard
 	subqueuePrefix    = 'u'          // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
 	callbackPrefix    = 'w'          // entity, 0, key of a parked intent -> that key
+	referencePrefix   = 'x'          // reference table, 0, row key -> rowFormat, row
+	publicationPrefix = 'y'          // see reference.go
 )
 
 // The second byte of keys under kv.LedgerPrefix, besides the audit tree's.

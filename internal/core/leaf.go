@@ -31,6 +31,7 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	copy(leaf.Salt[:], salt[:])
 
 	outcome := input.outcome
+	leaf.ReferenceVersion = outcome.GetReferenceVersion()
 	leaf.RequestDigest = l.scratch.digester.DigestRequest(&leaf, &input.requestHash)
 	leaf.ResultDigest = l.scratch.digester.DigestResult(&leaf, outcome.GetResult(), outcome.GetRejection())
 	l.scratch.digester.AddBytes(input.seed[:]).AddUint64(uint64(len(outcome.GetWrites())))

@@ -80,6 +80,7 @@ type Machine struct {
 	holds      HoldTable
 	dedup      DedupTable
 	channels   ChannelTable
+	references referencePublisher
 	outboxes   OutboxTable
 	sends      SendQueue
 	scrubber   Scrubber
@@ -272,6 +273,7 @@ func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }
 func (m *Machine) applyMessage(encoded []byte) {
 	message := &corepb.ChannelMessage{}
 	err := message.UnmarshalVTUnsafe(encoded)
+	m.references.adoptVersion(message)
 	switch {
 	case err == nil && message.GetPrepare() != nil:
 		m.applyPrepare(message.GetPrepare())
@@ -279,6 +281,10 @@ func (m *Machine) applyMessage(encoded []byte) {
 		m.applyOutcome(message.GetOutcome())
 	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
 		m.sends.queueSend(message.GetSend())
+	case err == nil && message.GetReferenceUpdate() != nil:
+		m.references.applyUpdate(message.GetReferenceUpdate())
+	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:
+		m.commitPublished(m.references.applyNotice(message.GetReferenceNotice(), message.ReferenceVersion))
 	default:
 		m.store.recordFault(
 			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))

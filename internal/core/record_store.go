@@ -71,6 +71,14 @@ func (s *recordStore) writeRecord(key []byte, record wire.Message) {
 	s.Set(key, s.scratch.valueBuffer)
 }
 
+func (s *recordStore) applyWrite(write *corepb.Row) {
+	if len(write.Value) == 0 {
+		s.Delete(write.Key)
+	} else {
+		s.Set(write.Key, write.Value)
+	}
+}
+
 // readAll decodes every value under prefix, in key order.
 func readAll[T any, P interface {
 	*T

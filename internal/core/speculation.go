@@ -107,6 +107,9 @@ func (s *speculator) planChains(commands []plannedCommand, firstIndex int) (chai
 		if !resolved.isAllLocal {
 			continue
 		}
+		if resolved.isReferenceWriter(s.metadata) {
+			break // It can change the state of the reference tables, which validation does not cover.
+		}
 		resolved.speculation, planned.call = planned, resolved
 		planned.seed = s.entry.computeSeed(getFirstSeedNumber(firstIndex + index))
 		var tail **speculation

@@ -161,7 +161,7 @@ func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *core
 	share := &m.scratch.share
 	*share = corepb.Outcome{
 		Writes: share.Writes[:0], Intents: share.Intents[:0],
-		Status: outcome.Status, UnixNanos: outcome.UnixNanos,
+		Status: outcome.Status, UnixNanos: outcome.UnixNanos, ReferenceVersion: outcome.ReferenceVersion,
 		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
 	for _, write := range outcome.Writes {

@@ -31,6 +31,8 @@ type touchedEntity struct {
 	name   string
 	tables map[string]*wire.Table
 	local  bool
+	// isReferenceCopy is set, without name and tables, for this partition's copy of a reference table.
+	isReferenceCopy bool
 }
 
 // workspace is the execution.Host of one handler run. It buffers writes and intents.
@@ -47,6 +49,8 @@ type workspace struct {
 	writeIndexes map[string]int
 	intents      []*wire.Intent
 	sends        []*corepb.Send
+
+	references referenceUse
 
 	undeclaredReadCount, readBytes, writtenBytes int
 
@@ -108,7 +112,7 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 		if access.Entity == string(name) {
 			entityType, _ := placement.ParseEntity(access.Entity)
 			isLocal := w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)
-			return touchedEntity{access.Entity, w.call.version.GetTables(entityType), isLocal}, nil
+			return touchedEntity{name: access.Entity, tables: w.call.version.GetTables(entityType), local: isLocal}, nil
 		}
 	}
 	entity.name = string(name)
@@ -136,6 +140,8 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 		return entity, err
 	case len(w.entities) == maxEntityCount:
 		return entity, newRuleError("handler accessed more than %d entities", maxEntityCount)
+	case w.references.isWriter && !schema.IsReferenceEntity(w.call.version.Module, name):
+		return entity, newRuleError("a command whose home is a reference table may access no entity")
 	case w.call.handler.Kind == wire.HandlerKind_HANDLER_KIND_CALLBACK && entity.name != w.call.command.Home:
 		return entity, newRuleError("a callback may access only the entity of its intent")
 	}
@@ -149,6 +155,9 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 
 // openRow admits the handler to a row, and sets w.key.
 func (w *workspace) openRow(entityName, table, key []byte) (touchedEntity, error) {
+	if w.usesReferenceCopy(entityName, table) {
+		return w.openReferenceRow(entityName, key)
+	}
 	entity, err := w.openEntity(entityName)
 	switch {
 	case err != nil:
@@ -204,7 +213,7 @@ func (w *workspace) readKey(entity touchedEntity, declared bool) ([]byte, error)
 }
 
 func (w *workspace) countRead(entity touchedEntity, declared bool) error {
-	if declared || entity.name == w.call.getLastEntity() {
+	if declared || entity.isReferenceCopy || entity.name == w.call.getLastEntity() {
 		return nil
 	}
 	if w.undeclaredReadCount++; w.undeclaredReadCount > maxUndeclaredReadCount {
@@ -333,6 +342,9 @@ func (w *workspace) findWrite() int {
 func (w *workspace) writeKey(entity touchedEntity, stored []byte) error {
 	if w.call.isQuery() {
 		return newRuleError("a query may not write or emit")
+	}
+	if entity.isReferenceCopy {
+		return newRuleError("only a command whose home is a reference table may write one")
 	}
 	if err := w.countWrittenBytes(len(w.key) + len(stored)); err != nil {
 		return err

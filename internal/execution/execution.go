@@ -39,6 +39,8 @@ type Invocation struct {
 	CommandID    [16]byte
 	// FuelLimit, unless it is 0, lowers the module's limit for this run.
 	FuelLimit uint64
+	// ReferenceAccess reaches only a module that has reference tables.
+	ReferenceAccess ReferenceAccess
 }
 
 // Outcome is a handler's result or, if Rejection is set, its rejection.

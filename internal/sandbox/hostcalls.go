@@ -120,6 +120,9 @@ func (in *instance) handleReadInput(stack []uint64) {
 	input = input[copy(input, invocation.Seed[:]):]
 	input = input[copy(input, invocation.CommandID[:]):]
 	copy(input, invocation.Request)
+	if access := in.getReferenceAccess(); access != execution.ReferenceAccessNone {
+		in.writeGuest(stack[0]+uint64(inputHeaderBytes+len(invocation.Request)), 1)[0] = byte(access)
+	}
 }
 
 func (in *instance) handleReadPending(stack []uint64) {

@@ -56,6 +56,8 @@ type compiledModule struct {
 	// definitions holds the results of define_struct, whose arguments had definitionBytes.
 	definitions     []definition
 	definitionBytes int
+	// hasReferenceTables is false during initialization.
+	hasReferenceTables bool
 }
 
 // compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
@@ -201,6 +203,7 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	for _, handler := range manifest.Handlers {
 		m.handlerNames = append(m.handlerNames, manifest.Module+"."+handler.Name)
 	}
+	m.markReferenceTables(manifest)
 	m.image.memory = bytes.Clone(in.memory.guest)
 	for _, global := range in.globals {
 		m.image.globals = append(m.image.globals, global.Get())

@@ -26,6 +26,7 @@ const (
 type definition struct {
 	layout             *structcodec.Layout
 	entityPrefix, name []byte
+	isReference        bool
 }
 
 // structState holds the buffers of the host calls that take a struct.
@@ -49,7 +50,8 @@ func (in *instance) handleDefineStruct(stack []uint64) {
 		in.abort(execution.RejectionHandlerError, "define_struct: %v", err)
 	}
 	stack[0] = uint64(len(module.definitions))
-	module.definitions = append(module.definitions, definition{layout, bytes.Clone(entityPrefix), bytes.Clone(name)})
+	module.definitions = append(module.definitions,
+		definition{layout: layout, entityPrefix: bytes.Clone(entityPrefix), name: bytes.Clone(name)})
 }
 
 func (in *instance) getDefinition(index uint64) *definition {
@@ -70,7 +72,7 @@ func (in *instance) readRowAddress(stack []uint64) (bound *definition, entity, k
 // handleGetStruct returns the value's length times 2, plus 1 if it has decoded the value.
 func (in *instance) handleGetStruct(stack []uint64) {
 	bound, entity, key := in.readRowAddress(stack)
-	value, found, err := in.accessHost().Get(entity, bound.name, key)
+	value, found, err := in.accessHostForGet(bound).Get(entity, bound.name, key)
 	in.abortOnError(err)
 	if !found {
 		stack[0] = math.MaxUint32

@@ -40,6 +40,8 @@ type Module struct {
 	targets  map[string]*Target
 	// tables is indexed by entity type, then by table name.
 	tables map[string]map[string]*wire.Table
+	// referenceEntities has the entity, "type:id", of each reference table.
+	referenceEntities []string
 }
 
 // Compile validates manifest, which must not change afterwards.
@@ -71,7 +73,7 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 			return nil, fmt.Errorf("effect %.64q: %w", effect.GetName(), err)
 		}
 	}
-	if err := errors.Join(module.addTargets(), validateDropped(manifest)); err != nil {
+	if err := errors.Join(module.addTargets(), module.addReferenceTables(), validateDropped(manifest)); err != nil {
 		return nil, err
 	}
 	return module, nil

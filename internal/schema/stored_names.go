@@ -21,6 +21,11 @@ type storedName struct {
 
 func listStoredNames(manifest *wire.Manifest) (names []storedName) {
 	for _, entityType := range manifest.GetEntityTypes() {
+		if IsReferenceTable(entityType) {
+			fields := listFieldNames("field "+entityType.Name+"/", entityType.Tables[0].Row)
+			names = append(names, storedName{"reference " + entityType.Name, fields})
+			continue
+		}
 		var children []storedName
 		for _, table := range entityType.Tables {
 			path := entityType.Name + "/" + table.Name

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/referenceload"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/transferload"
@@ -40,7 +41,8 @@ type compiledModule struct {
 func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
 	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory),
-		filepath.Join(root, nondeterministicDirectory), filepath.Join(root, nightlyDirectory)}
+		filepath.Join(root, nondeterministicDirectory), filepath.Join(root, nightlyDirectory),
+		filepath.Join(root, referenceload.ModuleDirectory)}
 	compiled := make([]*compiledModule, len(directories))
 	var builds errgroup.Group
 	for index, directory := range directories {
@@ -56,6 +58,7 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m.compiledModule, compiled[1].program = compiled[0], longRunProgram{compiled[1].program}
 	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2], nondeterministicModule: compiled[3]}
 	m.examples[nightlyModule] = compiled[4]
+	m.examples[referenceload.ModuleName] = compiled[5]
 	return m, nil
 }
 

@@ -87,6 +87,7 @@ type simulation struct {
 	nemesis   *nemesis
 	workload  *workload
 	transfers *transferWorkload
+	reference *referenceWorkload
 	release   *releaseHistory
 	verifier  *verifier
 	operator  *operator
@@ -104,6 +105,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}
 	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
+	s.reference = &referenceWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
 	defer func() {
 		result = Result{Seed: seed, Digest: s.digest.Sum64(), Elapsed: s.GetElapsed(), Counts: s.counts}
@@ -121,6 +123,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.workload.startClients()
 	s.operator.finalizeUpgrade()
 	s.operator.startNightlyTransfers()
+	if hasReferenceTables(seed) {
+		s.reference.startReferenceLoad()
+	}
 	s.nemesis.injectFaults()
 	s.workload.isStopped = true
 	s.runFor(maxMessageDelay + clientTimeout)

@@ -27,6 +27,7 @@ const (
 	maxSeedCount  = 400
 
 	minRestoreSeedCount = 6
+	referenceSeedCount  = 8
 )
 
 func TestSimulator(t *testing.T) {
@@ -48,6 +49,9 @@ func TestSimulator(t *testing.T) {
 		runSeeds(0, minSeedCount)
 		for index := uint64(0); index < minRestoreSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedRestoreCounter(counts); index++ {
 			runSeeds(firstRestoreSeed+index*restoreSeedInterval, 1)
+		}
+		for index := range uint64(referenceSeedCount) {
+			runSeeds(firstReferenceSeed+index*referenceSeedInterval, 1)
 		}
 		for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 			runSeeds(seed, seedCountStep)

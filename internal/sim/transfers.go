@@ -125,5 +125,5 @@ func (t *transferWorkload) checkTransfers() error {
 			return nil, nil
 		}
 		return schema.DecodeToJSON(t.module.examples[request.Module].schema.GetHandler(request.Handler).Result, response.Result)
-	}, executedCount)
+	}, executedCount-t.reference.countExecutedSends())
 }

@@ -65,6 +65,7 @@ func (v *verifier) verifyPromises() {
 		expected := computeSummary(m, v.workload.claims, func(c *claim) bool { return c.isExecuted })
 		v.require(actual == expected, "P4: member %d has the final state %+v, expected %+v", m, actual, expected)
 	}
+	v.reference.verifyReferenceTables()
 	v.transfers.verifyTransfers()
 }
 

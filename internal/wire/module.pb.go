@@ -82,6 +82,8 @@ const (
 	TableKind_TABLE_KIND_KEYED       TableKind = 1
 	// Has one row, whose key is empty.
 	TableKind_TABLE_KIND_RECORD TableKind = 2
+	// The only table, "_rows", of an entity type that is a reference table. Its only entity has the ID "reference".
+	TableKind_TABLE_KIND_REFERENCE TableKind = 3
 )
 
 // Enum value maps for TableKind.
@@ -90,11 +92,13 @@ var (
 		0: "TABLE_KIND_UNSPECIFIED",
 		1: "TABLE_KIND_KEYED",
 		2: "TABLE_KIND_RECORD",
+		3: "TABLE_KIND_REFERENCE",
 	}
 	TableKind_value = map[string]int32{
 		"TABLE_KIND_UNSPECIFIED": 0,
 		"TABLE_KIND_KEYED":       1,
 		"TABLE_KIND_RECORD":      2,
+		"TABLE_KIND_REFERENCE":   3,
 	}
 )
 
@@ -1559,11 +1563,12 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\x18HANDLER_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14HANDLER_KIND_COMMAND\x10\x01\x12\x16\n" +
 	"\x12HANDLER_KIND_QUERY\x10\x02\x12\x19\n" +
-	"\x15HANDLER_KIND_CALLBACK\x10\x03*T\n" +
+	"\x15HANDLER_KIND_CALLBACK\x10\x03*n\n" +
 	"\tTableKind\x12\x1a\n" +
 	"\x16TABLE_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10TABLE_KIND_KEYED\x10\x01\x12\x15\n" +
-	"\x11TABLE_KIND_RECORD\x10\x02*\xbf\x01\n" +
+	"\x11TABLE_KIND_RECORD\x10\x02\x12\x18\n" +
+	"\x14TABLE_KIND_REFERENCE\x10\x03*\xbf\x01\n" +
 	"\tFieldKind\x12\x1a\n" +
 	"\x16FIELD_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFIELD_KIND_BOOL\x10\x01\x12\x12\n" +

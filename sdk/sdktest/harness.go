@@ -174,6 +174,9 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 	if err := checkRepresentable(handler.Result, result); err != nil {
 		return nil, sdk.Reject(guest.CodeHandlerError, "result: "+err.Error())
 	}
+	if err := host.checkReferenceSizes(); err != nil {
+		return nil, sdk.Reject(guest.CodeHandlerError, err.Error())
+	}
 	host.commit()
 	return result, nil
 }

@@ -31,6 +31,8 @@ type transaction struct {
 	harness  *Harness
 	kind     guest.HandlerKind
 	declared declarations
+	// isReferenceWriter is set if the handler can access only reference tables, and can write them.
+	isReferenceWriter bool
 
 	entities map[string]bool
 	// writes holds nil for a deleted row.
@@ -46,7 +48,10 @@ type transaction struct {
 }
 
 func newTransaction(harness *Harness, kind guest.HandlerKind, declared declarations) *transaction {
-	return &transaction{harness: harness, kind: kind, declared: declared, entities: map[string]bool{}, writes: map[rowAddress]*string{}}
+	return &transaction{
+		harness: harness, kind: kind, declared: declared, isReferenceWriter: harness.isReferenceWriter(kind, declared),
+		entities: map[string]bool{}, writes: map[rowAddress]*string{},
+	}
 }
 
 func (t *transaction) Get(entity, table, key string, buffer []byte) int {
@@ -101,13 +106,13 @@ func (t *transaction) ReadPending(destination []byte) { copy(destination, t.pend
 func (t *transaction) Put(entity, table, key, value string) {
 	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
 	t.checkWrite(key, value)
-	t.writes[t.checkAddress(entity, table, key)] = new(strings.Clone(value))
+	t.writes[t.checkWrittenAddress(entity, table, key)] = new(strings.Clone(value))
 }
 
 func (t *transaction) Delete(entity, table, key string) {
 	t.writtenBytes += rowAddress{entity, table, ""}.countStoredBytes()
 	t.checkWrite(key, "")
-	t.writes[t.checkAddress(entity, table, key)] = nil
+	t.writes[t.checkWrittenAddress(entity, table, key)] = nil
 }
 
 func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
@@ -170,7 +175,7 @@ func (t *transaction) sendAnswer(answer string, buffer []byte) int {
 
 func (t *transaction) recordUndeclaredRead(entity, description string) {
 	entities := t.declared.entities
-	if len(entities) == 0 || entity == entities[len(entities)-1] {
+	if len(entities) == 0 || entity == entities[len(entities)-1] || t.readsReferenceCopy(entity) {
 		return
 	}
 	t.undeclaredReads = append(t.undeclaredReads, description)
@@ -200,6 +205,11 @@ func (t *transaction) checkAddress(entity, table, key string) rowAddress {
 
 // checkEntity returns a copy of entity.
 func (t *transaction) checkEntity(entity string) string {
+	if t.readsReferenceCopy(entity) {
+		return strings.Clone(entity)
+	}
+	t.enforceRule(!t.isReferenceWriter || t.harness.isReferenceEntity(entity),
+		"a command whose home is a reference table may access no entity")
 	err := validateEntity(entity)
 	t.enforceRule(err == nil, "%v", err)
 	t.enforceRule(t.kind != guest.KindCallback || entity == t.declared.entities[0], "a callback may access only the entity of its intent")

@@ -22,6 +22,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ReferenceNotice int32
+
+const (
+	ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED ReferenceNotice = 0
+	// To the owner: the sender has staged the version after its active one.
+	ReferenceNotice_REFERENCE_NOTICE_STAGED ReferenceNotice = 1
+	// From the owner, only to deliver its reference_version.
+	ReferenceNotice_REFERENCE_NOTICE_ACTIVATE ReferenceNotice = 2
+	// To the owner: the sender has activated its reference_version.
+	ReferenceNotice_REFERENCE_NOTICE_ACTIVATED ReferenceNotice = 3
+)
+
+// Enum value maps for ReferenceNotice.
+var (
+	ReferenceNotice_name = map[int32]string{
+		0: "REFERENCE_NOTICE_UNSPECIFIED",
+		1: "REFERENCE_NOTICE_STAGED",
+		2: "REFERENCE_NOTICE_ACTIVATE",
+		3: "REFERENCE_NOTICE_ACTIVATED",
+	}
+	ReferenceNotice_value = map[string]int32{
+		"REFERENCE_NOTICE_UNSPECIFIED": 0,
+		"REFERENCE_NOTICE_STAGED":      1,
+		"REFERENCE_NOTICE_ACTIVATE":    2,
+		"REFERENCE_NOTICE_ACTIVATED":   3,
+	}
+)
+
+func (x ReferenceNotice) Enum() *ReferenceNotice {
+	p := new(ReferenceNotice)
+	*p = x
+	return p
+}
+
+func (x ReferenceNotice) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReferenceNotice) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_core_corepb_core_proto_enumTypes[0].Descriptor()
+}
+
+func (ReferenceNotice) Type() protoreflect.EnumType {
+	return &file_internal_core_corepb_core_proto_enumTypes[0]
+}
+
+func (x ReferenceNotice) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReferenceNotice.Descriptor instead.
+func (ReferenceNotice) EnumDescriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{0}
+}
+
 type OutcomeStatus int32
 
 const (
@@ -77,11 +132,11 @@ func (x OutcomeStatus) String() string {
 }
 
 func (OutcomeStatus) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_corepb_core_proto_enumTypes[0].Descriptor()
+	return file_internal_core_corepb_core_proto_enumTypes[1].Descriptor()
 }
 
 func (OutcomeStatus) Type() protoreflect.EnumType {
-	return &file_internal_core_corepb_core_proto_enumTypes[0]
+	return &file_internal_core_corepb_core_proto_enumTypes[1]
 }
 
 func (x OutcomeStatus) Number() protoreflect.EnumNumber {
@@ -90,7 +145,7 @@ func (x OutcomeStatus) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutcomeStatus.Descriptor instead.
 func (OutcomeStatus) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{0}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{1}
 }
 
 // Hop is the leg of a channel batch that travels through a follower, the relay.
@@ -136,11 +191,11 @@ func (x Hop) String() string {
 }
 
 func (Hop) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_core_corepb_core_proto_enumTypes[1].Descriptor()
+	return file_internal_core_corepb_core_proto_enumTypes[2].Descriptor()
 }
 
 func (Hop) Type() protoreflect.EnumType {
-	return &file_internal_core_corepb_core_proto_enumTypes[1]
+	return &file_internal_core_corepb_core_proto_enumTypes[2]
 }
 
 func (x Hop) Number() protoreflect.EnumNumber {
@@ -149,7 +204,7 @@ func (x Hop) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Hop.Descriptor instead.
 func (Hop) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{2}
 }
 
 // Entry is the data of one Raft entry: everything that apply depends on.
@@ -904,9 +959,13 @@ type ChannelMessage struct {
 	//	*ChannelMessage_Prepare
 	//	*ChannelMessage_Outcome
 	//	*ChannelMessage_Send
-	Body          isChannelMessage_Body `protobuf_oneof:"body"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*ChannelMessage_ReferenceUpdate
+	//	*ChannelMessage_ReferenceNotice
+	Body isChannelMessage_Body `protobuf_oneof:"body"`
+	// The version of the reference tables that is active on the sender.
+	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChannelMessage) Reset() {
@@ -973,6 +1032,31 @@ func (x *ChannelMessage) GetSend() *Send {
 	return nil
 }
 
+func (x *ChannelMessage) GetReferenceUpdate() *ReferenceUpdate {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_ReferenceUpdate); ok {
+			return x.ReferenceUpdate
+		}
+	}
+	return nil
+}
+
+func (x *ChannelMessage) GetReferenceNotice() ReferenceNotice {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_ReferenceNotice); ok {
+			return x.ReferenceNotice
+		}
+	}
+	return ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED
+}
+
+func (x *ChannelMessage) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
 type isChannelMessage_Body interface {
 	isChannelMessage_Body()
 }
@@ -990,11 +1074,127 @@ type ChannelMessage_Send struct {
 	Send *Send `protobuf:"bytes,3,opt,name=send,proto3,oneof"`
 }
 
+type ChannelMessage_ReferenceUpdate struct {
+	// From protocol 2.
+	ReferenceUpdate *ReferenceUpdate `protobuf:"bytes,80,opt,name=reference_update,json=referenceUpdate,proto3,oneof"`
+}
+
+type ChannelMessage_ReferenceNotice struct {
+	ReferenceNotice ReferenceNotice `protobuf:"varint,81,opt,name=reference_notice,json=referenceNotice,proto3,enum=quorate.core.v1.ReferenceNotice,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Send) isChannelMessage_Body() {}
+
+func (*ChannelMessage_ReferenceUpdate) isChannelMessage_Body() {}
+
+func (*ChannelMessage_ReferenceNotice) isChannelMessage_Body() {}
+
+// ReferenceUpdate takes the reference tables from the previous version to version.
+type ReferenceUpdate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The writes to each partition's copy.
+	Rows []*Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The command that made them, and its decision on the owner, for each partition's leaf.
+	CommandId        []byte `protobuf:"bytes,3,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	CodeHash         []byte `protobuf:"bytes,4,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
+	RequestHash      []byte `protobuf:"bytes,5,opt,name=request_hash,json=requestHash,proto3" json:"request_hash,omitempty"`
+	UnixNanos        int64  `protobuf:"varint,6,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	DeciderLeafIndex uint64 `protobuf:"varint,7,opt,name=decider_leaf_index,json=deciderLeafIndex,proto3" json:"decider_leaf_index,omitempty"`
+	DeciderLeafHash  []byte `protobuf:"bytes,8,opt,name=decider_leaf_hash,json=deciderLeafHash,proto3" json:"decider_leaf_hash,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReferenceUpdate) Reset() {
+	*x = ReferenceUpdate{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReferenceUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReferenceUpdate) ProtoMessage() {}
+
+func (x *ReferenceUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReferenceUpdate.ProtoReflect.Descriptor instead.
+func (*ReferenceUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReferenceUpdate) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReferenceUpdate) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ReferenceUpdate) GetCommandId() []byte {
+	if x != nil {
+		return x.CommandId
+	}
+	return nil
+}
+
+func (x *ReferenceUpdate) GetCodeHash() []byte {
+	if x != nil {
+		return x.CodeHash
+	}
+	return nil
+}
+
+func (x *ReferenceUpdate) GetRequestHash() []byte {
+	if x != nil {
+		return x.RequestHash
+	}
+	return nil
+}
+
+func (x *ReferenceUpdate) GetUnixNanos() int64 {
+	if x != nil {
+		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *ReferenceUpdate) GetDeciderLeafIndex() uint64 {
+	if x != nil {
+		return x.DeciderLeafIndex
+	}
+	return 0
+}
+
+func (x *ReferenceUpdate) GetDeciderLeafHash() []byte {
+	if x != nil {
+		return x.DeciderLeafHash
+	}
+	return nil
+}
 
 // Send is a command that a handler has sent or, if timer_row_key is set, a reference to a timer that holds one.
 type Send struct {
@@ -1028,7 +1228,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1240,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[8]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1253,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Send) GetDueUnixNanos() int64 {
@@ -1176,7 +1376,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1388,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[9]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1401,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Attempt) GetRoute() []uint32 {
@@ -1292,7 +1492,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1504,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[10]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1517,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -1347,7 +1547,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1559,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1572,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1414,7 +1614,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1626,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1639,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1477,13 +1677,15 @@ type Outcome struct {
 	Sends          []*Send    `protobuf:"bytes,14,rep,name=sends,proto3" json:"sends,omitempty"`
 	// For the home of a throttled retry: how long the decider's throttle lasts, or 0 if a deployment may end it.
 	ThrottleNanos int64 `protobuf:"varint,15,opt,name=throttle_nanos,json=throttleNanos,proto3" json:"throttle_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version of the reference tables that the run has read or created; 0 if it accessed none.
+	ReferenceVersion uint64 `protobuf:"varint,80,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1495,7 +1697,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1508,7 +1710,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -1616,6 +1818,13 @@ func (x *Outcome) GetThrottleNanos() int64 {
 	return 0
 }
 
+func (x *Outcome) GetReferenceVersion() uint64 {
+	if x != nil {
+		return x.ReferenceVersion
+	}
+	return 0
+}
+
 type Metadata struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1639,6 +1848,8 @@ type Metadata struct {
 	RunDebts       []*RunDebt `protobuf:"bytes,60,rep,name=run_debts,json=runDebts,proto3" json:"run_debts,omitempty"`
 	// Set while the expired dedup records before collected_unix_nanos are counted, ahead of their deletion.
 	DedupCollection *DedupCollection `protobuf:"bytes,61,opt,name=dedup_collection,json=dedupCollection,proto3" json:"dedup_collection,omitempty"`
+	// Unset until the first update is staged.
+	References *ReferenceState `protobuf:"bytes,80,opt,name=references,proto3" json:"references,omitempty"`
 	// Other rows may have been computed from that value, and have valid checksums. Only a snapshot clears this.
 	HasReadCorruptValue bool `protobuf:"varint,62,opt,name=has_read_corrupt_value,json=hasReadCorruptValue,proto3" json:"has_read_corrupt_value,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1647,7 +1858,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1870,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1883,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -1794,11 +2005,90 @@ func (x *Metadata) GetDedupCollection() *DedupCollection {
 	return nil
 }
 
+func (x *Metadata) GetReferences() *ReferenceState {
+	if x != nil {
+		return x.References
+	}
+	return nil
+}
+
 func (x *Metadata) GetHasReadCorruptValue() bool {
 	if x != nil {
 		return x.HasReadCorruptValue
 	}
 	return false
+}
+
+// ReferenceState describes a partition's copy of the reference tables.
+type ReferenceState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The active version, which counts the commands that have changed a row.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Whether the update to the next version is stored.
+	IsStaged bool `protobuf:"varint,2,opt,name=is_staged,json=isStaged,proto3" json:"is_staged,omitempty"`
+	// On the owner: the peers that have been sent the staged update, and those that have reported the current step.
+	SentCount     uint32 `protobuf:"varint,3,opt,name=sent_count,json=sentCount,proto3" json:"sent_count,omitempty"`
+	NoticeCount   uint32 `protobuf:"varint,4,opt,name=notice_count,json=noticeCount,proto3" json:"notice_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReferenceState) Reset() {
+	*x = ReferenceState{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReferenceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReferenceState) ProtoMessage() {}
+
+func (x *ReferenceState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
+func (*ReferenceState) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReferenceState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ReferenceState) GetIsStaged() bool {
+	if x != nil {
+		return x.IsStaged
+	}
+	return false
+}
+
+func (x *ReferenceState) GetSentCount() uint32 {
+	if x != nil {
+		return x.SentCount
+	}
+	return 0
+}
+
+func (x *ReferenceState) GetNoticeCount() uint32 {
+	if x != nil {
+		return x.NoticeCount
+	}
+	return 0
 }
 
 // RunDebt is the fuel that clients' requests have used beyond their share, as the time at which it is repaid.
@@ -1816,7 +2106,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2118,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2131,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -1883,7 +2173,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2185,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2198,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -1936,7 +2226,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2238,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2251,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -1987,7 +2277,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2289,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2302,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -2024,7 +2314,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2326,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2339,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -2065,7 +2355,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2367,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2380,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -2131,7 +2421,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2433,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2446,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -2222,7 +2512,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2524,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2537,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2290,7 +2580,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2592,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2605,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2352,7 +2642,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2654,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2667,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2447,7 +2737,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2749,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2762,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2515,7 +2805,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2817,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2830,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -2637,7 +2927,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2939,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2952,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -2684,7 +2974,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2986,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2999,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -2745,7 +3035,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +3047,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +3060,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -2859,12 +3149,26 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
 	" \x01(\bR\x13comparisonRequested\x12,\n" +
-	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xb1\x01\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xfc\x02\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
-	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04sendB\x06\n" +
-	"\x04body\"\xb4\x04\n" +
+	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04send\x12M\n" +
+	"\x10reference_update\x18P \x01(\v2 .quorate.core.v1.ReferenceUpdateH\x00R\x0freferenceUpdate\x12M\n" +
+	"\x10reference_notice\x18Q \x01(\x0e2 .quorate.core.v1.ReferenceNoticeH\x00R\x0freferenceNotice\x12+\n" +
+	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
+	"\x04body\"\xad\x02\n" +
+	"\x0fReferenceUpdate\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12(\n" +
+	"\x04rows\x18\x02 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x03 \x01(\fR\tcommandId\x12\x1b\n" +
+	"\tcode_hash\x18\x04 \x01(\fR\bcodeHash\x12!\n" +
+	"\frequest_hash\x18\x05 \x01(\fR\vrequestHash\x12\x1d\n" +
+	"\n" +
+	"unix_nanos\x18\x06 \x01(\x03R\tunixNanos\x12,\n" +
+	"\x12decider_leaf_index\x18\a \x01(\x04R\x10deciderLeafIndex\x12*\n" +
+	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\xb4\x04\n" +
 	"\x04Send\x12$\n" +
 	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.quorate.v1.CommandR\acommand\x12.\n" +
@@ -2908,7 +3212,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xfd\x04\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xaa\x05\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -2926,7 +3230,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
-	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\"\xc2\x06\n" +
+	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12+\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\x83\a\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -2945,8 +3250,17 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\vparent_root\x18, \x01(\fR\n" +
 	"parentRoot\x125\n" +
 	"\trun_debts\x18< \x03(\v2\x18.quorate.core.v1.RunDebtR\brunDebts\x12K\n" +
-	"\x10dedup_collection\x18= \x01(\v2 .quorate.core.v1.DedupCollectionR\x0fdedupCollection\x123\n" +
-	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\"\x98\x01\n" +
+	"\x10dedup_collection\x18= \x01(\v2 .quorate.core.v1.DedupCollectionR\x0fdedupCollection\x12?\n" +
+	"\n" +
+	"references\x18P \x01(\v2\x1f.quorate.core.v1.ReferenceStateR\n" +
+	"references\x123\n" +
+	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\"\x89\x01\n" +
+	"\x0eReferenceState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tis_staged\x18\x02 \x01(\bR\bisStaged\x12\x1d\n" +
+	"\n" +
+	"sent_count\x18\x03 \x01(\rR\tsentCount\x12!\n" +
+	"\fnotice_count\x18\x04 \x01(\rR\vnoticeCount\"\x98\x01\n" +
 	"\aRunDebt\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
 	"\rhandler_index\x18\x02 \x01(\x05R\fhandlerIndex\x12$\n" +
@@ -3023,7 +3337,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
-	"\adigests\x18\x03 \x03(\x06R\adigests*\x89\x02\n" +
+	"\adigests\x18\x03 \x03(\x06R\adigests*\x8f\x01\n" +
+	"\x0fReferenceNotice\x12 \n" +
+	"\x1cREFERENCE_NOTICE_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17REFERENCE_NOTICE_STAGED\x10\x01\x12\x1d\n" +
+	"\x19REFERENCE_NOTICE_ACTIVATE\x10\x02\x12\x1e\n" +
+	"\x1aREFERENCE_NOTICE_ACTIVATED\x10\x03*\x89\x02\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
@@ -3052,112 +3371,119 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 	return file_internal_core_corepb_core_proto_rawDescData
 }
 
-var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_core_corepb_core_proto_goTypes = []any{
-	(OutcomeStatus)(0),           // 0: quorate.core.v1.OutcomeStatus
-	(Hop)(0),                     // 1: quorate.core.v1.Hop
-	(*Entry)(nil),                // 2: quorate.core.v1.Entry
-	(*Item)(nil),                 // 3: quorate.core.v1.Item
-	(*ArchiveMark)(nil),          // 4: quorate.core.v1.ArchiveMark
-	(*SignedNote)(nil),           // 5: quorate.core.v1.SignedNote
-	(*Reservation)(nil),          // 6: quorate.core.v1.Reservation
-	(*ChannelCursor)(nil),        // 7: quorate.core.v1.ChannelCursor
-	(*ChannelBatch)(nil),         // 8: quorate.core.v1.ChannelBatch
-	(*ChannelMessage)(nil),       // 9: quorate.core.v1.ChannelMessage
-	(*Send)(nil),                 // 10: quorate.core.v1.Send
-	(*Attempt)(nil),              // 11: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 12: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 13: quorate.core.v1.Read
-	(*Row)(nil),                  // 14: quorate.core.v1.Row
-	(*Outcome)(nil),              // 15: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 16: quorate.core.v1.Metadata
-	(*RunDebt)(nil),              // 17: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),      // 18: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),        // 19: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),            // 20: quorate.core.v1.ScrubStep
-	(*FullScrubStep)(nil),        // 21: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 22: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 23: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 24: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 25: quorate.core.v1.Hold
-	(*Channel)(nil),              // 26: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 27: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 28: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 29: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 30: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 31: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 32: quorate.v1.Command
-	(*wire.Query)(nil),           // 33: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 34: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 35: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 36: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 37: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 38: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 39: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 40: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 41: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 42: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 43: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 44: quorate.v1.Receipt
+	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
+	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
+	(Hop)(0),                     // 2: quorate.core.v1.Hop
+	(*Entry)(nil),                // 3: quorate.core.v1.Entry
+	(*Item)(nil),                 // 4: quorate.core.v1.Item
+	(*ArchiveMark)(nil),          // 5: quorate.core.v1.ArchiveMark
+	(*SignedNote)(nil),           // 6: quorate.core.v1.SignedNote
+	(*Reservation)(nil),          // 7: quorate.core.v1.Reservation
+	(*ChannelCursor)(nil),        // 8: quorate.core.v1.ChannelCursor
+	(*ChannelBatch)(nil),         // 9: quorate.core.v1.ChannelBatch
+	(*ChannelMessage)(nil),       // 10: quorate.core.v1.ChannelMessage
+	(*ReferenceUpdate)(nil),      // 11: quorate.core.v1.ReferenceUpdate
+	(*Send)(nil),                 // 12: quorate.core.v1.Send
+	(*Attempt)(nil),              // 13: quorate.core.v1.Attempt
+	(*RunInputs)(nil),            // 14: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 15: quorate.core.v1.Read
+	(*Row)(nil),                  // 16: quorate.core.v1.Row
+	(*Outcome)(nil),              // 17: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 18: quorate.core.v1.Metadata
+	(*ReferenceState)(nil),       // 19: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),              // 20: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),      // 21: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),        // 22: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),            // 23: quorate.core.v1.ScrubStep
+	(*FullScrubStep)(nil),        // 24: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 25: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 26: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 27: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 28: quorate.core.v1.Hold
+	(*Channel)(nil),              // 29: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 30: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 31: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 32: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 33: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 34: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 35: quorate.v1.Command
+	(*wire.Query)(nil),           // 36: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 37: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 38: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 39: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 40: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 41: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 42: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 43: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 44: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 45: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 46: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 47: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
-	3,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	32, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	33, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
-	8,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	34, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	35, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	36, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	37, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
-	6,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	38, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
-	5,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
-	4,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	21, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	20, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	7,  // 14: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 15: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	11, // 16: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	15, // 17: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	10, // 18: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	32, // 19: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	39, // 20: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	10, // 21: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	11, // 22: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	32, // 23: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	13, // 24: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	13, // 25: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	12, // 26: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	10, // 27: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 28: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	0,  // 29: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	13, // 30: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	40, // 31: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	14, // 32: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	41, // 33: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	12, // 34: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	10, // 35: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	42, // 36: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	43, // 37: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	17, // 38: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	18, // 39: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	44, // 40: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	40, // 41: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	11, // 42: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	7,  // 43: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 44: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	7,  // 45: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 46: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	1,  // 47: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	31, // 48: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	29, // 49: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	30, // 50: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
+	35, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	36, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	37, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	38, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	39, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	40, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
+	41, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
+	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
+	24, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	23, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	8,  // 14: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 15: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13, // 16: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	17, // 17: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12, // 18: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11, // 19: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,  // 20: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	16, // 21: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	35, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	42, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 24: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 25: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	35, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	15, // 27: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	15, // 28: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	14, // 29: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 30: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	16, // 31: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 32: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	15, // 33: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	43, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	16, // 35: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	44, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	14, // 37: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 38: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	45, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	46, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	20, // 41: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	21, // 42: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	19, // 43: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	47, // 44: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	43, // 45: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 46: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	8,  // 47: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 48: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 49: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 50: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 51: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	34, // 52: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	32, // 53: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	33, // 54: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -3184,14 +3510,16 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_Prepare)(nil),
 		(*ChannelMessage_Outcome)(nil),
 		(*ChannelMessage_Send)(nil),
+		(*ChannelMessage_ReferenceUpdate)(nil),
+		(*ChannelMessage_ReferenceNotice)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   30,
+			NumEnums:      3,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,8 @@ type Call struct {
 	Input *Input
 	// Random is the SDK's generator, created on first use.
 	Random any
+	// ReferenceAccess is constant during the invocation.
+	ReferenceAccess ReferenceAccess
 
 	// free is the unused part of a bump allocator. Values that are read stay
 	// allocated, since decoded strings alias them. Arguments for the host are

@@ -95,7 +95,8 @@ func growStack(index int) byte {
 //go:wasmexport quorate_invoke
 func invokeHandler(handlerIndex, requestLength uint32) {
 	call := &arena.call
-	inputLength := inputHeaderBytes + int(requestLength)
+	requestEnd := inputHeaderBytes + int(requestLength)
+	inputLength := requestEnd + 1
 	var input []byte
 	if inputLength <= arenaBytes/2 {
 		input, call.free = arena.bytes[:inputLength], arena.bytes[inputLength:]
@@ -104,9 +105,9 @@ func invokeHandler(handlerIndex, requestLength uint32) {
 	}
 	header := unsafe.Pointer(unsafe.SliceData(input))
 	hostReadInput(header)
-	call.Input = (*Input)(header)
+	call.Input, call.ReferenceAccess = (*Input)(header), ReferenceAccess(input[requestEnd])
 
-	result, rejection := program.Handlers[handlerIndex].Invoke(call, input[inputHeaderBytes:])
+	result, rejection := program.Handlers[handlerIndex].Invoke(call, input[inputHeaderBytes:requestEnd])
 	if rejection != nil {
 		hostFinish(statusRejection, rejection.Code, rejection.Message)
 		return

@@ -24,7 +24,7 @@ const nativeArenaBytes = 512
 
 // NewCall returns the state of one invocation against host.
 func NewCall(host Host, input *Input) *Call {
-	return &Call{Host: host, Input: input, free: make([]byte, nativeArenaBytes)}
+	return &Call{Host: host, Input: input, ReferenceAccess: ReferenceAccessFull, free: make([]byte, nativeArenaBytes)}
 }
 
 // Register does nothing in a native build: sdktest receives its module as an argument.

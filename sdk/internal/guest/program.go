@@ -73,6 +73,7 @@ type TableKind uint8
 const (
 	KindKeyed TableKind = iota + 1
 	KindRecord
+	KindReference
 )
 
 // Table is the schema of one table.

@@ -1,0 +1,253 @@
+package core
+
+// Reference tables. One partition, the owner, has the master rows of all of them, as ordinary entities.
+// Every partition has a copy, which handlers read without a lock. One version number covers all tables.
+//
+// A command that changes master rows is decided at once, and stays an undecided attempt while it is published:
+//
+//  1. The owner sends the changed rows to each partition, which stages them. No handler sees them.
+//  2. Once all have staged them, the owner activates the version, and tells the others.
+//  3. Once all have activated it, the command commits and has its receipt.
+//
+// Every channel message names its sender's version, and the receiver activates that version before it applies
+// the message. It can always do so, because of step 1. No handler therefore combines an old version with a row that was
+// computed from a new one, and no command waits for a publication. Sending the rows in one step would need such a wait;
+// locking the table on every partition would stop all readers when the owner fails.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/sdk/limits"
+)
+
+const (
+	// referenceOwnerEntity is on the owner, and is locked during a publication. No module can name its type.
+	referenceOwnerEntity = "reference tables:" + schema.ReferenceEntityID
+	// masterKeyInfix lies between the table's name and the row key, in the key of a master row.
+	masterKeyInfix = ":" + schema.ReferenceEntityID + "\x00" + schema.ReferenceTableName + "\x00"
+	// maxStagingBytes bounds the copies of an update that are unacknowledged, and so the work of one entry.
+	// One copy is always allowed.
+	maxStagingBytes = 4 << 20
+)
+
+// The second byte of keys under publicationPrefix.
+const (
+	stagedUpdateSuffix   = 's' // -> ReferenceUpdate
+	decidedOutcomeSuffix = 'o' // -> Outcome of the command that is being published, on the owner
+	tableSizeSuffix      = 't' // table -> its counted bytes, as a varint after rowFormat, on the owner
+)
+
+var (
+	stepStageReference         = probe.NewStep("core.stage_reference_version")
+	stepActivateReference      = probe.NewStep("core.activate_reference_version")
+	stepActivateReferenceEarly = probe.NewStep("core.activate_reference_version_from_peer")
+)
+
+// referencePublisher stages and activates versions of the reference tables. It writes Metadata.references.
+type referencePublisher struct {
+	partition group.ID
+	metadata  *corepb.Metadata
+	store     *recordStore
+	locator   *locator
+	entry     *entryState
+	ledger    *Ledger
+	channels  *ChannelTable
+}
+
+// appendReferenceKey appends the key of a row in this partition's copy of table.
+func appendReferenceKey(buffer, table, key []byte) []byte {
+	return append(append(append(append(buffer, referencePrefix), table...), 0), key...)
+}
+
+func makeTableSizeKey(table string) []byte {
+	return append([]byte{publicationPrefix, tableSizeSuffix}, table...)
+}
+
+// countReferenceBytes returns what a row with the stored value, which is empty if it is absent, adds to its table.
+func countReferenceBytes(key, stored []byte) int64 {
+	if len(stored) == 0 {
+		return 0
+	}
+	return int64(len(key) + len(stored) - 1 + limits.ReferenceRowOverheadBytes)
+}
+
+// referenceChanges are the differences between a run's writes and the master rows.
+type referenceChanges struct {
+	// rows have the keys of the copies.
+	rows []*corepb.Row
+	// bytesByTable holds the new sizes of the changed tables.
+	bytesByTable map[string]int64
+}
+
+// findChanges returns a ruleError if writes take a table above its limit.
+func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges, error) {
+	changes := referenceChanges{bytesByTable: map[string]int64{}}
+	for _, write := range writes {
+		table, key, isMasterRow := bytes.Cut(write.Key[1:], []byte(masterKeyInfix))
+		stored := p.store.Get(write.Key)
+		if isMasterRow && bytes.IndexByte(table, 0) < 0 && !bytes.Equal(stored, write.Value) {
+			changes.rows = append(changes.rows, &corepb.Row{Key: appendReferenceKey(nil, table, key), Value: write.Value})
+			changes.bytesByTable[string(table)] += countReferenceBytes(key, write.Value) - countReferenceBytes(key, stored)
+		}
+	}
+	for _, table := range slices.Sorted(maps.Keys(changes.bytesByTable)) {
+		if stored := p.store.Get(makeTableSizeKey(table)); stored != nil {
+			byteCount, _ := binary.Varint(stored[1:])
+			changes.bytesByTable[table] += byteCount
+		}
+		if byteCount := changes.bytesByTable[table]; byteCount > limits.MaxReferenceTableBytes {
+			return referenceChanges{}, newRuleError(
+				"reference table %s would have %d bytes, limit is %d", table, byteCount, limits.MaxReferenceTableBytes)
+		}
+	}
+	return changes, nil
+}
+
+// beginPublication runs on the owner, with a decided outcome that names its attempt and the next version.
+func (p *referencePublisher) beginPublication(decision *leafInput, changes referenceChanges) {
+	outcome := decision.outcome
+	p.store.writeRecord([]byte{publicationPrefix, decidedOutcomeSuffix}, outcome)
+	for _, table := range slices.Sorted(maps.Keys(changes.bytesByTable)) {
+		p.store.Set(makeTableSizeKey(table), binary.AppendVarint([]byte{rowFormat}, changes.bytesByTable[table]))
+	}
+	update := &corepb.ReferenceUpdate{
+		Version: outcome.ReferenceVersion, Rows: changes.rows,
+		CommandId: decision.commandID, CodeHash: decision.codeHash, RequestHash: decision.requestHash[:],
+		UnixNanos: outcome.UnixNanos, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
+	}
+	p.stageUpdate(update)
+	p.sendUpdate(update, max(1, maxStagingBytes/update.SizeVT()))
+}
+
+func (p *referencePublisher) getOwner() group.ID { return p.locator.getPartition(referenceOwnerEntity) }
+
+func (p *referencePublisher) getPeerCount() uint32 {
+	return uint32(p.locator.placement.PartitionCount - 1)
+}
+
+// getPeer numbers the other partitions from 0.
+func (p *referencePublisher) getPeer(peerIndex uint32) group.ID {
+	return group.ID((uint32(p.partition) + 1 + peerIndex) % (p.getPeerCount() + 1))
+}
+
+// sendUpdate sends update to the next maxPeerCount peers that have not been sent it.
+func (p *referencePublisher) sendUpdate(update *corepb.ReferenceUpdate, maxPeerCount int) {
+	message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceUpdate{ReferenceUpdate: update}}
+	for state := p.metadata.References; maxPeerCount > 0 && state.SentCount < p.getPeerCount(); maxPeerCount-- {
+		p.channels.sendMessage(p.getPeer(state.SentCount), message)
+		state.SentCount++
+	}
+}
+
+func (p *referencePublisher) sendNotice(peer group.ID, notice corepb.ReferenceNotice) {
+	p.channels.sendMessage(peer,
+		&corepb.ChannelMessage{Body: &corepb.ChannelMessage_ReferenceNotice{ReferenceNotice: notice}})
+}
+
+func (p *referencePublisher) stageUpdate(update *corepb.ReferenceUpdate) {
+	stepStageReference.Record()
+	p.store.writeRecord([]byte{publicationPrefix, stagedUpdateSuffix}, update)
+	p.metadata.References = &corepb.ReferenceState{Version: update.Version - 1, IsStaged: true}
+}
+
+// readPublicationRecord reads a record that must exist. Its fields alias the stored value.
+func (p *referencePublisher) readPublicationRecord(suffix byte, record interface{ UnmarshalVTUnsafe([]byte) error }) {
+	if !p.store.readAliasedRecord([]byte{publicationPrefix, suffix}, record) {
+		p.store.recordFault(
+			fmt.Errorf("%T after reference version %d is missing", record, p.metadata.References.GetVersion()))
+	}
+}
+
+// activateStagedUpdate makes the staged version the one that handlers read.
+func (p *referencePublisher) activateStagedUpdate() {
+	stepActivateReference.Record()
+	update := &corepb.ReferenceUpdate{}
+	p.readPublicationRecord(stagedUpdateSuffix, update)
+	for _, row := range update.Rows {
+		p.store.applyWrite(row)
+	}
+	p.store.Delete([]byte{publicationPrefix, stagedUpdateSuffix})
+	p.metadata.References = &corepb.ReferenceState{Version: update.Version}
+	owner := p.getOwner()
+	if p.partition == owner {
+		for peerIndex := range p.getPeerCount() {
+			p.sendNotice(p.getPeer(peerIndex), corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATE)
+		}
+		return
+	}
+	p.ledger.appendLeaf(&leafInput{
+		kind: audit.KindParticipant, commandID: update.CommandId, codeHash: update.CodeHash,
+		requestHash: convertToHash(update.RequestHash), seed: p.entry.deriveSeed(), unixNanos: update.UnixNanos,
+		outcome: &corepb.Outcome{
+			Decider: uint32(owner), DeciderLeafIndex: update.DeciderLeafIndex, DeciderLeafHash: update.DeciderLeafHash,
+			ReferenceVersion: update.Version,
+		},
+	})
+	p.sendNotice(owner, corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATED)
+}
+
+// convertToHash accepts data of any length, which only a fault of the store causes.
+func convertToHash(data []byte) (hash audit.Hash) {
+	copy(hash[:], data)
+	return hash
+}
+
+// adoptVersion precedes the application of message. Like the methods below, it ignores a version
+// that is out of sequence: only lost history causes one, and the channel with the owner reports that.
+func (p *referencePublisher) adoptVersion(message *corepb.ChannelMessage) {
+	if state := p.metadata.References; state.GetIsStaged() && message.ReferenceVersion == state.Version+1 {
+		if message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATE {
+			stepActivateReferenceEarly.Record()
+		}
+		p.activateStagedUpdate()
+	}
+}
+
+func (p *referencePublisher) applyUpdate(update *corepb.ReferenceUpdate) {
+	if update.Version == p.metadata.References.GetVersion()+1 {
+		p.stageUpdate(update)
+		p.sendNotice(p.getOwner(), corepb.ReferenceNotice_REFERENCE_NOTICE_STAGED)
+	}
+}
+
+// applyNotice counts the notice of a peer at senderVersion. It returns what advancePublication does.
+func (p *referencePublisher) applyNotice(notice corepb.ReferenceNotice, senderVersion uint64) *corepb.Outcome {
+	state, expected := p.metadata.References, corepb.ReferenceNotice_REFERENCE_NOTICE_ACTIVATED
+	if state.GetIsStaged() {
+		expected = corepb.ReferenceNotice_REFERENCE_NOTICE_STAGED
+	}
+	if state == nil || notice != expected || senderVersion != state.Version {
+		return nil
+	}
+	if state.NoticeCount++; state.IsStaged && state.SentCount < p.getPeerCount() {
+		update := &corepb.ReferenceUpdate{}
+		p.readPublicationRecord(stagedUpdateSuffix, update)
+		p.sendUpdate(update, 1)
+	}
+	return p.advancePublication()
+}
+
+// advancePublication runs on the owner. It returns the decided outcome if the publication has ended, and else nil.
+func (p *referencePublisher) advancePublication() *corepb.Outcome {
+	if state := p.metadata.References; state.IsStaged && state.NoticeCount == p.getPeerCount() {
+		p.activateStagedUpdate()
+	}
+	state := p.metadata.References
+	if state.IsStaged || state.NoticeCount < p.getPeerCount() {
+		return nil
+	}
+	state.NoticeCount = 0
+	outcome := &corepb.Outcome{}
+	p.readPublicationRecord(decidedOutcomeSuffix, outcome)
+	p.store.Delete([]byte{publicationPrefix, decidedOutcomeSuffix})
+	return outcome
+}

@@ -1,0 +1,62 @@
+package core
+
+import (
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// isReferenceWriter reports whether c is a command whose home is a reference table.
+func (c *call) isReferenceWriter(metadata *corepb.Metadata) bool {
+	return schema.IsReferenceEntity(c.version.Module, c.command.Home) &&
+		c.handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND && metadata.Version >= version.Second
+}
+
+// runReferenceWriter is runCall for a command that may write reference tables. One that changes no row commits at
+// once: without a publication in progress, every partition's copy equals the master rows.
+func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
+	if m.holds.IsLocked(referenceOwnerEntity) {
+		stepLockConflict.Record()
+		return Result{Conflict: true, LockedEntity: referenceOwnerEntity}
+	}
+	seed := m.entry.deriveSeed()
+	outcome := m.runner.runThrottled(m.runner.getEntryThrottle(c), c, false, func() *corepb.Outcome {
+		return m.runner.runHandler(c, nil, m.metadata.LogUnixNanos, seed)
+	})
+	changes, err := m.references.findChanges(outcome.Writes)
+	if err != nil {
+		outcome.Result, outcome.Writes, outcome.Intents, outcome.Sends = nil, nil, nil, nil
+		m.runner.describeInterruption(outcome, err)
+	}
+	outcome = m.sends.limitSends(c, outcome, nil)
+	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || len(changes.rows) == 0 {
+		return m.finishCall(c, identity, outcome, seed, m.scratch.workspace.lockedEntity)
+	}
+
+	m.metadata.LastAttemptNumber++
+	attempt := &corepb.Attempt{
+		Route: []uint32{uint32(m.partition)}, Number: m.metadata.LastAttemptNumber, Command: c.command.CloneVT(),
+		CodeHash: c.version.codeHash[:], UnixNanos: outcome.UnixNanos, Send: c.send,
+	}
+	m.holds.addHold(&hold{&corepb.Hold{Attempt: attempt, LockedEntities: []string{referenceOwnerEntity}}, identity})
+	outcome.ReferenceVersion = m.metadata.References.GetVersion() + 1
+	decision := &leafInput{
+		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
+		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
+	}
+	leafIndex, leafHash := m.ledger.appendLeaf(decision)
+	outcome.Home, outcome.Number = uint32(m.partition), attempt.Number
+	outcome.Decider, outcome.DeciderLeafIndex, outcome.DeciderLeafHash = uint32(m.partition), leafIndex, leafHash[:]
+	m.references.beginPublication(decision, changes)
+	m.commitPublished(m.references.advancePublication())
+	return Result{PendingAttempt: attempt.Number}
+}
+
+// commitPublished ends the attempt of a published outcome, which may be nil.
+func (m *Machine) commitPublished(outcome *corepb.Outcome) {
+	if outcome != nil {
+		m.applyOutcome(outcome)
+	}
+}
