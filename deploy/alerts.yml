@@ -133,13 +133,6 @@ groups:
         annotations:
           summary: "Intents of gateway {{ $labels.gateway }} wait for an operator."
           runbook: docs/operating/runbook.md#gateway-outage
-      - alert: QuorateArchiveLagging
-        expr: max by (job, group) (quorate_archive_lag_seconds) > 300
-        for: 5m
-        labels: {severity: critical}
-        annotations:
-          summary: "The ledger of partition {{ $labels.group }} has not been archived for 5 minutes."
-          runbook: docs/operating/runbook.md#archive-lag
       - alert: QuorateReplicaDiverged
         expr: increase(quorate_replica_divergences_total[1h]) > 0
         labels: {severity: critical}
@@ -180,7 +173,7 @@ groups:
           summary: "{{ $labels.instance }} cannot record operator actions in partition 0 and the control group."
           runbook: docs/operating/runbook.md#lost-quorum
       - alert: QuorateArchiveLagging
-        expr: min by (job, group) (quorate_archive_lag_seconds) > 60
+        expr: min by (job, group) (quorate_archive_lag_seconds) > 60 or max by (job, group) (quorate_archive_lag_seconds) > 540
         for: 1m
         labels: {severity: critical}
         annotations:

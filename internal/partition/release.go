@@ -74,7 +74,8 @@ func (p *Partition) recordCommit() {
 	q := &p.outputs
 	entry := q.uncommitted[0]
 	if reason := entry.summary.HaltReason; reason != "" && q.committed.HaltReason == "" {
-		p.config.Logger.Error("partition halted", "partition", p.config.ID, "reason", reason)
+		p.config.Logger.Error("partition halted on this replica; confirm with 'quorate status', because a diverged replica is rebuilt instead",
+			"partition", p.config.ID, "reason", reason)
 	}
 	q.uncommitted, q.committed = slices.Delete(q.uncommitted, 0, 1), entry.summary
 	if entry.commitTime = p.loop.GetElapsed(); entry.needsRelease {
