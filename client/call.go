@@ -35,8 +35,9 @@ type call struct {
 	// timeLimit is the shorter of RequestTimeout and the context's timeout.
 	timeLimit time.Duration
 
-	// These three belong to the owner of the current attempt.
-	target *node
+	// These four belong to the owner of the current attempt.
+	target         *node
+	isFollowerRead bool
 	// avoided is the node that the next attempt should not go to, or nil.
 	avoided      *node
 	attemptStart time.Time
@@ -76,7 +77,11 @@ func (c *call) startAttempt() {
 
 func (c *call) routeAttempt() {
 	c.attemptStart = time.Now()
-	if c.target = c.client.router.selectPartitionNode(c.partition, c.history.attemptCount, c.avoided); c.target != nil {
+	c.target = c.selectFollower()
+	if c.isFollowerRead = c.target != nil; !c.isFollowerRead {
+		c.target = c.client.router.selectPartitionNode(c.partition, c.history.attemptCount, c.avoided)
+	}
+	if c.target != nil {
 		c.target.enqueue(c)
 		return
 	}
@@ -102,7 +107,10 @@ func (c *call) markSent() *wire.Request {
 }
 
 func (c *call) handleResponse(response *wire.Response) {
-	c.client.router.topology.Load().learnLeader(c.partition, c.target, response)
+	// A follower's answer may name a former leader.
+	if !c.isFollowerRead {
+		c.client.router.topology.Load().learnLeader(c.partition, c.target, response)
+	}
 	if !response.AtCapacity {
 		c.getBacklog().recordAnswer()
 	}
@@ -114,7 +122,7 @@ func (c *call) handleResponse(response *wire.Response) {
 		return
 	}
 	if c.session != nil {
-		if err := c.session.merge(response.SessionToken); err != nil {
+		if err := c.session.merge(response.SessionToken, c.request.GetQuery().GetSessionConsistency()); err != nil {
 			c.failAttempt(newError(CodeOutcomeUnknown, "node %s returned a malformed session token: %v", c.target.url, err))
 			return
 		}

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -104,7 +105,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:     config,
-		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting},
+		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting, followerOffset: rand.IntN(1 << 16)},
 		httpClient: &http.Client{Transport: transport},
 		tlsConfig:  transport.TLSClientConfig.Clone(),
 		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),

@@ -18,6 +18,8 @@ type router struct {
 	topology atomic.Pointer[topology]
 	// rotation spreads the requests that have no preferred node.
 	rotation atomic.Uint32
+	// followerOffset is random, so that clients read from different followers.
+	followerOffset int
 }
 
 func (r *router) getRoutableNodes() []*node {

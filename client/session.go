@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"sync"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/session"
@@ -18,6 +19,8 @@ type Session struct {
 	encoded []byte
 	// lastMerged spares the merge for a run of equal tokens.
 	lastMerged []byte
+	// advanceTime is that of the last new token that no session read has returned.
+	advanceTime time.Time
 }
 
 // GetToken returns the session in the form of the Session-Token header; empty for a new session.
@@ -29,7 +32,7 @@ func (s *Session) MergeToken(token string) error {
 	if err != nil {
 		return err
 	}
-	return s.merge(encoded)
+	return s.merge(encoded, false)
 }
 
 func (s *Session) getEncoded() []byte {
@@ -41,7 +44,7 @@ func (s *Session) getEncoded() []byte {
 	return s.encoded
 }
 
-func (s *Session) merge(token []byte) error {
+func (s *Session) merge(token []byte, isFromSessionRead bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if bytes.Equal(token, s.lastMerged) {
@@ -52,5 +55,8 @@ func (s *Session) merge(token []byte) error {
 		return err
 	}
 	s.vector, s.encoded, s.lastMerged = s.vector.Merge(vector), nil, token
+	if !isFromSessionRead {
+		s.advanceTime = time.Now()
+	}
 	return nil
 }
