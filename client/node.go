@@ -222,6 +222,7 @@ func (n *node) receiveBatch(stream batchStream) error {
 		return err
 	}
 	n.client.clock.addSample(n, batch.ServerUnixNanos)
+	n.pacer.SetRequestedPause(time.Duration(batch.RequestPauseMicros) * time.Microsecond)
 	defer n.client.handleLeaderNotices(batch.LeaderNotices)
 	protocol.RestoreSessionTokens(batch.Responses)
 	calls := make([]*call, len(batch.Responses))

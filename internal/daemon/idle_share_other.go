@@ -2,5 +2,5 @@
 
 package daemon
 
-// newIdleShareReader returns nil, so snapshots run at full speed.
+// newIdleShareReader returns nil, so snapshots run at full speed and no work moves by load.
 func newIdleShareReader() func() float64 { return nil }

@@ -158,6 +158,9 @@ func (i *instance) startNode() error {
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
 		ReadIdleShare: newIdleShareReader(),
 	}
+	if readIdleShare := newIdleShareReader(); readIdleShare != nil {
+		nodeConfig.ReadBusyShare = func() float64 { return 1 - readIdleShare() }
+	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)
 	if i.node, err = node.New(nodeConfig); err != nil {

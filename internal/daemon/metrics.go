@@ -103,6 +103,8 @@ func newEmitter(output chan<- prometheus.Metric) emitter {
 func (m *metrics) collect(emit emitter) {
 	emit("ready", "1 if the node is ready.", convertBool(m.IsReady()))
 	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
+	emit("cpu_busy_ratio", "Share of the node's processors that any process uses.", m.GetBusyShare())
+	emit("gateway_delegate", "Number of the node that makes this node's gateway calls, or 0.", float64(m.GetDelegate()))
 	for step, count := range probe.GetCounts() {
 		emit("protocol_steps_total", "Occurrences of each protocol step.", float64(count), "step", step)
 	}

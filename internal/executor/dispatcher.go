@@ -37,6 +37,11 @@ type DispatcherConfig struct {
 	// IsClockTrusted is safe for concurrent use. No call starts while it returns false.
 	IsClockTrusted func() bool
 	Logger         *slog.Logger
+
+	// GetBusyShare returns the share of the node's processors that is in use. Without it, no call is delegated.
+	GetBusyShare func() float64
+	// ListFollowers returns the current followers of the partitions that the node leads, in ascending order.
+	ListFollowers func() []group.NodeID
 }
 
 // Dispatcher is the part of effect delivery that a node's executors share. Its
@@ -48,6 +53,7 @@ type Dispatcher struct {
 	config      DispatcherConfig
 	limiters    []*limiter
 	coordinator *coordinator
+	delegator   *delegator
 
 	// The remaining fields belong to config.Loop.
 	coordinators     []group.NodeID
@@ -56,12 +62,15 @@ type Dispatcher struct {
 	reportSequence   uint64
 	reportTime       time.Duration
 	awaitingGrant    bool
+	// delegates is keyed by the node whose sends each makes.
+	delegates map[group.NodeID]*delegate
 }
 
 // NewDispatcher starts a Dispatcher, which runs until its loop stops.
 func NewDispatcher(configuration DispatcherConfig) *Dispatcher {
 	cluster := configuration.Cluster
 	d := &Dispatcher{config: configuration, coordinator: newCoordinator(cluster, configuration.Loop)}
+	d.delegator, d.delegates = newDelegator(d), map[group.NodeID]*delegate{}
 	for _, peer := range cluster.Nodes {
 		d.coordinators = append(d.coordinators, peer.ID)
 	}
@@ -145,6 +154,7 @@ func (d *Dispatcher) runTick() {
 	for _, target := range d.limiters {
 		target.runTick()
 	}
+	d.delegator.runTick()
 	d.coordinator.updateTargets()
 	if !d.awaitingGrant && !d.isReportDue() {
 		return

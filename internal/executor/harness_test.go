@@ -44,6 +44,8 @@ type testCluster struct {
 	interceptCall func(executor.Call) *executor.Reply
 	// isLinkDown, if set, loses messages without telling the sender.
 	isLinkDown func(from, to group.NodeID) bool
+	// listDelegationDelays, if set, returns the delay of each copy of a delegation message.
+	listDelegationDelays func() []time.Duration
 
 	callCount, inFlightCount, peakInFlightCount int
 }
@@ -80,6 +82,10 @@ func (n *testNode) GetScope(*config.Gateway) uint64 {
 
 // StartCall implements executor.Client.
 func (n *testNode) StartCall(call executor.Call, done func(executor.Reply)) {
+	if n.callCount++; n.isGatewayUnreachable {
+		done(executor.Reply{NotSent: true, Err: errors.New("no route to the gateway")})
+		return
+	}
 	n.cluster.startCall(call, done)
 }
 
@@ -152,13 +158,16 @@ func (c *testCluster) drainAndVerify(timeout time.Duration) {
 
 type testNode struct {
 	*simloop.Process
-	cluster          *testCluster
-	id               group.NodeID
-	dispatcher       *executor.Dispatcher
-	isClockUntrusted bool
-	isDead           bool
-	credentialIndex  uint64
-	sentMessageCount int
+	cluster              *testCluster
+	id                   group.NodeID
+	dispatcher           *executor.Dispatcher
+	isClockUntrusted     bool
+	isDead               bool
+	credentialIndex      uint64
+	sentMessageCount     int
+	callCount            int
+	busyShare            float64
+	isGatewayUnreachable bool
 }
 
 func (n *testNode) startProcess() {
@@ -166,7 +175,17 @@ func (n *testNode) startProcess() {
 	n.dispatcher = executor.NewDispatcher(executor.DispatcherConfig{
 		NodeID: n.id, Cluster: n.cluster.config, Loop: n.NewLoop("budget"), Network: n, Client: n,
 		IsClockTrusted: func() bool { return !n.isClockUntrusted }, Logger: slog.New(slog.DiscardHandler),
+		GetBusyShare: func() float64 { return n.busyShare }, ListFollowers: n.listPeers,
 	})
+}
+
+func (n *testNode) listPeers() (peers []group.NodeID) {
+	for _, peer := range n.cluster.nodes {
+		if peer != n {
+			peers = append(peers, peer.id)
+		}
+	}
+	return peers
 }
 
 func (n *testNode) killProcess() {
@@ -180,7 +199,11 @@ func (n *testNode) killProcess() {
 func (n *testNode) Send(to group.NodeID, _ network.Lane, message network.Message) bool {
 	c, receiver := n.cluster, n.cluster.nodes[to-1]
 	n.sentMessageCount++
-	if to == n.id || c.isLinkDown == nil || !c.isLinkDown(n.id, to) {
+	switch {
+	case to != n.id && c.isLinkDown != nil && c.isLinkDown(n.id, to):
+	case message.Kind == network.KindDelegation:
+		c.deliverDelegation(n.id, receiver, message.Payload)
+	default:
 		c.Schedule(time.Duration(c.GetRandom().Int64N(int64(2*time.Millisecond))), func() { receiver.dispatcher.Receive(n.id, message.Payload) })
 	}
 	return !receiver.isDead

@@ -22,6 +22,8 @@ const (
 	permitsPerRound = 256
 	// demandHeadroom scales the usage of an unsaturated node to its demand.
 	demandHeadroom = 1.25
+	// After maxScarceLeases in a row, the gateway's concurrency counts as the limit on the node's rate.
+	maxScarceLeases = 10
 )
 
 // consumer is one executor's state in a limiter. The limiter's mutex guards it.
@@ -65,13 +67,16 @@ type limiter struct {
 	breaker         gatewayBreaker
 	lastSuccess     successMark
 	throttle        throttle
+	// scarceLeaseCount counts the consecutive leases with no more concurrency than the node had just used.
+	scarceLeaseCount int
 
 	// These describe the current reportPeriod.
 	startedCount, peakInFlightCount int
 	wasSaturated                    bool
 	tickTime                        time.Duration
-	// demand is computed from the previous reportPeriod.
-	demand share
+	// These are computed from the previous reportPeriod.
+	demand                share
+	lastPeakInFlightCount int
 }
 
 func newLimiter(gateway *config.Gateway, nodeCount int, l loop.Loop, logger *slog.Logger) *limiter {
@@ -139,6 +144,14 @@ func (l *limiter) isBreakerOpen() bool {
 	return l.breaker.isOpen()
 }
 
+// permitsDelegation is false for the trial calls of an open breaker, and while concurrency
+// is scarce: a delegated call holds its permit for up to two batchIntervals longer.
+func (l *limiter) permitsDelegation() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.breaker.isOpen() && l.scarceLeaseCount < maxScarceLeases
+}
+
 func (l *limiter) getConcurrency() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -150,6 +163,9 @@ func (l *limiter) setLease(lease share, expiry time.Duration) {
 	defer l.mutex.Unlock()
 	l.refillTokens(l.loop.GetElapsed())
 	l.lease, l.leaseExpiry = lease, expiry
+	if l.scarceLeaseCount++; lease.concurrency > float64(l.lastPeakInFlightCount) {
+		l.scarceLeaseCount = 0
+	}
 	l.distributePermits(nil)
 }
 
@@ -168,6 +184,7 @@ func (l *limiter) runTick() {
 		l.demand = getMaxShare(l.demand, share{1 / minTrialInterval.Seconds(), 1})
 	}
 	l.demand = getMinShare(l.demand, getLimit(l.gateway))
+	l.lastPeakInFlightCount = l.peakInFlightCount
 	l.startedCount, l.peakInFlightCount, l.wasSaturated, l.tickTime = 0, l.inFlightCount, false, now
 	l.distributePermits(nil)
 }

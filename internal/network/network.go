@@ -19,6 +19,8 @@ const (
 	KindGossip Kind = 5
 	// KindGatewayBudget shares a gateway's rate and concurrency limits among nodes.
 	KindGatewayBudget Kind = 6
+	// KindDelegation carries the gateway calls that a follower makes for its leader.
+	KindDelegation Kind = 7
 )
 
 // Lane is an independent queue to a peer, so that small urgent messages never wait behind bulk data.

@@ -72,6 +72,9 @@ type Config struct {
 	Workers        core.Workers
 	// ReadIdleShare is that of replica.Throttle. Without it, snapshots run at full speed.
 	ReadIdleShare func() float64
+	// ReadBusyShare returns the share of the processors that was in use since its last call.
+	// Without it, no work moves by load.
+	ReadBusyShare func() float64
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive
@@ -83,6 +86,7 @@ type Config struct {
 // concurrent use, and runs until its Runtime stops.
 type Node struct {
 	pacer       flow.Pacer
+	load        loadMeter
 	config      Config
 	directory   directory
 	router      *router
@@ -165,6 +169,7 @@ func (n *Node) Start() {
 		WrapOutbox: n.config.WrapOutbox,
 		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
+		GetBusyShare: n.GetBusyShare, ListFollowers: n.listFollowers,
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), len(topology.ListMembers(n.topology.Load())))
 	n.uncreatedCount.Store(1)
@@ -222,6 +227,8 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 		err = n.gossiper.receive(from, message.Payload)
 	case network.KindGatewayBudget:
 		n.dispatcher.Receive(from, message.Payload)
+	case network.KindDelegation:
+		err = n.dispatcher.ReceiveDelegation(from, message.Payload)
 	}
 	if err != nil {
 		n.config.Logger.Error("dropping a malformed message", "peer", from.String(), "kind", int(message.Kind), "error", err)

@@ -81,6 +81,7 @@ func (n *Node) reportPlacement() {
 	}
 	// The offset spreads the reports of all nodes over the interval.
 	if (n.gossiper.beat+uint64(n.config.ID))%uint64(control.ReportInterval/gossipInterval) == 0 {
+		n.sampleLoad()
 		n.sendReport()
 	}
 	if n.gossiper.beat%uint64(standbyInterval/gossipInterval) == 1 {

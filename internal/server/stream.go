@@ -256,6 +256,7 @@ func (s *stream) sendResponses(responses []*wire.Response) error {
 			size += estimateSize(responses[count])
 		}
 		batch := &wire.ResponseBatch{Responses: responses[:count], ServerUnixNanos: s.server.backend.GetUnixNanos()}
+		batch.RequestPauseMicros = uint32(protocol.GetRequestedPause(s.server.backend.GetBusyShare()).Microseconds())
 		leaders := s.server.backend.GetLeaderTable()
 		batch.LeaderNotices, s.sentLeaders = leaders.ListChanges(s.sentLeaders), leaders
 		protocol.ElideSessionTokens(batch.Responses)

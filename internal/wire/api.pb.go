@@ -2119,8 +2119,10 @@ type ResponseBatch struct {
 	ServerUnixNanos int64 `protobuf:"varint,2,opt,name=server_unix_nanos,json=serverUnixNanos,proto3" json:"server_unix_nanos,omitempty"`
 	// The elections that the node has heard of since its last batch; in the first batch, the newest of each partition.
 	LeaderNotices []*LeaderNotice `protobuf:"bytes,3,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A busy node asks for this much time between small request batches. A client may ignore it.
+	RequestPauseMicros uint32 `protobuf:"varint,100,opt,name=request_pause_micros,json=requestPauseMicros,proto3" json:"request_pause_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2172,6 +2174,13 @@ func (x *ResponseBatch) GetLeaderNotices() []*LeaderNotice {
 		return x.LeaderNotices
 	}
 	return nil
+}
+
+func (x *ResponseBatch) GetRequestPauseMicros() uint32 {
+	if x != nil {
+		return x.RequestPauseMicros
+	}
+	return 0
 }
 
 // LeaderNotice replaces any notice of its partition with a lower term.
@@ -2841,11 +2850,12 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	" \x03(\v2\x14.quorate.v1.SubqueueR\tsubqueues\x128\n" +
 	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"?\n" +
 	"\fRequestBatch\x12/\n" +
-	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\xb0\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\xe2\x01\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.quorate.v1.ResponseR\tresponses\x12*\n" +
 	"\x11server_unix_nanos\x18\x02 \x01(\x03R\x0fserverUnixNanos\x12?\n" +
-	"\x0eleader_notices\x18\x03 \x03(\v2\x18.quorate.v1.LeaderNoticeR\rleaderNotices\"a\n" +
+	"\x0eleader_notices\x18\x03 \x03(\v2\x18.quorate.v1.LeaderNoticeR\rleaderNotices\x120\n" +
+	"\x14request_pause_micros\x18d \x01(\rR\x12requestPauseMicros\"a\n" +
 	"\fLeaderNotice\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1f\n" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +

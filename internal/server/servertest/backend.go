@@ -41,6 +41,8 @@ type Node struct {
 	// IsCutOff ends the token lease, and makes all other nodes count as down.
 	IsCutOff     atomic.Bool
 	RequestCount atomic.Int64
+	// BusyPercent is the use of the node's processors.
+	BusyPercent atomic.Int32
 	// LastRequest is the newest request that reached Handle.
 	LastRequest atomic.Pointer[wire.Request]
 
@@ -132,6 +134,9 @@ func (n *Node) GetUnixNanos() int64 {
 	}
 	return time.Now().UnixNano() + n.ClockOffset.Load()
 }
+
+// GetBusyShare implements server.Backend.
+func (n *Node) GetBusyShare() float64 { return float64(n.BusyPercent.Load()) / 100 }
 
 // ForceRecovery implements server.Backend. It accepts only the control group and partition 1.
 func (n *Node) ForceRecovery(id group.ID) error {
