@@ -5,6 +5,7 @@
 package main
 
 import (
+	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/eligibility"
 	"github.com/nivara-health/quorate/examples/claims/payout"
 	"github.com/nivara-health/quorate/sdk"
@@ -18,8 +19,9 @@ var (
 )
 
 var module = &sdk.Module{
-	Name:        "claims",
-	EntityTypes: []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
+	Name:            "claims",
+	EntityTypes:     []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
+	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
 	Handlers: []sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
 		sdk.Command("update_member", eligibility.UpdateMember, member),
@@ -38,6 +40,9 @@ var module = &sdk.Module{
 		payout.Payouts.Callback("record_payout_result", payout.RecordPayoutResult),
 		payout.Payouts.LostPaymentHandler("accept_lost_payout", payout.AcceptLostPayout,
 			payout.ProviderEntity.Declare("{payload.provider_id}")),
+
+		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
+		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
 	},
 }
 

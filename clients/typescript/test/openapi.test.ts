@@ -69,6 +69,8 @@ test("every operation of claims answers as its document says", async () => {
     get_ledger: provider,
     reverse_claim: { ...claim, ...provider },
     reissue_payouts: provider,
+    set_fees: { fees: [{ procedure_code: "G0008", fee_cents: 3000 }] },
+    get_fee: { procedure_code: "G0008" },
   };
   assert.deepEqual(api.router.getOperations().map((operation) => operation.operationId).sort(), Object.keys(requests).sort());
   for (const [operationId, request] of Object.entries(requests)) assert.ok((await callOperation(api, operationId, request)).result, operationId);

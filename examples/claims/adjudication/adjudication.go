@@ -59,7 +59,7 @@ type Adjustment struct {
 
 // PriceLines returns the billed and allowed amounts. A line is allowed up to the fee of its base code.
 // An invalid line takes precedence over an unknown procedure.
-func PriceLines(lines []Line) (amounts Amounts, err error) {
+func PriceLines(ctx *sdk.Context, lines []Line) (amounts Amounts, err error) {
 	if len(lines) == 0 || len(lines) > MaxLineCount {
 		return amounts, sdk.Reject("invalid_claim", "lines has "+strconv.Itoa(len(lines))+" elements, expected 1 to 999")
 	}
@@ -67,7 +67,7 @@ func PriceLines(lines []Line) (amounts Amounts, err error) {
 		if len(line.ProcedureCode) > maxCodeBytes {
 			return amounts, rejectLine("invalid_claim", index, "procedure_code has more than 64 bytes")
 		}
-		feeCents, found := feeCentsByCode[trimModifiers(line.ProcedureCode)]
+		feeCents, found := findFee(ctx, trimModifiers(line.ProcedureCode))
 		switch {
 		case !identifier.IsValid(line.ProcedureCode):
 			return amounts, rejectLine("invalid_claim", index, "procedure_code must be printable ASCII without spaces")

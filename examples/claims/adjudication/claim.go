@@ -54,7 +54,7 @@ func (c *Claim) PriceRequest(ctx *sdk.Context, request *SubmitClaimRequest) (err
 		return err
 	}
 	c.ProviderID = request.ProviderID
-	c.Amounts, err = PriceLines(request.Lines)
+	c.Amounts, err = PriceLines(ctx, request.Lines)
 	return err
 }
 

@@ -11,13 +11,13 @@ import (
 // maxFeeCents bounds a claim's payment to 10^12 cents, so that no claim can fill a provider's ledger.
 const maxFeeCents = 1_000_000_000
 
-// feeScheduleCSV has sample fees. It is deployed with the code, so the code hash covers it.
+// feeScheduleCSV has sample fees, for the codes that Fees lacks. The code hash covers it.
 //
 //go:embed fee_schedule.csv
 var feeScheduleCSV string
 
-// feeCentsByCode is built during initialization, so no command pays for it.
-var feeCentsByCode = parseFeeSchedule(feeScheduleCSV)
+// sampleFeeCents is built during initialization, so no command pays for it.
+var sampleFeeCents = parseFeeSchedule(feeScheduleCSV)
 
 // parseFeeSchedule panics on an invalid line, which fails the module's build.
 // It avoids encoding/csv, which would link fmt into the module.

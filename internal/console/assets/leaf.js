@@ -9,6 +9,7 @@ const LONG_LEAF_BYTES = 230;
 const SECTION_HEADER_BYTES = 3;
 const DECISION_TAG = 1;
 const CALLEES_TAG = 2;
+const REFERENCE_TAG = 3;
 
 /** @param {string} base64 */
 function decodeBase64(base64) {
@@ -49,6 +50,7 @@ export function parseLeaf(base64) {
   const bytes = decodeBase64(base64);
   const sections = splitSections(bytes);
   const decisionOffset = sections.get(DECISION_TAG)?.byteOffset;
+  const referenceOffset = sections.get(REFERENCE_TAG)?.byteOffset;
   const view = new DataView(bytes.buffer);
   return {
     kind: KIND_NAMES[view.getUint8(1)] ?? "unknown",
@@ -59,6 +61,7 @@ export function parseLeaf(base64) {
     command_id: encodeHex(bytes.subarray(28, 44)).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
     code_hash: encodeHex(bytes.subarray(44, 76)),
     callee_code_hashes: [...encodeHex(sections.get(CALLEES_TAG) ?? new Uint8Array()).match(/.{64}/g) ?? []],
+    reference_version: referenceOffset ? Number(view.getBigUint64(referenceOffset)) : 0,
     decision: decisionOffset ? { partition: view.getUint16(decisionOffset), leaf_index: Number(view.getBigUint64(decisionOffset + 2)) } : undefined,
   };
 }

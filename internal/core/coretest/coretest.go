@@ -4,9 +4,9 @@
 // each "verb:entityID:arguments". The result joins what the steps have read.
 //
 //	get:ID:KEY   put:ID:KEY:VALUE   fill:ID:KEY:BYTES   add:ID:KEY   delete:ID:KEY
-//	scan:ID:START:END:LIMIT   follow:ID:KEY   emit:ID:KEY   fail:ID   version:ID
+//	scan:ID:START:END:LIMIT   follow:ID:KEY   emit:ID:KEY   fail:ID   version:ID   copy:ID:KEY:TO_ID
 //
-// follow increments row "a" of the entity that KEY's value names. In KEY,
+// follow increments row "a" of the entity that KEY's value names, and copy writes that value to row "a". In KEY,
 // $seed and $time stand for the inputs of the run.
 package coretest
 
@@ -178,7 +178,8 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 }
 
 func (p program) runStep(host execution.Host, step []string) ([]string, error) {
-	entity, key := []byte(placement.FormatEntity(entityType, step[1])), []byte(step[2])
+	entity, table := resolveTable(step[1])
+	key := []byte(step[2])
 	switch step[0] {
 	case "put":
 		return nil, host.Put(entity, table, key, []byte(step[3]))
@@ -216,6 +217,8 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 		return []string{"-"}, nil
 	case step[0] == "absent":
 		return nil, errRejected
+	case step[0] == "copy":
+		return p.runStep(host, []string{"put", step[3], "a", string(value)})
 	case step[0] == "follow":
 		return p.runStep(host, []string{"add", string(value), "a"})
 	}

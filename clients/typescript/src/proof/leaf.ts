@@ -4,6 +4,7 @@ const shortLeafBytes = 188;
 const longLeafBytes = 230;
 const sectionHeaderBytes = 3;
 const calleesTag = 2;
+const referenceTag = 3;
 const kindNames = ["command", "decision", "participant", "effect_result", "activation", "operation", "epoch"];
 
 export interface Leaf {
@@ -15,6 +16,7 @@ export interface Leaf {
   commandId: string;
   codeHash: string;
   calleeCodeHashes: string[];
+  referenceVersion: number;
   salt: Buffer;
   requestDigest: Buffer;
   resultDigest: Buffer;
@@ -43,6 +45,8 @@ export function parseLeaf(encoded: Buffer): Leaf {
   }
   if (!hasSections && encoded[0] !== 1) throw new ProofError(`leaf has version ${encoded[0]}, expected 1, or 2 with sections`);
   const sections = hasSections ? splitSections(encoded) : new Map<number, Buffer>();
+  const reference = sections.get(referenceTag) ?? Buffer.alloc(8);
+  if (reference.length !== 8) throw new ProofError(`leaf section ${referenceTag} has ${reference.length} bytes, expected 8`);
   return {
     kind: kindNames[encoded.readUInt8(1) - 1] ?? String(encoded[1]),
     partition: encoded.readUInt16BE(2),
@@ -52,6 +56,7 @@ export function parseLeaf(encoded: Buffer): Leaf {
     commandId: encoded.toString("hex", 28, 44).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-"),
     codeHash: encoded.toString("hex", 44, 76),
     calleeCodeHashes: sections.get(calleesTag)?.toString("hex").match(/.{1,64}/g) ?? [],
+    referenceVersion: Number(reference.readBigUInt64BE()),
     salt: encoded.subarray(76, 92),
     requestDigest: encoded.subarray(92, 124),
     resultDigest: encoded.subarray(124, 156),
