@@ -24,11 +24,15 @@ func (c *clusterNodesCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			return printJSON(list)
 		}
-		nodes := newTable("NODE", "URL", "ZONE", "STATE", "REPLICAS", "LIVENESS")
+		nodes := newTable("NODE", "URL", "ZONE", "STATE", "REPLICAS", "LIVENESS", "LEADERS")
 		for _, node := range list.Nodes {
-			nodes.addRow(node.ID, node.URL, node.Zone, node.State, node.ReplicaCount, cmp.Or(node.Liveness, client.LivenessUnknown))
+			nodes.addRow(node.ID, node.URL, node.Zone, node.State, node.ReplicaCount,
+				cmp.Or(node.Liveness, client.LivenessUnknown), node.LeaderCount)
 		}
 		err = nodes.Flush()
+		for _, node := range list.Nodes {
+			printRelief(node.ID, node.RelievedAtBusyPercent)
+		}
 		for _, move := range list.Moves {
 			fmt.Printf("Group %s is moving from %s to %s.\n", move.Group, move.From, move.To)
 		}

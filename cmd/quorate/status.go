@@ -72,10 +72,19 @@ func printStatus(status *client.Status, isLocal bool) error {
 			formatCount(pendingCount), describePartitionState(partition))
 	}
 	err := partitions.Flush()
+	for _, node := range status.Nodes {
+		printRelief(node.ID, node.RelievedAtBusyPercent)
+	}
 	if !isLocal {
 		printActivations(status.Activations)
 	}
 	return err
+}
+
+func printRelief(node string, busyPercent int) {
+	if busyPercent > 0 {
+		fmt.Printf("%s has given up work by load, last at %d%% of its processors.\n", node, busyPercent)
+	}
 }
 
 // describeLiveness names the nodes that are not up.

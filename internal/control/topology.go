@@ -32,7 +32,11 @@ const (
 	maxQueuedTasks = 8192
 )
 
-var moveStartedStep = probe.NewStep("control.move_started")
+var (
+	moveStartedStep        = probe.NewStep("control.move_started")
+	leaderMovedByLoadStep  = probe.NewStep("control.leader_moved_by_load")
+	replicaMovedByLoadStep = probe.NewStep("control.replica_moved_by_load")
+)
 
 // GroupReport is one group in a node's report.
 type GroupReport struct {
@@ -55,14 +59,15 @@ type placementState struct {
 	// reportTicks holds the tick of each node's last report.
 	reportTicks  map[uint32]int
 	groups       map[int]GroupReport
+	loads        *topology.LoadHistory
 	isMassOutage bool
 	// isProposing is true while a topology is in flight. Its application answers proposedChanges.
 	isProposing                    bool
 	queuedChanges, proposedChanges []nodeChange
 }
 
-// RecordReport notes that a node runs and leads groups. It is safe for concurrent use.
-func (c *Control) RecordReport(from group.NodeID, groups []GroupReport) {
+// RecordReport notes that a node runs and leads groups. load may be nil. It is safe for concurrent use.
+func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *topology.LoadReport) {
 	if c.config.Loop.GetQueueLength() >= maxQueuedTasks {
 		return
 	}
@@ -72,6 +77,9 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport) {
 			return
 		}
 		p.reportTicks[uint32(from)] = p.tickCount
+		if load != nil {
+			p.loads.RecordReport(uint32(from), *load, p.tickCount/int(ReportInterval/planInterval))
+		}
 		for _, report := range groups {
 			if known := p.groups[report.Index]; report.Term >= known.Term || p.tickCount-known.tick > silentTicks {
 				report.tick = p.tickCount
@@ -99,6 +107,7 @@ func (c *Control) getLiveness(id uint32) topology.Liveness {
 func (c *Control) advancePlacement() {
 	if c.placement == nil {
 		c.placement = &placementState{reportTicks: map[uint32]int{}, groups: map[int]GroupReport{}}
+		c.placement.loads = topology.NewLoadHistory(cmp.Or(c.config.LoadSettleCount, topology.DefaultSettleCount))
 		c.schedulePlan(c.placement)
 	}
 	p, current := c.placement, c.machine.catalog.Topology
@@ -146,7 +155,8 @@ func (c *Control) schedulePlan(p *placementState) {
 func (c *Control) planMoves(p *placementState) {
 	next := c.machine.catalog.Topology.CloneVT()
 	observation := topology.Observation{
-		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)), DisableBalancing: c.config.Cluster.DisableBalancing,
+		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
+		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads,
 	}
 	for index := range next.Groups {
 		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {
@@ -162,12 +172,24 @@ func (c *Control) planMoves(p *placementState) {
 	p.isMassOutage = outcome.IsMassOutage
 	for _, move := range outcome.Moves {
 		moveStartedStep.Record()
-		c.config.Logger.Info("moving a replica", "group", topology.GetGroupID(move.GroupIndex, len(next.Groups)-1),
-			"from", group.NodeID(move.From).String(), "to", group.NodeID(move.To).String(), "reason", string(move.Reason))
+		if move.Reason == topology.ReasonLoad {
+			replicaMovedByLoadStep.Record()
+		}
+		c.logMove("moving a replica", move)
+	}
+	for _, move := range outcome.LeaderMoves {
+		leaderMovedByLoadStep.Record()
+		c.logMove("moving a leader", move)
 	}
 	if !proto.Equal(next, c.machine.catalog.Topology) {
 		c.proposeTopology(next)
 	}
+}
+
+func (c *Control) logMove(message string, move topology.Move) {
+	id := topology.GetGroupID(move.GroupIndex, c.config.Cluster.Placement.PartitionCount)
+	c.config.Logger.Info(message, "group", id,
+		"from", group.NodeID(move.From).String(), "to", group.NodeID(move.To).String(), "reason", string(move.Reason))
 }
 
 func (c *Control) proposeTopology(next *wire.Topology) {

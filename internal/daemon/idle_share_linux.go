@@ -37,23 +37,37 @@ func readCPUSample() cpuSample {
 	return sample
 }
 
+func getProcessShare(first, last cpuSample, processorCount int) float64 {
+	return (last.processSeconds - first.processSeconds) / (last.time.Sub(first.time).Seconds() * float64(processorCount))
+}
+
 // getIdleShare returns the lesser of what other processes leave of the CPUs, and of what
 // this one leaves of its processorCount, which follows a CPU quota.
 func getIdleShare(first, last cpuSample, processorCount int) float64 {
 	seconds := last.time.Sub(first.time).Seconds()
-	share := 1 - (last.processSeconds-first.processSeconds)/(seconds*float64(processorCount))
-	if last.cpuCount > 0 && last.cpuCount == first.cpuCount {
+	share := 1 - getProcessShare(first, last, processorCount)
+	// Some sandboxes show only zeros in /proc/stat.
+	if last.idleSeconds > 0 && last.cpuCount == first.cpuCount {
 		share = min(share, (last.idleSeconds-first.idleSeconds)/(seconds*float64(last.cpuCount)))
 	}
 	return share
 }
 
+// newCPUSharesReader returns node.Config.ReadCPUShares.
+func newCPUSharesReader() func() (busyShare, processShare float64) {
+	last := readCPUSample()
+	return func() (busyShare, processShare float64) {
+		first, processorCount := last, runtime.GOMAXPROCS(0)
+		last = readCPUSample()
+		return 1 - getIdleShare(first, last, processorCount), getProcessShare(first, last, processorCount)
+	}
+}
+
 // newIdleShareReader returns node.Config.ReadIdleShare.
 func newIdleShareReader() func() float64 {
-	last := readCPUSample()
+	readShares := newCPUSharesReader()
 	return func() float64 {
-		first := last
-		last = readCPUSample()
-		return getIdleShare(first, last, runtime.GOMAXPROCS(0))
+		busyShare, _ := readShares()
+		return 1 - busyShare
 	}
 }

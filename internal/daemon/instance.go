@@ -156,10 +156,7 @@ func (i *instance) startNode() error {
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
-		ReadIdleShare: newIdleShareReader(),
-	}
-	if readIdleShare := newIdleShareReader(); readIdleShare != nil {
-		nodeConfig.ReadBusyShare = func() float64 { return 1 - readIdleShare() }
+		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(),
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)

@@ -217,7 +217,9 @@ func TestDelegationPaysOnceUnderRandomFaults(t *testing.T) {
 			default:
 				next := target.credentialIndex + 1
 				target.credentialIndex = next
-				f.Schedule(20*time.Millisecond, func() { f.leader.credentialIndex, f.delegate.credentialIndex = next, next })
+				f.Schedule(20*time.Millisecond, func() {
+					f.leader.credentialIndex, f.delegate.credentialIndex = next, next
+				})
 			}
 			f.offerIntents(time.Duration(random.Int64N(int64(3 * time.Second))))
 		}

@@ -239,7 +239,8 @@ func (g *delegator) findLeastBusy(maxBusyShare float64, now time.Duration) (chos
 	scopes := g.dispatcher.listScopes()
 	for _, id := range g.dispatcher.config.ListFollowers() {
 		f := g.followers[id]
-		if f != nil && !g.isLost(f) && now >= f.resumeTime && f.busyShare < maxBusyShare && slices.Equal(f.scopes, scopes) {
+		if f != nil && !g.isLost(f) && now >= f.resumeTime &&
+			f.busyShare < maxBusyShare && slices.Equal(f.scopes, scopes) {
 			chosen, maxBusyShare = f, f.busyShare
 		}
 	}

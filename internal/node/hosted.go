@@ -58,6 +58,7 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 			Cluster: n.config.Cluster, Loop: applyLoop, Store: state, Replica: hosted.replica,
 			VerifyArtifact: n.config.VerifyArtifact, VerifyLoop: n.config.Runtime.NewLoop("verify"),
 			Partitions: n.router, PublishCatalog: n.publishCatalog, Logger: n.config.Logger,
+			LoadSettleCount: n.config.LoadSettleCount,
 		})
 		hosted.application, hosted.service, hosted.control = application, application, application
 		return hosted
@@ -86,7 +87,7 @@ func (n *Node) updateStatus(entry *groupEntry, status group.Status) {
 		n.gossiper.loop.Post(n.gossiper.triggerBroadcast)
 	}
 	if previous.ReplacingVoter && !status.ReplacingVoter && status.Leading {
-		n.gossiper.loop.Post(n.sendReport)
+		n.gossiper.loop.Post(func() { n.sendReport(nil) })
 	}
 	if previous.Leader != status.Leader || previous.Leading != status.Leading {
 		n.router.notifyLeaderChange()

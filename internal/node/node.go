@@ -72,9 +72,11 @@ type Config struct {
 	Workers        core.Workers
 	// ReadIdleShare is that of replica.Throttle. Without it, snapshots run at full speed.
 	ReadIdleShare func() float64
-	// ReadBusyShare returns the share of the processors that was in use since its last call.
-	// Without it, no work moves by load.
-	ReadBusyShare func() float64
+	// ReadCPUShares returns the shares of the processors that all processes, and this one, have
+	// used since its last call. Without it, no work moves by load.
+	ReadCPUShares func() (busyShare, processShare float64)
+	// LoadSettleCount is that of control.Config.
+	LoadSettleCount int
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive

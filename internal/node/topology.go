@@ -81,8 +81,7 @@ func (n *Node) reportPlacement() {
 	}
 	// The offset spreads the reports of all nodes over the interval.
 	if (n.gossiper.beat+uint64(n.config.ID))%uint64(control.ReportInterval/gossipInterval) == 0 {
-		n.sampleLoad()
-		n.sendReport()
+		n.sendReport(n.sampleLoad())
 	}
 	if n.gossiper.beat%uint64(standbyInterval/gossipInterval) == 1 {
 		n.openStandbyConnections()
@@ -107,12 +106,12 @@ func (n *Node) openStandbyConnections() {
 }
 
 // sendReport tells the control group's leader that this node runs, and the voters of the groups that it leads.
-func (n *Node) sendReport() {
+func (n *Node) sendReport(load *nodepb.LoadReport) {
 	leader := n.directory.getControl().getLeader()
 	if leader == 0 {
 		return
 	}
-	report := &nodepb.NodeReport{}
+	report := &nodepb.NodeReport{Load: load}
 	for hosted := range n.listHosted {
 		if status := hosted.entry.status.Load(); status.Leading && !status.ReplacingVoter {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
@@ -134,9 +133,9 @@ func (n *Node) handleReport(from group.NodeID, report *nodepb.NodeReport) {
 		if entry := n.directory.findGroup(led.Group); entry != nil {
 			groups = append(groups, control.GroupReport{
 				Index: slices.Index(n.directory, entry), Term: led.Term,
-				GroupReport: topology.GroupReport{Voters: led.Voters, CurrentNodes: led.CurrentNodes},
+				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes},
 			})
 		}
 	}
-	hosted.control.RecordReport(from, groups)
+	hosted.control.RecordReport(from, groups, n.decodeLoad(report.Load))
 }

@@ -122,7 +122,9 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 	if !trusted {
 		unixNanos = 0 // The machine then uses log time.
 	}
+	startTime := p.loop.GetElapsed()
 	result, isLocal := p.machine.RunQuery(r.GetQuery(), unixNanos, generateSeed(p.loop.GetRandom()))
+	p.workers.work.addItems(1, p.loop.GetElapsed()-startTime)
 	switch {
 	case !p.checkMachine():
 	case !isLocal:

@@ -27,12 +27,14 @@ type parallelWorkers struct {
 	// busySeconds of the last elapsedSeconds were spent in Apply.
 	busySeconds, elapsedSeconds float64
 	lastEndTime                 time.Duration
+	work                        workMeter
 }
 
 // recordItems follows flow.Pacer.RecordItems for each entry of this replica, which was applied from startTime to endTime.
 func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Duration) {
 	const decay = 0.98
 	busyTime := endTime - startTime
+	w.work.addItems(itemCount, busyTime)
 	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
 	// A long idle period must not hide the burst after it.
 	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime

@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -26,9 +27,7 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 	status := client.Status{
 		Node:  s.nodeID.String(),
 		Ready: s.backend.IsReady(),
-		Nodes: convertSlice(description.Nodes, func(node *wire.NodeDescription) client.NodeStatus {
-			return client.NodeStatus{ID: formatNode(node.Id), URL: node.Url, Liveness: s.getLiveness(node.Id)}
-		}),
+		Nodes: convertSlice(description.Nodes, s.getNodeStatus),
 		Control: client.GroupStatus{
 			Leader:   formatNode(description.Control.GetLeaderNode()),
 			Replicas: convertSlice(description.Control.GetReplicaNodes(), formatNode),
@@ -44,6 +43,15 @@ func (s *Server) getStatus(_ http.ResponseWriter, r *http.Request) (any, *proble
 	}
 	requests.Wait()
 	return status, nil
+}
+
+func (s *Server) getNodeStatus(node *wire.NodeDescription) client.NodeStatus {
+	status := client.NodeStatus{ID: formatNode(node.Id), URL: node.Url, Liveness: s.getLiveness(node.Id)}
+	if loaded := s.backend.GetCatalog(); loaded != nil {
+		recorded := topology.FindNode(loaded.GetWireCatalog().GetTopology(), node.Id)
+		status.RelievedAtBusyPercent = int(recorded.GetRelievedAtBusyPercent())
+	}
+	return status
 }
 
 func (s *Server) getLiveness(id uint32) client.Liveness {

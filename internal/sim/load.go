@@ -4,26 +4,29 @@ import "time"
 
 // The simulated shares of a machine's processors. Another program runs on each machine in turn, for foreignLoadPeriod.
 const (
-	leaderBusyShare   = 0.12
-	followerBusyShare = 0.04
-	foreignBusyShare  = 0.6
+	leaderBusyShare   = 0.05
+	followerBusyShare = 0.02
+	foreignBusyShare  = 0.7
 	maxBusyNoise      = 0.1
 	foreignLoadPeriod = 11 * time.Second
 )
 
-// readBusyShare implements node.Config.ReadBusyShare.
-func (m *machine) readBusyShare() float64 {
+// loadSettleCount lets leaders and replicas move by load between the faults of one execution.
+const loadSettleCount = 2
+
+// readCPUShares implements node.Config.ReadCPUShares.
+func (m *machine) readCPUShares() (busyShare, processShare float64) {
+	for _, report := range m.node.ListReplicas() {
+		if report.Status.Leading {
+			processShare += leaderBusyShare
+		} else {
+			processShare += followerBusyShare
+		}
+	}
 	s := m.simulation
-	busyShare := s.random.Float64() * maxBusyNoise
+	busyShare = processShare + s.random.Float64()*maxBusyNoise
 	if s.machines[int(s.GetElapsed()/foreignLoadPeriod)%len(s.machines)] == m {
 		busyShare += foreignBusyShare
 	}
-	for _, report := range m.node.ListReplicas() {
-		if report.Status.Leading {
-			busyShare += leaderBusyShare
-		} else {
-			busyShare += followerBusyShare
-		}
-	}
-	return busyShare
+	return busyShare, processShare
 }

@@ -173,7 +173,7 @@ func (m *machine) startProcess() {
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox,
-			Workers: serialWorkers(m.id % 2 * 2), ReadBusyShare: m.readBusyShare,
+			Workers: serialWorkers(m.id % 2 * 2), ReadCPUShares: m.readCPUShares, LoadSettleCount: loadSettleCount,
 		})
 	}
 	if err != nil {

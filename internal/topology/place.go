@@ -62,7 +62,7 @@ func (p *placer) chooseNode(kept, excluded []uint32, replicaCount int) (chosen *
 			continue
 		}
 		nodeExcess := max(zoneCounts[node.Zone]+1-limit, 0)
-		if chosen == nil || cmp.Or(cmp.Compare(nodeExcess, excess), cmp.Compare(p.replicaCounts[node.Id], p.replicaCounts[chosen.Id]),
+		if chosen == nil || cmp.Or(cmp.Compare(nodeExcess, excess), cmp.Compare(p.getRank(node), p.getRank(chosen)),
 			cmp.Compare(zoneCounts[node.Zone], zoneCounts[chosen.Zone])) < 0 {
 			chosen, excess = node, nodeExcess
 		}
@@ -70,22 +70,35 @@ func (p *placer) chooseNode(kept, excluded []uint32, replicaCount int) (chosen *
 	return chosen, excess
 }
 
+// getRank orders destinations by their replica counts, with the relieved nodes last.
+func (p *placer) getRank(node *wire.TopologyNode) int {
+	if isRelieved(node) {
+		return len(p.topology.Groups) + p.replicaCounts[node.Id]
+	}
+	return p.replicaCounts[node.Id]
+}
+
 func acceptAnyNode(uint32) bool { return true }
 
 // balanceLeaders reorders the partitions' targets until no preferred leader is
 // ineligible or leads two partitions more than another eligible replica of its partition.
+// It undoes no placement by load.
 func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 	partitions := p.topology.Groups[:len(p.topology.Groups)-1]
 	leaderCounts := map[uint32]int{}
 	for _, placement := range partitions {
 		leaderCounts[placement.Target[0]]++
 	}
+	isUneven := func(from, to uint32) bool {
+		return leaderCounts[to]+1 < leaderCounts[from] &&
+			!FindNode(p.topology, from).GetLeadsByLoad() && !isRelieved(FindNode(p.topology, to))
+	}
 	for hasChanged := true; hasChanged; {
 		hasChanged = false
 		for _, placement := range partitions {
 			target := placement.Target
 			for index, id := range target {
-				if isEligible(id) && (!isEligible(target[0]) || leaderCounts[id]+1 < leaderCounts[target[0]]) {
+				if isEligible(id) && (!isEligible(target[0]) || isUneven(target[0], id)) {
 					leaderCounts[target[0]]--
 					leaderCounts[id]++
 					target[0], target[index], hasChanged = id, target[0], true

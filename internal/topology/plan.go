@@ -32,6 +32,7 @@ const (
 
 // GroupReport is what a group's leader has reported within the last seconds.
 type GroupReport struct {
+	Leader uint32
 	Voters []uint32
 	// CurrentNodes are the voters whose replica is running and current.
 	CurrentNodes []uint32
@@ -44,6 +45,8 @@ type Observation struct {
 	Groups []*GroupReport
 	// DisableBalancing permits only the moves of ReasonDead and ReasonDrain.
 	DisableBalancing bool
+	// Loads may be nil. Plan records its moves there.
+	Loads *LoadHistory
 }
 
 // Reason says why a replica moves.
@@ -55,6 +58,7 @@ const (
 	ReasonDrain   Reason = "drain"
 	ReasonZone    Reason = "zone"
 	ReasonBalance Reason = "balance"
+	ReasonLoad    Reason = "load"
 )
 
 // Move replaces one node in a group's target.
@@ -67,6 +71,8 @@ type Move struct {
 // Outcome describes one round of Plan.
 type Outcome struct {
 	Moves []Move
+	// LeaderMoves are the changes of a preferred leader by load.
+	LeaderMoves []Move
 	// IsMassOutage is true while too many nodes are silent for a dead one to be replaced.
 	IsMassOutage bool
 }
@@ -96,6 +102,9 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	}
 	activeCount := 0
 	for _, node := range t.Nodes {
+		if isRelieved(node) && (!isActive(node) || p.GetLiveness(node.Id) == Dead) {
+			restoreCountBalance(t, node)
+		}
 		hasReplicas := CountReplicas(t, node.Id) > 0
 		switch {
 		case node.State == wire.NodeState_NODE_STATE_LEAVING && !hasReplicas:
@@ -119,6 +128,9 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	if !p.IsMassOutage && !p.DisableBalancing {
 		// A silent node stays preferred until it is dead, so that a restart moves no other leader.
 		p.balanceLeaders(func(id uint32) bool { return isActive(FindNode(t, id)) && p.GetLiveness(id) != Dead })
+		if p.Loads != nil {
+			p.balanceLoad(moveLimit)
+		}
 	}
 	return p.Outcome
 }
@@ -178,15 +190,20 @@ func (p *planner) planMove(index int, report *GroupReport, reason Reason) (hasMo
 		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
 			continue
 		}
-		target[position] = to.Id
-		p.replicaCounts[from]--
-		p.replicaCounts[to.Id]++
-		p.incomingCounts[to.Id]++
-		p.moveCount++
-		p.Moves = append(p.Moves, Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
+		p.beginMove(Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
 		return true
 	}
 	return false
+}
+
+func (p *planner) beginMove(move Move) {
+	target := p.topology.Groups[move.GroupIndex].Target
+	target[slices.Index(target, move.From)] = move.To
+	p.replicaCounts[move.From]--
+	p.replicaCounts[move.To]++
+	p.incomingCounts[move.To]++
+	p.moveCount++
+	p.Moves = append(p.Moves, move)
 }
 
 func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason Reason) bool {
@@ -213,5 +230,5 @@ func (p *planner) isImprovement(target []uint32, from, to uint32, excess int, re
 	if reason == ReasonZone {
 		return p.getZoneExcess(target, from) > excess
 	}
-	return excess == 0 && p.replicaCounts[from] > p.replicaCounts[to]+1
+	return excess == 0 && p.replicaCounts[from] > p.replicaCounts[to]+1 && !isRelieved(FindNode(p.topology, to))
 }

@@ -84,6 +84,16 @@ func CountReplicas(t *wire.Topology, id uint32) (count int) {
 	return count
 }
 
+// CountLeaders returns the number of partitions whose preferred leader the node is.
+func CountLeaders(t *wire.Topology, id uint32) (count int) {
+	for index, placement := range t.Groups {
+		if index < len(t.Groups)-1 && slices.Index(placement.Target, id) == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // ListMoves returns the moves in progress, without their reasons.
 func ListMoves(t *wire.Topology) (moves []Move) {
 	for index, placement := range t.Groups {
@@ -129,6 +139,9 @@ func ChangeNode(t *wire.Topology, change *wire.TopologyNode) error {
 		}
 	}
 	existing.State = change.State
+	if isActive(existing) {
+		restoreCountBalance(t, existing)
+	}
 	return nil
 }
 
@@ -165,5 +178,6 @@ func addNode(t *wire.Topology, node *wire.TopologyNode) error {
 	}
 	index, _ := searchNode(t, node.Id)
 	t.Nodes = slices.Insert(t.Nodes, index, &wire.TopologyNode{Id: node.Id, Url: node.Url, Zone: node.Zone})
+	restoreCountBalance(t, t.Nodes[index])
 	return nil
 }

@@ -439,7 +439,9 @@ func (x *LeaderClaim) GetBeat() uint64 {
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each group that the sender leads, unless it is between two sets of voters.
-	Groups        []*GroupReport `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*GroupReport `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Set once per report interval, from protocol 2 on, by a node that can measure its processors.
+	Load          *LoadReport `protobuf:"bytes,100,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +483,142 @@ func (x *NodeReport) GetGroups() []*GroupReport {
 	return nil
 }
 
+func (x *NodeReport) GetLoad() *LoadReport {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+// LoadReport has the fields of topology.LoadReport.
+type LoadReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ProcessorCount uint32                 `protobuf:"varint,1,opt,name=processor_count,json=processorCount,proto3" json:"processor_count,omitempty"`
+	BusyShare      float32                `protobuf:"fixed32,2,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	ProcessShare   float32                `protobuf:"fixed32,3,opt,name=process_share,json=processShare,proto3" json:"process_share,omitempty"`
+	Replicas       []*ReplicaLoad         `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LoadReport) Reset() {
+	*x = LoadReport{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReport) ProtoMessage() {}
+
+func (x *LoadReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
+func (*LoadReport) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LoadReport) GetProcessorCount() uint32 {
+	if x != nil {
+		return x.ProcessorCount
+	}
+	return 0
+}
+
+func (x *LoadReport) GetBusyShare() float32 {
+	if x != nil {
+		return x.BusyShare
+	}
+	return 0
+}
+
+func (x *LoadReport) GetProcessShare() float32 {
+	if x != nil {
+		return x.ProcessShare
+	}
+	return 0
+}
+
+func (x *LoadReport) GetReplicas() []*ReplicaLoad {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type ReplicaLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Leading       bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	Work          float32                `protobuf:"fixed32,3,opt,name=work,proto3" json:"work,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaLoad) Reset() {
+	*x = ReplicaLoad{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaLoad) ProtoMessage() {}
+
+func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaLoad.ProtoReflect.Descriptor instead.
+func (*ReplicaLoad) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReplicaLoad) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *ReplicaLoad) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
+func (x *ReplicaLoad) GetWork() float32 {
+	if x != nil {
+		return x.Work
+	}
+	return 0
+}
+
 type GroupReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -493,7 +631,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +643,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +656,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -564,7 +702,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +714,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +727,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClockReply) GetProcessId() uint64 {
@@ -637,7 +775,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +787,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +800,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -690,7 +828,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +840,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +853,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatalogRequest) GetTag() uint64 {
@@ -744,7 +882,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +894,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +907,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogReply) GetTag() uint64 {
@@ -830,10 +968,22 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
-	"\x04beat\x18\x04 \x01(\x04R\x04beat\"B\n" +
+	"\x04beat\x18\x04 \x01(\x04R\x04beat\"s\n" +
 	"\n" +
 	"NodeReport\x124\n" +
-	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\"t\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
+	"\x04load\x18d \x01(\v2\x1b.quorate.node.v1.LoadReportR\x04load\"\xb3\x01\n" +
+	"\n" +
+	"LoadReport\x12'\n" +
+	"\x0fprocessor_count\x18\x01 \x01(\rR\x0eprocessorCount\x12\x1d\n" +
+	"\n" +
+	"busy_share\x18\x02 \x01(\x02R\tbusyShare\x12#\n" +
+	"\rprocess_share\x18\x03 \x01(\x02R\fprocessShare\x128\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1c.quorate.node.v1.ReplicaLoadR\breplicas\"Y\n" +
+	"\vReplicaLoad\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
+	"\aleading\x18\x02 \x01(\bR\aleading\x12\x12\n" +
+	"\x04work\x18\x03 \x01(\x02R\x04work\"t\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -871,7 +1021,7 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
 	(*Forward)(nil),         // 1: quorate.node.v1.Forward
@@ -879,30 +1029,34 @@ var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*Heartbeat)(nil),       // 3: quorate.node.v1.Heartbeat
 	(*LeaderClaim)(nil),     // 4: quorate.node.v1.LeaderClaim
 	(*NodeReport)(nil),      // 5: quorate.node.v1.NodeReport
-	(*GroupReport)(nil),     // 6: quorate.node.v1.GroupReport
-	(*ClockReply)(nil),      // 7: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 8: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 9: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 10: quorate.node.v1.CatalogReply
+	(*LoadReport)(nil),      // 6: quorate.node.v1.LoadReport
+	(*ReplicaLoad)(nil),     // 7: quorate.node.v1.ReplicaLoad
+	(*GroupReport)(nil),     // 8: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),      // 9: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil), // 10: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),  // 11: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),    // 12: quorate.node.v1.CatalogReply
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
 	3,  // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
-	7,  // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
-	9,  // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
-	10, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
+	9,  // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
+	11, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
+	12, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
 	5,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
-	8,  // 6: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
+	10, // 6: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
 	4,  // 7: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
 	4,  // 8: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
-	6,  // 9: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
-	8,  // 10: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
-	8,  // 11: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 9: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
+	6,  // 10: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
+	7,  // 11: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
+	10, // 12: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	10, // 13: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
@@ -923,7 +1077,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
