@@ -66,11 +66,12 @@ linters:
         production:
           files:
             - "**/{client,sdk,internal}/**"
-            - "!**/internal/{bench,checker,demo,gatewaystub,localcluster,sim,testmodules,transferload,workload}/**"
+            - "!**/internal/{bench,callload,checker,demo,gatewaystub,localcluster,sim,testmodules,transferload,workload}/**"
             - "!**/{simdisk,simgateway,simloop,*test}/*.go"
             - "!$test"
           deny:
             - {pkg: github.com/nivara-health/quorate/internal/bench, desc: production code imports no test harness}
+            - {pkg: github.com/nivara-health/quorate/internal/callload, desc: production code imports no test harness}
             - {pkg: github.com/nivara-health/quorate/internal/checker, desc: production code imports no test harness}
             - {pkg: github.com/nivara-health/quorate/internal/demo, desc: production code imports no test harness}
             - {pkg: github.com/nivara-health/quorate/internal/gatewaystub, desc: production code imports no test harness}

@@ -3,7 +3,7 @@ package quorate
 
 import "embed"
 
-// ModuleSources holds go.mod, the SDK and the examples, at their paths in the repository.
+// ModuleSources holds go.mod, the SDK, the examples and the checker's modules, at their paths in the repository.
 //
-//go:embed go.mod sdk examples/claims examples/starter examples/transfers
+//go:embed go.mod sdk examples/claims examples/starter examples/transfers internal/testmodules/calls
 var ModuleSources embed.FS

@@ -35,6 +35,20 @@ type Proof struct {
 	MembershipChain []string `json:"membership_chain"`
 	// Code is nil if the leaf names no code.
 	Code *CodeDescription `json:"code,omitempty"`
+	// Callees are the other modules that ran, in the order of their first calls.
+	Callees []ProofCallee `json:"callees,omitempty"`
+}
+
+// Callee is a module version that a command has called, directly or not.
+type Callee struct {
+	Module   string `json:"module"`
+	CodeHash Hash   `json:"code_hash"`
+}
+
+// ProofCallee ties the name of a Callee to its code hash.
+type ProofCallee struct {
+	Callee
+	Code CodeDescription `json:"code"`
 }
 
 // CodeDescription ties a module's schema to its code hash, so that a request and a result can be confirmed offline.
@@ -91,6 +105,10 @@ func (p *Proof) convertToWire() *wire.Proof {
 	}
 	if p.Code != nil {
 		proof.Code = &wire.CodeDescription{Preimage: p.Code.Preimage, Manifest: p.Code.Manifest}
+	}
+	for _, callee := range p.Callees {
+		code := &wire.CodeDescription{Preimage: callee.Code.Preimage, Manifest: callee.Code.Manifest}
+		proof.Callees = append(proof.Callees, &wire.ProofCallee{Module: callee.Module, CodeHash: callee.CodeHash[:], Code: code})
 	}
 	return proof
 }

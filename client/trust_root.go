@@ -49,6 +49,8 @@ type VerifiedProof struct {
 	// Module and CodeHash are zero if the leaf names no code.
 	Module   string `json:"module,omitempty"`
 	CodeHash Hash   `json:"code_hash,omitzero"`
+	// Callees are the other modules that ran, in the order of their first calls.
+	Callees []Callee `json:"callees,omitempty"`
 	// Origin and CheckpointSize identify the checkpoint, which SignatureCount of MemberCount nodes have signed.
 	Origin         string `json:"origin"`
 	CheckpointSize uint64 `json:"checkpoint_size"`
@@ -73,10 +75,14 @@ func (t *TrustRoot) Verify(proof *Proof) (*VerifiedProof, error) {
 	if proof.Partition != int(leaf.Partition) {
 		return nil, fmt.Errorf("partition is %d, but the leaf names %d", proof.Partition, leaf.Partition)
 	}
+	var callees []Callee
+	for _, callee := range proof.Callees {
+		callees = append(callees, callee.Callee)
+	}
 	return &VerifiedProof{
 		Kind: leaf.Kind.String(), CommandID: leaf.CommandID, Partition: proof.Partition, Epoch: leaf.Epoch,
 		LogIndex: leaf.LogIndex, LeafIndex: proof.LeafIndex, Time: time.Unix(0, leaf.UnixNanos).UTC(),
-		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash,
+		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash, Callees: callees,
 		Origin: leaf.Checkpoint.Origin.String(), CheckpointSize: leaf.Checkpoint.TreeSize,
 		SignatureCount: leaf.Checkpoint.SignatureCount, MemberCount: len(leaf.Checkpoint.Membership.Members),
 		Outcome: "unknown", proof: proof, leaf: leaf,

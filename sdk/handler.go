@@ -77,6 +77,12 @@ func (h *Handler) setSignature(requestType, resultType reflect.Type, entities []
 		return errors.New("result: " + err.Error())
 	}
 	for _, entity := range entities {
+		if entity.call != nil {
+			if err := h.addCall(*entity.call); err != nil {
+				return err
+			}
+			continue
+		}
 		compiled, err := entity.compile()
 		if err != nil {
 			return wrapError("entity", entity.entityType, err)
@@ -86,10 +92,12 @@ func (h *Handler) setSignature(requestType, resultType reflect.Type, entities []
 	return nil
 }
 
-// EntityDeclaration is the result of [EntityType.Declare].
+// EntityDeclaration is the result of [EntityType.Declare] or [Import.Declare].
 type EntityDeclaration struct {
 	entityType, idTemplate string
 	rows                   []RowDeclaration
+	// call, if set, is the only field.
+	call *guest.CallDeclaration
 }
 
 // RowDeclaration is the result of [Table.Declare] or [Record.Declare].

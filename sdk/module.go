@@ -35,6 +35,8 @@ type Module struct {
 	Handlers []Handler
 	// Targets lists every command that the handlers send, also through a [Timer].
 	Targets []AnyTarget
+	// Imports lists every handler of another module that the handlers call.
+	Imports []AnyImport
 	// Dropped lists the permanent names of earlier versions whose data this version abandons, such as
 	// "table account/balances". A deployment that omits one is refused, with the text to add. Keep every entry.
 	Dropped []string
@@ -85,7 +87,7 @@ func (b *programBuilder) addModule(module *Module) error {
 			return err
 		}
 	}
-	return nil
+	return b.addImports(module.Imports)
 }
 
 // reserveName checks that name is valid and is not yet used in namespace.

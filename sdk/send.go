@@ -87,10 +87,11 @@ func (t *Timer[Request]) Cancel(ctx *Context, entityID, key string) bool {
 	return ctx.call.CancelTimer(t.entityPrefix, entityID, t.keyPrefix+key)
 }
 
-// HideFromClients returns the command h such that only a module's send or timer can run it.
+// HideFromClients returns the command h such that only a module's send, timer or call can run it.
+// It also applies to a query that is already exported.
 func (h Handler) HideFromClients() Handler {
-	if h.compiled.HiddenFromClients = true; h.compiled.Kind != guest.KindCommand && h.err == nil {
-		h.err = errors.New("HideFromClients applies only to a command")
+	if h.compiled.HiddenFromClients = true; h.compiled.Kind != guest.KindCommand && !h.compiled.Exported && h.err == nil {
+		h.err = errors.New("HideFromClients applies only to a command, or to a query after Export")
 	}
 	return h
 }

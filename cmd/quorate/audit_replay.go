@@ -88,6 +88,10 @@ func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Repo
 		total.ChangedCount += report.ChangedCount
 		total.UndeterminedCount += report.UndeterminedCount
 	}
+	for _, use := range replay.SumVersions(reports) {
+		fmt.Fprintf(output, "Module %s, code hash %x: %d commands and effect results\n",
+			use.Module, use.CodeHash, use.RunCount)
+	}
 	fmt.Fprintf(output, "Replayed %d leaves in %.1f s.\n", total.TreeSize, elapsed.Seconds())
 	if c.Module != "" {
 		fmt.Fprintf(output, "The candidate would change %d of %d outcomes; %d are undetermined.\n", total.ChangedCount, total.ComparedCount, total.UndeterminedCount)

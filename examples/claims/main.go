@@ -2,6 +2,7 @@
 //
 // Package eligibility owns members, adjudication prices claims, and payout owns
 // providers. They link into one module, so a claim changes all three atomically.
+// The directory "modules" has them as three modules that call each other.
 package main
 
 import (
@@ -15,14 +16,14 @@ var (
 	member          = eligibility.MemberEntity.Declare("{member_id}", eligibility.Members.Declare())
 	memberWithClaim = eligibility.MemberEntity.Declare("{member_id}",
 		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"))
-	provider = payout.ProviderEntity.Declare("{provider_id}", payout.Providers.Declare())
+	provider = payout.DeclareProvider()
 )
 
 var module = &sdk.Module{
 	Name:            "claims",
 	EntityTypes:     []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
 	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
-	Handlers: []sdk.Handler{
+	Handlers: append([]sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
 		sdk.Command("update_member", eligibility.UpdateMember, member),
 		sdk.Query("check_eligibility", eligibility.CheckEligibility, member),
@@ -32,18 +33,9 @@ var module = &sdk.Module{
 		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider),
 		sdk.Query("get_claim", GetClaim, memberWithClaim),
 
-		sdk.Command("register_provider", payout.RegisterProvider, provider),
-		sdk.Command("update_provider", payout.UpdateProvider, provider),
-		sdk.Command("reissue_payouts", payout.ReissuePayouts, provider),
-		sdk.Query("list_claims", payout.ListClaims, provider),
-		sdk.Query("get_ledger", payout.GetLedger, provider),
-		payout.Payouts.Callback("record_payout_result", payout.RecordPayoutResult),
-		payout.Payouts.LostPaymentHandler("accept_lost_payout", payout.AcceptLostPayout,
-			payout.ProviderEntity.Declare("{payload.provider_id}")),
-
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
-	},
+	}, payout.ListHandlers()...),
 }
 
 func init() { sdk.Register(module) }

@@ -52,7 +52,30 @@ func (t *TrustRoot) Verify(signedProof *wire.Proof) (*VerifiedLeaf, error) {
 			return nil, err
 		}
 	}
+	if err := verifyCallees(leaf, signedProof.Callees); err != nil {
+		return nil, err
+	}
 	return verified, nil
+}
+
+// verifyCallees checks that callees are exactly those of leaf, and that each has the module name under its code hash.
+func verifyCallees(leaf *Leaf, callees []*wire.ProofCallee) error {
+	if len(callees) != len(leaf.CalleeCodeHashes) {
+		return fmt.Errorf("callees has %d elements, but the leaf names %d", len(callees), len(leaf.CalleeCodeHashes))
+	}
+	for index, codeHash := range leaf.CalleeCodeHashes {
+		callee := callees[index]
+		manifest, err := execution.VerifyCodeDescription(callee.GetCode(), codeHash)
+		switch {
+		case !bytes.Equal(callee.GetCodeHash(), codeHash[:]):
+			return fmt.Errorf("callees[%d].code_hash is %x, but the leaf names %x", index, callee.GetCodeHash(), codeHash)
+		case err != nil:
+			return fmt.Errorf("callees[%d]: %w", index, err)
+		case callee.Module != manifest.Module:
+			return fmt.Errorf("callees[%d].module is %.64q, but its manifest names %q", index, callee.Module, manifest.Module)
+		}
+	}
+	return nil
 }
 
 func verifyInclusion(inclusion *wire.Proof, root []byte) error {

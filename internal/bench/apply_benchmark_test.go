@@ -151,8 +151,9 @@ func (n *applyNode) replayEntries(stage string, entries []partitionEntry) (cpuTi
 // logRecorder leads every partition: it proposes commands, channel batches and payout results, and keeps the entries.
 type logRecorder struct {
 	*applyNode
-	table   *placement.Table
-	module  *schema.Module
+	table *placement.Table
+	// modules is indexed by handler name.
+	modules map[string]*schema.Module
 	leaders []recordingLeader
 	entries []partitionEntry
 
@@ -168,23 +169,34 @@ type recordingLeader struct {
 	lastIntentSequence uint64
 }
 
-func newLogRecorder(b *testing.B, table *placement.Table, loader execution.Loader) *logRecorder {
-	artifact, err := modulebuild.BuildClaims(b.Context())
-	require.NoError(b, err)
-	manifest, codeHash := &wire.Manifest{}, execution.ComputeCodeHash(artifact)
-	require.NoError(b, manifest.UnmarshalVT(artifact.Manifest))
-	r := &logRecorder{applyNode: newApplyNode(b, table, loader), table: table}
-	r.module, err = schema.Compile(manifest)
-	require.NoError(b, err)
-	stage := &wire.StageModule{CodeHash: codeHash[:], CompressedArtifact: execution.CompressArtifact(artifact)}
+// newLogRecorder deploys the embedded examples in directories.
+func newLogRecorder(b *testing.B, table *placement.Table, loader execution.Loader, directories ...string) *logRecorder {
+	r := &logRecorder{applyNode: newApplyNode(b, table, loader), table: table, modules: map[string]*schema.Module{}}
 	for range table.PartitionCount {
-		r.leaders = append(r.leaders, recordingLeader{sentSequences: map[group.ID]uint64{}, items: []*corepb.Item{
-			{Operation: &corepb.Item_StageModule{StageModule: stage}},
-			{Operation: &corepb.Item_ActivateModule{ActivateModule: &wire.ActivateModule{CodeHash: codeHash[:]}}},
-		}})
+		r.leaders = append(r.leaders, recordingLeader{sentSequences: map[group.ID]uint64{}})
+	}
+	for _, directory := range directories {
+		r.deployExample(directory)
 	}
 	r.applyRound()
 	return r
+}
+
+func (r *logRecorder) deployExample(directory string) {
+	artifact, err := modulebuild.BuildExample(r.b.Context(), directory, 0)
+	require.NoError(r.b, err)
+	module, err := schema.CompileShared(artifact.Manifest)
+	require.NoError(r.b, err)
+	for _, handler := range module.Manifest.Handlers {
+		r.modules[handler.Name] = module
+	}
+	codeHash := execution.ComputeCodeHash(artifact)
+	stage := &wire.StageModule{CodeHash: codeHash[:], CompressedArtifact: execution.CompressArtifact(artifact)}
+	activation := &wire.ActivateModule{CodeHash: codeHash[:]}
+	for partition := range group.ID(len(r.leaders)) {
+		r.addItem(partition, &corepb.Item{Operation: &corepb.Item_StageModule{StageModule: stage}})
+		r.addItem(partition, &corepb.Item{Operation: &corepb.Item_ActivateModule{ActivateModule: activation}})
+	}
 }
 
 func (r *logRecorder) getUnixMillis() uint64 { return 1_800_000_000_000 + 4*r.roundCount }
@@ -194,7 +206,8 @@ func (r *logRecorder) addItem(partition group.ID, item *corepb.Item) {
 }
 
 func (r *logRecorder) submitCommand(handlerName string, request []byte) {
-	handler := r.module.GetHandler(handlerName)
+	module := r.modules[handlerName]
+	handler := module.GetHandler(handlerName)
 	payload, presence, err := schema.EncodeRequest(handler.Request, request)
 	require.NoError(r.b, err)
 	accesses, err := handler.Resolve(payload)
@@ -202,7 +215,7 @@ func (r *logRecorder) submitCommand(handlerName string, request []byte) {
 	r.commandCount++
 	id := binary.BigEndian.AppendUint64(nil, r.getUnixMillis()<<16|0x7000)
 	command := &wire.Command{
-		Id: binary.LittleEndian.AppendUint64(id, r.commandCount), Module: workload.ModuleName, Handler: handlerName,
+		Id: binary.LittleEndian.AppendUint64(id, r.commandCount), Module: module.Manifest.Module, Handler: handlerName,
 		Payload: payload, Home: accesses[0].Entity, FieldPresence: presence,
 	}
 	r.addItem(r.table.GetPartition(command.Home), &corepb.Item{Operation: &corepb.Item_Command{Command: command}})
@@ -303,7 +316,9 @@ func (r *logRecorder) recordWorkload() (setup, claims []partitionEntry) {
 // partitions an entry has about 20 commands, and with 64 about 3. Run it with -benchtime 1x.
 func BenchmarkApply(b *testing.B) {
 	for _, partitionCount := range []int{8, 64} {
-		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) { measureApply(b, partitionCount) })
+		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) {
+			measureApply(b, partitionCount, modulebuild.ClaimsDirectory)
+		})
 	}
 }
 
@@ -317,10 +332,10 @@ func newApplyCluster(b *testing.B, partitionCount int) (*placement.Table, execut
 	return table, loader
 }
 
-func measureApply(b *testing.B, partitionCount int) {
+func measureApply(b *testing.B, partitionCount int, directories ...string) {
 	b.ReportAllocs()
 	table, loader := newApplyCluster(b, partitionCount)
-	recorder := newLogRecorder(b, table, loader)
+	recorder := newLogRecorder(b, table, loader, directories...)
 	setup, claims := recorder.recordWorkload()
 	for b.Loop() {
 		follower := newApplyNode(b, table, loader)

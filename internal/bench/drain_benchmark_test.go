@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/modulebuild"
 )
 
 // recordDrain returns the entries with the results of all pending payouts.
@@ -31,7 +32,7 @@ func (r *logRecorder) recordDrain() (entries []partitionEntry, resultCount int) 
 // has left on disk. Run it with -benchtime 1x.
 func BenchmarkDrain(b *testing.B) {
 	table, loader := newApplyCluster(b, 8)
-	recorder := newLogRecorder(b, table, loader)
+	recorder := newLogRecorder(b, table, loader, modulebuild.ClaimsDirectory)
 	recorder.isGatewayDown = true
 	queued := slices.Concat(recorder.recordWorkload())
 	drain, resultCount := recorder.recordDrain()

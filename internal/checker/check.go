@@ -125,10 +125,12 @@ func Check(history *History) Report {
 		{CheckMinority, "writes to a minority", x.checkMinorityWrites},
 		{CheckModel, "attempts", x.checkErrorCodes},
 		{CheckSends, "sent commands", x.checkSends},
+		{CheckCalls, "orders", x.checkModuleCalls},
 		{CheckRestore, "restores", x.checkRestores},
 		{CheckRecovery, "faults", x.checkCompletion},
 	} {
-		if check.name == CheckSends && !history.Header.HasSends || check.name == CheckRestore && !x.hasRestore() {
+		if check.name == CheckSends && !history.Header.HasSends || check.name == CheckRestore && !x.hasRestore() ||
+			check.name == CheckCalls && !history.Header.HasModuleCalls {
 			continue
 		}
 		result := &CheckResult{Name: check.name, Subject: check.subject}

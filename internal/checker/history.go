@@ -58,6 +58,9 @@ type Header struct {
 	// HasSends is set if the run had sends and timers, and SentCommandCount of them ran.
 	HasSends         bool `json:"sends,omitempty"`
 	SentCommandCount int  `json:"sent_commands,omitempty"`
+	// HasModuleCalls is set if the run had orders, which call other modules, and OrderCount of them got a receipt.
+	HasModuleCalls bool `json:"module_calls,omitempty"`
+	OrderCount     int  `json:"orders,omitempty"`
 	// IsComplete is set if the run recorded the cluster's final state.
 	IsComplete bool `json:"complete"`
 }

@@ -106,8 +106,9 @@ type runner struct {
 	registers   *registerLoad
 	// divergedReplicas holds each node and group that has been reported.
 	divergedReplicas map[[2]string]bool
-	// transfers is nil without the fault "deploy".
+	// transfers and calls are nil without the fault "deploy".
 	transfers *transferRun
+	calls     *callRun
 }
 
 // Run starts a cluster, loads it under faults, and returns the history. A
@@ -213,7 +214,7 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		runID:         r.workload.GetGenerator().GetRunID(),
 		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
 	}
-	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx))
+	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx), r.setUpOrders(ctx))
 }
 
 // getWorkloadParameters returns the standard workload with more cross-partition claims, retries and reads.
@@ -247,6 +248,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	load.Go(func() { r.sendWorkload(ctx, loadContext) })
 	load.Go(func() { r.registers.sendLoad(loadContext) })
 	load.Go(func() { r.sendTransfers(ctx, loadContext) })
+	load.Go(func() { r.sendOrders(ctx, loadContext) })
 	load.Go(func() { r.sampleRoots(loadContext) })
 	load.Go(func() { r.watchDivergences(loadContext) })
 	deadline := time.Now().Add(r.Duration)
@@ -296,6 +298,7 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		{"Sending the workload's commands again", r.workload.ResendCommands},
 		{"Sending the registers' writes again", r.registers.resendWrites},
 		{"Comparing accounts, statements and holds", r.verifyTransfers},
+		{"Comparing orders, wallets and books", r.verifyOrders},
 		{"Comparing the workload with the model", r.verifyWorkload},
 		{"Reading the registers", r.registers.readFinalState},
 		{"Reading proofs and roots", r.recordAudit},

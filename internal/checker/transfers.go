@@ -102,7 +102,10 @@ func (i *injection) deployModules(ctx context.Context) error {
 	}
 	module.activeIndex = (module.activeIndex + 1 + i.random.IntN(len(module.codeHashes)-1)) % len(module.codeHashes)
 	i.addDetail("%s back to revision %d", module.name, module.activeIndex)
-	return i.cluster.Client.RollBack(ctx, module.name, module.codeHashes[module.activeIndex])
+	if err := i.cluster.Client.RollBack(ctx, module.name, module.codeHashes[module.activeIndex]); err != nil {
+		return err
+	}
+	return i.switchCallModule(ctx)
 }
 
 func (r *runner) submitTransfer(ctx context.Context, request transferload.Request) error {

@@ -236,6 +236,10 @@ func (c *Control) matchWithLog(s *submission) {
 
 // checkProtocolFeatures refuses a manifest with a handler that protocolVersion would never run.
 func checkProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) error {
+	if len(manifest.Imports) > 0 && protocolVersion < version.Second {
+		return fmt.Errorf("module %s calls other modules, which needs protocol version %d; "+
+			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Second)
+	}
 	for _, handler := range manifest.Handlers {
 		if handler.RejectedTarget != "" && protocolVersion < version.Second {
 			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+
@@ -252,7 +256,13 @@ func (c *Control) proposeDeployment(s *submission) {
 		checkManifest = schema.CheckRollback
 	}
 	protocolVersion := max(c.config.Cluster.ProtocolVersion, catalog.ProtocolVersion)
-	if err := cmp.Or(checkManifest(catalog, manifest), checkProtocolFeatures(manifest, protocolVersion)); err != nil {
+	var pendingCodeHashes [][]byte
+	for _, pending := range c.machine.state.Pending {
+		pendingCodeHashes = append(pendingCodeHashes, pending.CodeHash)
+	}
+	err := cmp.Or(checkManifest(catalog, manifest), checkProtocolFeatures(manifest, protocolVersion),
+		schema.CheckCalls(catalog, pendingCodeHashes, manifest))
+	if err != nil {
 		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/nivara-health/quorate/internal/audit"
@@ -31,8 +32,8 @@ type candidate struct {
 	report  func(*Comparison)
 }
 
-// SetCandidate makes the Machine repeat each run of a command or callback of
-// artifact's module with artifact, and report both. It changes no state. It is for
+// SetCandidate makes the Machine repeat each run of a command or callback that uses artifact's
+// module, as a callee too, with artifact, and report both. It changes no state. It is for
 // replays: the Loader must load artifact without reading it from the store.
 func (m *Machine) SetCandidate(artifact *wire.Artifact, report func(*Comparison)) error {
 	manifest := &wire.Manifest{}
@@ -55,19 +56,39 @@ func (r *handlerRunner) runWithCandidate(
 	c := r.candidate
 	r.candidate = nil
 	defer func() { r.candidate = c }()
-	if recorded.isQuery() || recorded.version.Manifest.Module != c.version.Manifest.Module {
+	module := c.version.Manifest.Module
+	isCaller, replaced := recorded.version.Manifest.Module == module, recorded.linkage.findVersion(module)
+	if recorded.isQuery() || !isCaller && replaced == nil {
 		return r.runHandler(&recorded, fetched, unixNanos, seed)
 	}
 	comparison := &Comparison{Command: recorded.command, LogIndex: r.entry.index}
-	if handler := c.version.GetHandler(recorded.handler.Name); handler != nil && handler.Kind == recorded.handler.Kind {
-		repeated := recorded
-		repeated.version, repeated.handler, repeated.fuelLimit = c.version, handler, 0
-		comparison.Candidate = Run{handler, r.runHandler(&repeated, fetched, unixNanos, seed).CloneVT()}
+	if repeated := r.substituteVersion(recorded, c.version); repeated.handler != nil {
+		comparison.Candidate = Run{repeated.handler, r.runHandler(&repeated, fetched, unixNanos, seed).CloneVT()}
 	}
 	outcome := r.runHandler(&recorded, fetched, unixNanos, seed)
 	comparison.Recorded = Run{recorded.handler, outcome}
-	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && r.store.Err() == nil {
+	hasRun := isCaller || containsCodeHash(outcome.CalleeCodeHashes, &replaced.codeHash)
+	if hasRun && outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED && r.store.Err() == nil {
 		c.report(comparison)
 	}
 	return outcome
+}
+
+// substituteVersion returns recorded with version as its own module or as a callee.
+// The handler is nil if version lacks it.
+func (r *handlerRunner) substituteVersion(recorded call, version *moduleVersion) call {
+	repeated, module := recorded, version.Manifest.Module
+	if repeated.fuelLimit = 0; recorded.version.Manifest.Module == module {
+		repeated.version, repeated.handler = version, version.GetHandler(recorded.handler.Name)
+	}
+	if repeated.handler != nil && repeated.handler.Kind != recorded.handler.Kind {
+		repeated.handler = nil
+	}
+	repeated.linkage = newLinkage(repeated.version, func(callee string) *moduleVersion {
+		if callee == module {
+			return version
+		}
+		return cmp.Or(recorded.linkage.findVersion(callee), r.modules.getActiveVersion(callee))
+	})
+	return repeated
 }

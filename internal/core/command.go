@@ -13,7 +13,9 @@ type call struct {
 	command *wire.Command
 	version *moduleVersion
 	handler *schema.Handler
-	// declared are the declared entities; the first is the home.
+	// linkage has the versions that the handler can call. It is nil if version has no imports, and for a callback.
+	linkage *linkage
+	// declared are the declared entities, with those of declared calls; the first is the home.
 	declared []schema.Access
 	// isAllLocal is true if this is the home, and it has every declared entity.
 	isAllLocal bool
@@ -48,20 +50,28 @@ func findHandler(command *wire.Command, version *moduleVersion) (call, Result) {
 }
 
 // resolveCall validates command against version. If it fails, the Result is the refusal.
-func resolveCall(resolver *schema.Resolver, command *wire.Command, version *moduleVersion) (call, Result) {
+func resolveCall(
+	resolver *schema.Resolver, command *wire.Command, version *moduleVersion, linked *linkage,
+) (call, Result) {
 	resolved, refusal := findHandler(command, version)
 	if refusal.Code != wire.Code_CODE_OK {
 		return call{}, refusal
 	}
-	declared, err := resolver.Resolve(resolved.handler, command.Payload)
+	declared, err := resolver.ResolveWithCalls(resolved.handler, command.Payload, linked.getCallees())
 	if err != nil {
 		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if declared[0].Entity != command.Home {
 		return call{}, newRefusal(wire.Code_CODE_INVALID_REQUEST, "home is not the entity that the request names")
 	}
-	resolved.declared = declared
+	resolved.declared, resolved.linkage = declared, linked
 	return resolved, Result{}
+}
+
+// resolveAttempt is resolveCall with the versions under which attempt began.
+func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, Result) {
+	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
+	return resolveCall(resolver, attempt.Command, version, linked)
 }
 
 // resolveActiveCall is resolveCall on the home partition, with the active version.
@@ -77,7 +87,7 @@ func (t *ModuleTable) resolveActiveCall(resolver *schema.Resolver, command *wire
 			}
 		}
 	}
-	resolved, refusal := resolveCall(resolver, command, version)
+	resolved, refusal := resolveCall(resolver, command, version, t.linkActiveVersions(version))
 	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && t.locator.areAllLocal(resolved.declared[1:])
 	return resolved, refusal
 }

@@ -30,7 +30,10 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 		c.store.applyWrite(write)
 	}
 	for _, intent := range outcome.GetIntents() {
-		c.outboxes.addIntent(intent, codeHash, leafIndex)
+		if len(intent.CodeHash) == 0 { // Only the intent of a callee names its version.
+			intent.CodeHash = codeHash
+		}
+		c.outboxes.addIntent(intent, intent.CodeHash, leafIndex)
 	}
 	for _, send := range outcome.GetSends() {
 		c.sends.queueSend(send)

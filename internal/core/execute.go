@@ -32,11 +32,17 @@ func newRuleError(format string, arguments ...any) error {
 	return ruleError(fmt.Sprintf(format, arguments...))
 }
 
+const recentProgramCount = 4
+
+type loadedProgram struct {
+	version *moduleVersion
+	program execution.Program
+}
+
 // handlerRunner runs handlers. It only reads the store.
 type handlerRunner struct {
-	// lastProgram is the program of lastVersion.
-	lastVersion *moduleVersion
-	lastProgram execution.Program
+	// recentPrograms has the most recently loaded first.
+	recentPrograms [recentProgramCount]loadedProgram
 	// candidate is nil except in a replay.
 	candidate *candidate
 	// queryDebts are not replicated. See getQueryThrottle.
@@ -75,11 +81,11 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 	}
 	space.consumedFuel = returned.ConsumedFuel
 	if err == nil && returned.Rejection == nil {
-		err = space.checkRepresentable(returned.Result)
+		err = space.checkRepresentable(returned.Result, space.intents)
 	}
 	outcome := &space.outcome
 	outcome.Status, outcome.UnixNanos = corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, unixNanos
-	outcome.ReferenceVersion = space.references.version
+	outcome.ReferenceVersion, outcome.CalleeCodeHashes = space.references.version, space.calls.calleeCodeHashes
 	switch {
 	case err != nil:
 		r.describeInterruption(outcome, err)
@@ -102,18 +108,21 @@ func (c *call) reachesFuelLimit(consumedFuel uint64) bool {
 	return c.fuelLimit > 0 && consumedFuel >= c.fuelLimit
 }
 
-// loadProgram remembers the last program, since most runs use the same one.
+// loadProgram remembers the last programs, since most runs use the same ones.
 func (r *handlerRunner) loadProgram(version *moduleVersion) (execution.Program, error) {
-	if r.lastVersion != version {
-		program, err := r.loader.Load(version.codeHash, func() (*wire.Artifact, error) {
-			return r.modules.readArtifact(version)
-		})
-		if err != nil {
-			return nil, err
+	for index := range r.recentPrograms {
+		if recent := &r.recentPrograms[index]; recent.version == version {
+			return recent.program, nil
 		}
-		r.lastVersion, r.lastProgram = version, program
 	}
-	return r.lastProgram, nil
+	program, err := r.loader.Load(version.codeHash, func() (*wire.Artifact, error) {
+		return r.modules.readArtifact(version)
+	})
+	if err == nil {
+		copy(r.recentPrograms[1:], r.recentPrograms[:])
+		r.recentPrograms[0] = loadedProgram{version, program}
+	}
+	return program, err
 }
 
 // describeInterruption fills outcome for a handler that err has ended.

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 )
@@ -52,6 +54,11 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 		leaf.Decision = audit.LeafReference{Partition: uint16(outcome.Decider), LeafIndex: outcome.DeciderLeafIndex}
 		copy(leaf.Decision.LeafHash[:], leafHash)
 	}
+	leaf.CalleeCodeHashes = l.scratch.codeHashes[:0]
+	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), codeHashBytes) {
+		leaf.CalleeCodeHashes = append(leaf.CalleeCodeHashes, audit.Hash(codeHash))
+	}
+	l.scratch.codeHashes = leaf.CalleeCodeHashes
 	return l.tree.Append(&leaf)
 }
 

@@ -27,6 +27,8 @@ type ModuleTable struct {
 	versions map[execution.CodeHash]*moduleVersion
 	// lastActive is nil, or an active version. It spares most lookups both maps, which are cold in a small entry.
 	lastActive *moduleVersion
+	// activeLinkages caches linkActiveVersions until the next activation.
+	activeLinkages map[*moduleVersion]*linkage
 
 	partition group.ID
 	loader    execution.Loader
@@ -36,6 +38,7 @@ type ModuleTable struct {
 
 func (t *ModuleTable) loadModules() {
 	t.active, t.versions = map[string]*wire.ActivateModule{}, map[execution.CodeHash]*moduleVersion{}
+	t.activeLinkages = map[*moduleVersion]*linkage{}
 	for _, active := range readAll[wire.ActivateModule](t.store, activePrefix) {
 		version := t.getVersion(active.CodeHash)
 		if version == nil {
@@ -142,6 +145,7 @@ func (t *ModuleTable) setActiveVersion(version *moduleVersion, activation *wire.
 		return false
 	}
 	t.active[module], t.lastActive = activation.CloneVT(), nil
+	clear(t.activeLinkages)
 	t.store.writeRecord(append([]byte{activePrefix}, module...), activation)
 	return true
 }
@@ -187,4 +191,26 @@ func (t *ModuleTable) ReadCodeDescription(codeHash []byte) *wire.CodeDescription
 		return nil
 	}
 	return description
+}
+
+// GetModuleName returns "" if codeHash is not staged.
+func (t *ModuleTable) GetModuleName(codeHash []byte) string {
+	if version := t.getVersion(codeHash); version != nil {
+		return version.Manifest.Module
+	}
+	return ""
+}
+
+// DescribeCallees returns the callees that a leaf of this partition names, for its proof.
+func (t *ModuleTable) DescribeCallees(encodedLeaf []byte) (callees []*wire.ProofCallee, err error) {
+	leaf, err := audit.ParseLeaf(encodedLeaf)
+	if err != nil {
+		return nil, err
+	}
+	for _, codeHash := range leaf.CalleeCodeHashes {
+		callees = append(callees, &wire.ProofCallee{
+			Module: t.GetModuleName(codeHash[:]), CodeHash: codeHash[:], Code: t.ReadCodeDescription(codeHash[:]),
+		})
+	}
+	return callees, nil
 }

@@ -1,20 +1,26 @@
 package core
 
 import (
+	"bytes"
+
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // checkRepresentable refuses a result or a payload that JSON would change, while the handler's writes can
-// still be discarded.
-func (w *workspace) checkRepresentable(result []byte) error {
+// still be discarded. It skips the intents of callees, which have been checked on their return.
+func (w *workspace) checkRepresentable(result []byte, intents []*wire.Intent) error {
 	if w.runner.metadata.Version < version.Second {
 		return nil
 	}
 	if err := schema.CheckRepresentable(w.call.handler.Result, result); err != nil {
 		return newRuleError("result: %v", err)
 	}
-	for _, intent := range w.intents {
+	for _, intent := range intents {
+		if !bytes.Equal(intent.CodeHash, w.getCalleeCodeHash()) {
+			continue
+		}
 		fields := w.call.version.GetEffect(intent.Effect).Payload
 		if err := schema.CheckRepresentable(fields, intent.Payload); err != nil {
 			return newRuleError("payload of effect %s: %v", intent.Effect, err)

@@ -15,6 +15,7 @@ type scratch struct {
 	localReads                            localReads
 	share                                 corepb.Outcome
 	keyBuffer, valueBuffer, messageBuffer []byte
+	codeHashes                            []audit.Hash
 	// recordsByKey holds the dedup records of the current entry.
 	recordsByKey map[dedupKey]*corepb.DedupRecord
 }

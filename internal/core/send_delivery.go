@@ -90,7 +90,8 @@ func (t *ModuleTable) resolveSend(send *corepb.Send) (call, error) {
 	if err != nil {
 		return call{}, err
 	}
-	declared, err := handler.Resolve(command.Payload)
+	linked := t.linkActiveVersions(receiver)
+	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.getCallees())
 	if err != nil {
 		return call{}, err
 	}
@@ -99,7 +100,7 @@ func (t *ModuleTable) resolveSend(send *corepb.Send) (call, error) {
 	}
 	command.Home, send.AcceptingCodeHash = declared[0].Entity, receiver.codeHash[:]
 	return call{
-		command: command, version: receiver, handler: handler, declared: declared,
+		command: command, version: receiver, linkage: linked, handler: handler, declared: declared,
 		isAllLocal: t.locator.areAllLocal(declared),
 	}, nil
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
@@ -15,11 +16,19 @@ const (
 	maxQueuedSendBytes           = 2 << 30
 )
 
-// isSendQueueFull counts the sends of command's module, and those of protocol 1, whose sender is unknown.
-func (q *SendQueue) isSendQueueFull(command *wire.Command) bool {
+// isAnySendShareFull reports whether the module of c, or one that it can call, has filled its share.
+func (q *SendQueue) isAnySendShareFull(c *call) bool {
+	return q.isSendQueueFull(c.command, c.command.Module) ||
+		slices.ContainsFunc(c.linkage.listVersions(), func(version *moduleVersion) bool {
+			return q.isSendQueueFull(c.command, version.Manifest.Module)
+		})
+}
+
+// isSendQueueFull counts the sends of senderModule, and those of protocol 1, whose sender is unknown.
+func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) bool {
 	queuedBytes := q.metadata.Sends.GetQueuedBytes()
 	for _, summary := range q.metadata.Sends.GetSubqueues() {
-		if summary.SenderModule != command.Module && summary.SenderModule != "" {
+		if summary.SenderModule != senderModule && summary.SenderModule != "" {
 			queuedBytes -= summary.QueuedBytes
 		}
 	}
@@ -30,8 +39,8 @@ func (q *SendQueue) isSendQueueFull(command *wire.Command) bool {
 // full queue or for one of fullPartitions, or it is the failure of a send that will be retried.
 func (q *SendQueue) limitSends(c *call, outcome *corepb.Outcome, fullPartitions []uint32) *corepb.Outcome {
 	overflows := slices.ContainsFunc(outcome.Sends, func(send *corepb.Send) bool {
-		partition := q.locator.getPartition(send.Entity)
-		return partition == q.partition && q.isSendQueueFull(c.command) ||
+		partition, senderModule := q.locator.getPartition(send.Entity), cmp.Or(send.SenderModule, c.command.Module)
+		return partition == q.partition && q.isSendQueueFull(c.command, senderModule) ||
 			slices.Contains(fullPartitions, uint32(partition))
 	})
 	switch {

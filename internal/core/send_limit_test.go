@@ -37,9 +37,9 @@ func TestSentCommandsHaveAHigherQueueLimit(t *testing.T) {
 	sent := &wire.Command{Id: make([]byte, commandIDBytes)}
 	sent.Id[6] = sentIDVersion << 4
 	changeSendQueue(machine.metadata).QueuedBytes = maxQueuedSendBytes - 1
-	require.False(t, machine.sends.isSendQueueFull(sent))
+	require.False(t, machine.sends.isSendQueueFull(sent, sent.Module))
 	changeSendQueue(machine.metadata).QueuedBytes++
-	require.True(t, machine.sends.isSendQueueFull(sent))
+	require.True(t, machine.sends.isSendQueueFull(sent, sent.Module))
 }
 
 func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {

@@ -39,7 +39,7 @@ var (
 )
 
 // beginAttempt runs on the home, with an attempt that has only what earlier runs
-// have discovered. The attempt keeps c's version through every restart.
+// have discovered. The attempt keeps c's versions through every restart.
 func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
 	attempt.Route = m.locator.planRoute(c, attempt.Discovered)
 	if c.send != nil && m.holds.isSendShareFull(c.command.Module, attempt.Route) {
@@ -51,6 +51,7 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	// The hold outlives the entry, whose commands are reused.
 	attempt.Number, attempt.Command = m.metadata.LastAttemptNumber+1, c.command.CloneVT()
 	attempt.CodeHash, attempt.Send = c.version.codeHash[:], c.send
+	attempt.CalleeCodeHashes = c.linkage.getCalleeCodeHashes()
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -75,7 +76,7 @@ func (m *Machine) passAttempt(
 		}
 	}
 	attempt.UnixNanos = max(attempt.UnixNanos, m.metadata.LogUnixNanos)
-	if m.sends.isSendQueueFull(c.command) {
+	if m.sends.isAnySendShareFull(c) {
 		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.partition))
 	}
 	if attempt.SizeVT() > maxAttemptBytes {
@@ -94,8 +95,7 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
-	version := m.modules.getVersion(attempt.CodeHash)
-	resolved, refusal := resolveCall(&m.scratch.planner.resolver, attempt.Command, version)
+	resolved, refusal := m.modules.resolveAttempt(&m.scratch.planner.resolver, attempt)
 	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
 	switch {
 	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
@@ -160,7 +160,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 func (m *Machine) selectShare(outcome *corepb.Outcome, partition group.ID) *corepb.Outcome {
 	share := &m.scratch.share
 	*share = corepb.Outcome{
-		Writes: share.Writes[:0], Intents: share.Intents[:0],
+		Writes: share.Writes[:0], Intents: share.Intents[:0], CalleeCodeHashes: outcome.CalleeCodeHashes,
 		Status: outcome.Status, UnixNanos: outcome.UnixNanos, ReferenceVersion: outcome.ReferenceVersion,
 		Decider: outcome.Decider, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
@@ -237,7 +237,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ &&
 		attempt.RestartCount < maxRestartCount
 	if needsRestart {
-		resolved, refusal = resolveCall(&m.scratch.planner.resolver, attempt.Command, resolved.version)
+		resolved, refusal = m.modules.resolveAttempt(&m.scratch.planner.resolver, attempt)
 	}
 	if refusal.Code != wire.Code_CODE_OK {
 		m.store.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))

@@ -31,6 +31,8 @@ type touchedEntity struct {
 	name   string
 	tables map[string]*wire.Table
 	local  bool
+	// owner is the version that has accessed the entity. It admits no other.
+	owner *moduleVersion
 	// isReferenceCopy is set, without name and tables, for this partition's copy of a reference table.
 	isReferenceCopy bool
 }
@@ -51,6 +53,7 @@ type workspace struct {
 	sends        []*corepb.Send
 
 	references referenceUse
+	calls      callStack
 
 	undeclaredReadCount, readBytes, writtenBytes int
 
@@ -84,7 +87,7 @@ func (w *workspace) resetForRun(r *handlerRunner, c *call, fetched []*corepb.Rea
 		w.buffer, w.writes, w.intents = nil, nil, nil
 	}
 	*w = workspace{
-		runner: r, call: *c, fetched: fetched,
+		runner: r, call: *c, fetched: fetched, calls: w.calls.reuseMemory(),
 		entities: w.entities[:0], writes: w.writes[:0], intents: w.intents[:0], key: w.key, buffer: w.buffer[:0],
 	}
 }
@@ -109,10 +112,14 @@ func extendList[T any](list *[]*T) *T {
 // resolveEntity validates an entity's name, unless the request declares it.
 func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error) {
 	for _, access := range w.call.declared {
-		if access.Entity == string(name) {
-			entityType, _ := placement.ParseEntity(access.Entity)
+		if access.Entity != string(name) {
+			continue
+		}
+		// The declared entities include those of other modules.
+		entityType, _ := placement.ParseEntity(access.Entity)
+		if tables := w.call.version.GetTables(entityType); tables != nil {
 			isLocal := w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)
-			return touchedEntity{name: access.Entity, tables: w.call.version.GetTables(entityType), local: isLocal}, nil
+			return touchedEntity{name: access.Entity, tables: tables, local: isLocal}, nil
 		}
 	}
 	entity.name = string(name)
@@ -130,7 +137,7 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 // openEntity admits the handler to an entity.
 func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 	for _, entity := range w.entities {
-		if entity.name == string(name) {
+		if entity.name == string(name) && entity.owner == w.call.version {
 			return entity, nil
 		}
 	}
@@ -149,6 +156,7 @@ func (w *workspace) openEntity(name []byte) (touchedEntity, error) {
 		w.lockedEntity = entity.name
 		return entity, errLocked
 	}
+	entity.owner = w.call.version
 	w.entities = append(w.entities, entity)
 	return entity, nil
 }
@@ -355,7 +363,7 @@ func (w *workspace) writeKey(entity touchedEntity, stored []byte) error {
 		return errMissingRead
 	}
 	if index := w.findWrite(); index >= 0 {
-		w.writes[index].Value = stored
+		w.replaceWrite(index, stored)
 		return nil
 	}
 	if len(w.writes) >= maxUnindexedWriteCount {
@@ -408,6 +416,8 @@ func (w *workspace) Emit(entityName, effectName, businessKey, payload []byte) er
 		Effect:  effect.Name,
 		Entity:  entity.name,
 		Payload: w.copyBytes(payload),
+		// The emitter's version converts the payload and selects the callback.
+		CodeHash: w.getCalleeCodeHash(),
 	}
 	return w.countWrittenBytes(len(payload))
 }

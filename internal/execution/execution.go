@@ -39,6 +39,8 @@ type Invocation struct {
 	CommandID    [16]byte
 	// FuelLimit, unless it is 0, lowers the module's limit for this run.
 	FuelLimit uint64
+	// IsCall is set if another invocation waits for this one. It changes no result.
+	IsCall bool
 	// ReferenceAccess reaches only a module that has reference tables.
 	ReferenceAccess ReferenceAccess
 }

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/wire"
 	"github.com/nivara-health/quorate/sdk/sdktest/recording"
 )
 
@@ -71,4 +72,13 @@ func (h *replayHost) SetTimer(entity, key, target, request []byte, delayNanos in
 func (h *replayHost) CancelTimer(entity, key []byte) (bool, error) {
 	answer, err := h.takeAnswer("CancelTimer", entity, key)
 	return len(answer) > 0, err
+}
+
+// Call does not run the callee, whose own build repeats its invocations.
+func (h *replayHost) Call(importName, request []byte, _ uint64) (execution.Outcome, error) {
+	answer, err := h.takeAnswer("Call", importName, request)
+	if len(answer) == 2 {
+		return execution.Outcome{Rejection: &wire.Rejection{Code: string(answer[0]), Message: string(answer[1])}}, err
+	}
+	return execution.Outcome{Result: bytes.Join(answer, nil)}, err
 }

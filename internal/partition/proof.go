@@ -64,6 +64,9 @@ func (a *auditReader) readProof(leafIndex, treeSize uint64, signed checkpoint.Si
 	}
 	proof.Checkpoint, proof.MembershipChain = signed.Note, signed.ListMemberships()
 	proof.Code = p.machine.GetModules().ReadCodeDescription(proof.CodeHash)
+	if proof.Callees, err = p.machine.GetModules().DescribeCallees(proof.Leaf); err != nil {
+		return nil, err
+	}
 	proof.ConsistencyPath, err = tree.ProveConsistency(treeSize, signed.TreeSize)
 	return &wire.Response{Detail: &wire.Response_Proof{Proof: proof}}, err
 }

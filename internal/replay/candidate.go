@@ -88,7 +88,7 @@ func listDifferences(recorded, candidate *corepb.Outcome) (names []string) {
 		{"result", bytes.Equal(recorded.Result, candidate.Result)},
 		{"rejection", areEqual(recorded.Rejection, candidate.Rejection)},
 		{"writes", slices.EqualFunc(sortWrites(recorded.Writes), sortWrites(candidate.Writes), areEqual)},
-		{"intents", slices.EqualFunc(recorded.Intents, candidate.Intents, areEqual)},
+		{"intents", slices.EqualFunc(recorded.Intents, candidate.Intents, areIntentsEqual)},
 		{"sends", slices.EqualFunc(recorded.Sends, candidate.Sends, areEqual)},
 	} {
 		if !part.isEqual {
@@ -99,6 +99,13 @@ func listDifferences(recorded, candidate *corepb.Outcome) (names []string) {
 }
 
 func areEqual[M wire.Message](a, b M) bool { return bytes.Equal(wire.Marshal(a), wire.Marshal(b)) }
+
+// areIntentsEqual ignores the code hash, which the intent of a callee has.
+func areIntentsEqual(a, b *wire.Intent) bool {
+	b = b.CloneVT()
+	b.CodeHash = a.CodeHash
+	return areEqual(a, b)
+}
 
 // sortWrites returns a copy in key order, since the order of writes to different rows changes no state.
 func sortWrites(writes []*corepb.Row) []*corepb.Row {

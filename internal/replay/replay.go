@@ -56,6 +56,8 @@ type Report struct {
 	HasRecordedEnd bool
 	// SignedTreeSize is the size of the checkpoint that Options.TrustRoot has verified.
 	SignedTreeSize uint64
+	// Versions has each module version that a replayed run names, as the handler's own or as a callee.
+	Versions map[execution.CodeHash]VersionUse
 	// Err is a *Difference, or why the archive could not be read to its end, or nil.
 	Err error
 	// Counts of handler runs with a candidate: all, those with another outcome, and those without any.
@@ -127,7 +129,7 @@ func (r *replayer) replayOnLoop(ctx context.Context, partition group.ID) Report 
 	stateLoop, done := r.runtime.NewLoop(fmt.Sprintf("replay-%d", partition)), make(chan Report)
 	stateLoop.Post(func() {
 		_, state := r.store.OpenGroup(partition, stateLoop, stateLoop)
-		report := Report{Partition: partition}
+		report := Report{Partition: partition, Versions: map[execution.CodeHash]VersionUse{}}
 		report.Err = r.replayPartition(ctx, state, &report)
 		state.Wipe(nil)
 		done <- report
@@ -160,6 +162,7 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 			return err
 		}
 		state.FinishEntry(storage.Position{Index: entry.Index})
+		report.countVersions(machine.GetModules(), entry.Leaves)
 		report.CheckpointTreeSize = checkpoints.matchedTreeSize
 		report.Epoch, report.LogIndex = machine.GetLineage().GetEpoch(), entry.Index
 		report.TreeSize, report.AuditRoot = entry.TreeSize, machine.GetTree().GetRoot()

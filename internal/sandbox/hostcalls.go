@@ -61,6 +61,7 @@ var abiFunctions = map[string]hostFunction{
 	"finish_struct": {"ii:", (*instance).handleFinishStruct},
 	"encode_struct": {"iiii:i", (*instance).handleEncodeStruct},
 	"decode_struct": {"iiii:i", (*instance).handleDecodeStruct},
+	"call_struct":   {"iiiiii:i", (*instance).handleCallStruct},
 }
 
 // guestModules is everything that a module may import.

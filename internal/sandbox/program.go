@@ -39,6 +39,8 @@ type instancePool struct {
 	hints       sync.Pool
 	waiterCount atomic.Uint32
 	closeOnce   sync.Once
+	// temporaryMutex is read-locked while a temporary slot exists. close locks it for good.
+	temporaryMutex sync.RWMutex
 }
 
 func newProgram(module *compiledModule) *program {
@@ -52,14 +54,40 @@ func newProgram(module *compiledModule) *program {
 // Invoke implements execution.Program.
 func (p *program) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
 	defer runtime.KeepAlive(p)
-	s := p.pool.acquireSlot()
+	s := p.pool.tryAcquireSlot()
+	if s == nil && invocation.IsCall {
+		return p.pool.invokeInTemporarySlot(invocation, host)
+	}
+	if s == nil {
+		s = p.pool.waitForSlot()
+	}
 	defer p.pool.releaseSlot(s)
+	return p.pool.invokeInSlot(s, invocation, host)
+}
+
+// invokeInTemporarySlot does not wait for a slot, since the caller holds one of its own pool. The versions
+// of different transactions can call each other in opposite directions, so waiting could deadlock.
+func (p *instancePool) invokeInTemporarySlot(
+	invocation *execution.Invocation, host execution.Host,
+) (execution.Outcome, error) {
+	if !p.temporaryMutex.TryRLock() {
+		return execution.Outcome{}, errClosed
+	}
+	defer p.temporaryMutex.RUnlock()
+	s := &slot{}
+	defer s.closeInstance()
+	return p.invokeInSlot(s, invocation, host)
+}
+
+func (p *instancePool) invokeInSlot(
+	s *slot, invocation *execution.Invocation, host execution.Host,
+) (execution.Outcome, error) {
 	if s.isClosed {
 		return execution.Outcome{}, errClosed
 	}
 	if s.instance == nil {
 		var err error
-		if s.instance, err = p.pool.module.instantiate(); err != nil {
+		if s.instance, err = p.module.instantiate(); err != nil {
 			return execution.Outcome{}, err
 		}
 	}
@@ -80,7 +108,8 @@ func (p *program) Invoke(invocation *execution.Invocation, host execution.Host) 
 	return outcome, err
 }
 
-func (p *instancePool) acquireSlot() *slot {
+// tryAcquireSlot returns nil if every slot is in use.
+func (p *instancePool) tryAcquireSlot() *slot {
 	if hint, ok := p.hints.Get().(*slot); ok && hint.mutex.TryLock() {
 		return hint
 	}
@@ -89,6 +118,10 @@ func (p *instancePool) acquireSlot() *slot {
 			return s
 		}
 	}
+	return nil
+}
+
+func (p *instancePool) waitForSlot() *slot {
 	s := &p.slots[p.waiterCount.Add(1)%uint32(len(p.slots))]
 	s.mutex.Lock()
 	return s
@@ -109,6 +142,7 @@ func (p *instancePool) close() {
 			s.isClosed = true
 			s.mutex.Unlock()
 		}
+		p.temporaryMutex.Lock()
 		p.module.close()
 	})
 }

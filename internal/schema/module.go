@@ -38,6 +38,8 @@ type Module struct {
 	handlers map[string]*Handler
 	effects  map[string]*wire.Effect
 	targets  map[string]*Target
+	// importIndexes is indexed by "module/handler".
+	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
 	tables map[string]map[string]*wire.Table
 	// referenceEntities has the entity, "type:id", of each reference table.
@@ -62,6 +64,9 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 		if err := module.addEntityType(entityType); err != nil {
 			return nil, fmt.Errorf("entity type %.64q: %w", entityType.GetName(), err)
 		}
+	}
+	if err := module.addImports(); err != nil {
+		return nil, err
 	}
 	for index, handler := range manifest.Handlers {
 		if err := module.addHandler(index, handler); err != nil {

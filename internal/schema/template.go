@@ -83,11 +83,10 @@ func (h *Handler) bindPlaceholder(target *segment, placeholder string) error {
 		return fmt.Errorf("%q is not a required string field of the request", path)
 	}
 	if field.captureIndex < 0 {
-		if h.captureCount == MaxTemplateFields {
+		if len(h.capturePaths) == MaxTemplateFields {
 			return fmt.Errorf("templates use more than %d fields", MaxTemplateFields)
 		}
-		field.captureIndex = h.captureCount
-		h.captureCount++
+		field.captureIndex, h.capturePaths = len(h.capturePaths), append(h.capturePaths, path)
 	}
 	target.captureIndex = field.captureIndex
 	return nil

@@ -46,6 +46,12 @@ func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem
 	if code := proof.GetCode(); code != nil {
 		document.Code = &client.CodeDescription{Preimage: code.Preimage, Manifest: code.Manifest}
 	}
+	for _, callee := range proof.GetCallees() {
+		document.Callees = append(document.Callees, client.ProofCallee{
+			Callee: client.Callee{Module: callee.Module, CodeHash: convertHash(callee.CodeHash)},
+			Code:   client.CodeDescription{Preimage: callee.Code.GetPreimage(), Manifest: callee.Code.GetManifest()},
+		})
+	}
 	return document, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nivara-health/quorate/internal/callload"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/modulebuild"
 	"github.com/nivara-health/quorate/internal/referenceload"
@@ -37,12 +38,16 @@ type compiledModule struct {
 	program  execution.Program
 }
 
-// BuildModule compiles internal/testmodules/family, whose path is directory, examples/transfers and the nondeterministic test module. The caller must Close it.
+// BuildModule compiles internal/testmodules/family, whose path is directory, and the other workloads' modules.
+// The caller must Close it.
 func BuildModule(ctx context.Context, directory string) (*Module, error) {
 	m, root := &Module{loader: sandbox.NewLoader(sandbox.Options{})}, filepath.Join(directory, "..", "..", "..")
 	directories := []string{directory, filepath.Join(root, transferload.TransfersDirectory), filepath.Join(root, transferload.StatementsDirectory),
 		filepath.Join(root, nondeterministicDirectory), filepath.Join(root, nightlyDirectory),
 		filepath.Join(root, referenceload.ModuleDirectory)}
+	for _, name := range callload.ModuleNames {
+		directories = append(directories, filepath.Join(root, callload.Directory, name))
+	}
 	compiled := make([]*compiledModule, len(directories))
 	var builds errgroup.Group
 	for index, directory := range directories {
@@ -56,9 +61,10 @@ func BuildModule(ctx context.Context, directory string) (*Module, error) {
 		return nil, err
 	}
 	m.compiledModule, compiled[1].program = compiled[0], longRunProgram{compiled[1].program}
-	m.examples = map[string]*compiledModule{transferload.TransfersModule: compiled[1], transferload.StatementsModule: compiled[2], nondeterministicModule: compiled[3]}
-	m.examples[nightlyModule] = compiled[4]
-	m.examples[referenceload.ModuleName] = compiled[5]
+	m.examples = map[string]*compiledModule{}
+	for _, example := range compiled[1:] {
+		m.examples[example.schema.Manifest.Module] = example
+	}
 	return m, nil
 }
 

@@ -87,6 +87,7 @@ type simulation struct {
 	nemesis   *nemesis
 	workload  *workload
 	transfers *transferWorkload
+	calls     *callWorkload
 	reference *referenceWorkload
 	release   *releaseHistory
 	verifier  *verifier
@@ -104,6 +105,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}
 	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
+	s.calls = &callWorkload{simulation: s}
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference = &referenceWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
@@ -125,6 +127,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.operator.startNightlyTransfers()
 	if hasReferenceTables(seed) {
 		s.reference.startReferenceLoad()
+	}
+	if hasModuleCalls(seed) {
+		s.calls.startOrders()
 	}
 	s.nemesis.injectFaults()
 	s.workload.isStopped = true

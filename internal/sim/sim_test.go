@@ -28,6 +28,7 @@ const (
 
 	minRestoreSeedCount = 6
 	referenceSeedCount  = 8
+	callSeedCount       = 8
 )
 
 func TestSimulator(t *testing.T) {
@@ -52,6 +53,11 @@ func TestSimulator(t *testing.T) {
 		}
 		for index := range uint64(referenceSeedCount) {
 			runSeeds(firstReferenceSeed+index*referenceSeedInterval, 1)
+		}
+		runSeeds(firstCallSeed, callSeedCount)
+		for seed := uint64(firstCallSeed + callSeedCount); seed < firstCallSeed+maxSeedCount && !t.Failed() &&
+			counts[counterCalleeReplaced] == 0; seed++ {
+			runSeeds(seed, 1)
 		}
 		for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 			runSeeds(seed, seedCountStep)

@@ -67,6 +67,7 @@ func (v *verifier) verifyPromises() {
 	}
 	v.reference.verifyReferenceTables()
 	v.transfers.verifyTransfers()
+	v.calls.verifyOrders()
 }
 
 // verifyRoots compares the newest root, which covers every earlier position.

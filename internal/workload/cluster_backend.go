@@ -64,6 +64,11 @@ func (b *clusterBackend) NewCommandID() client.CommandID { return b.client.NewCo
 
 // Send implements Backend.
 func (b *clusterBackend) Send(ctx context.Context, request Request, done func(Answer, error)) {
+	SendToModule(ctx, b.client, ModuleName, request, done)
+}
+
+// SendToModule is Backend.Send for a handler of module.
+func SendToModule(ctx context.Context, sender *client.Client, module string, request Request, done func(Answer, error)) {
 	convertResult := func(result *client.Result, err error) {
 		if err != nil {
 			done(Answer{}, err)
@@ -76,12 +81,12 @@ func (b *clusterBackend) Send(ctx context.Context, request Request, done func(An
 		done(answer, nil)
 	}
 	if request.ID.IsZero() {
-		b.client.QueryAsync(ctx, client.Query{Module: ModuleName, Name: request.Handler, Request: request.Body}, convertResult)
+		sender.QueryAsync(ctx, client.Query{Module: module, Name: request.Handler, Request: request.Body}, convertResult)
 		return
 	}
-	command := client.Command{ID: request.ID, Module: ModuleName, Name: request.Handler, Request: request.Body}
+	command := client.Command{ID: request.ID, Module: module, Name: request.Handler, Request: request.Body}
 	command.BatchPriority = ctx.Value(batchPriorityKey{}) != nil
-	b.client.SubmitAsync(ctx, command, convertResult)
+	sender.SubmitAsync(ctx, command, convertResult)
 }
 
 type batchPriorityKey struct{}

@@ -7,6 +7,7 @@
 package sdktest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"reflect"
@@ -26,6 +27,8 @@ type Harness struct {
 	t       testing.TB
 	program *guest.Program
 	now     time.Time
+	// linked is the argument of Link.
+	linked []*Harness
 
 	invocationCount uint64
 	recordedBytes   int
@@ -56,15 +59,17 @@ func (h *Harness) Deploy(module *sdk.Module) {
 	if err != nil {
 		h.t.Fatalf("sdktest: %v", err)
 	}
+	h.program = program
 	for _, handler := range program.Handlers {
 		if handler.Kind == guest.KindCallback {
 			continue
 		}
-		if _, err := expandDeclarations(&handler, reflect.New(handler.Request.Type).UnsafePointer()); err != nil {
+		_, err := expandDeclarations(&handler, nil)
+		if err = cmp.Or(err, h.checkCallDeclarations(&handler)); err != nil {
 			h.t.Fatalf("sdktest: module %q: handler %q: %v", program.Name, handler.Name, err)
 		}
 	}
-	h.program = program
+	h.checkLinks()
 }
 
 // SetTime sets the time that handlers see.
@@ -159,7 +164,8 @@ func (h *Harness) invoke(handler *guest.Handler, declared declarations, request 
 	binary.BigEndian.PutUint64(input.CommandID[:], uint64(h.now.UnixMilli())<<16|0x7000)
 	binary.BigEndian.PutUint64(input.CommandID[8:], 1<<63|h.invocationCount)
 
-	host := newTransaction(h, handler.Kind, declared)
+	host := newTransaction(h, handler.Kind, h.addCalleeDeclarations(handler, declared, request))
+	host.calls.input = input
 	result, rejection := h.runHandler(handler, host, input, request)
 	h.undeclaredReads = host.undeclaredReads
 	switch {

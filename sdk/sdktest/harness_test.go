@@ -146,7 +146,7 @@ func TestCallbackDelivery(t *testing.T) {
 func TestInvalidTemplates(t *testing.T) {
 	plan := newHarness(t, nil).getHandler("command").Request
 	for _, template := range []string{"{absent}", "{inner}", "{home.text}", "{home", "home}", "{home:0}", "{}"} {
-		_, err := expandTemplate(template, plan, unsafe.Pointer(&request{}))
+		_, err := expandTemplate(template, newFieldReader(plan, unsafe.Pointer(&request{})))
 		require.ErrorContains(t, err, template)
 	}
 }

@@ -150,7 +150,7 @@ func (t *transaction) addSend(timer rowAddress, targetName, request string, dela
 	err := checkRepresentable(target.Request, []byte(request))
 	t.enforceRule(err == nil, "request for %s: %v", targetName, err)
 	t.sends = append(t.sends, Send{
-		Module: target.Module, Command: target.Handler, DueTime: t.harness.now.Add(delay),
+		Module: target.Module, Command: target.Handler, DueTime: t.now.Add(delay),
 		sender: t.harness.program, target: target, request: strings.Clone(request), timer: timer,
 	})
 }
@@ -178,8 +178,7 @@ func findMismatchedField(sender, receiver *codec.Plan) string {
 	}
 	for _, field := range sender.Fields {
 		other := receiver.GetField(field.Name)
-		if other == nil || other.Number != field.Number || other.Kind != field.Kind || other.Repeated != field.Repeated ||
-			field.Kind != codec.KindStruct && other.Size != field.Size {
+		if !areFieldsEqual(&field, other) {
 			return field.Name
 		}
 		if field.Kind == codec.KindStruct {

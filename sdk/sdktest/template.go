@@ -2,6 +2,7 @@ package sdktest
 
 import (
 	"fmt"
+	"reflect"
 	"regexp"
 	"strconv"
 	"strings"
@@ -20,16 +21,16 @@ type declarations struct {
 }
 
 func expandDeclarations(handler *guest.Handler, request unsafe.Pointer) (declarations, error) {
-	expanded := declarations{rows: map[rowAddress]bool{}}
+	expanded, readField := declarations{rows: map[rowAddress]bool{}}, newFieldReader(handler.Request, request)
 	for _, declaration := range handler.Entities {
-		id, err := expandTemplate(declaration.IDTemplate, handler.Request, request)
+		id, err := expandTemplate(declaration.IDTemplate, readField)
 		if err != nil {
 			return expanded, err
 		}
 		entity := declaration.EntityType + ":" + id
 		expanded.entities = append(expanded.entities, entity)
 		for _, row := range declaration.Rows {
-			key, err := expandTemplate(row.KeyTemplate, handler.Request, request)
+			key, err := expandTemplate(row.KeyTemplate, readField)
 			if err != nil {
 				return expanded, err
 			}
@@ -39,13 +40,24 @@ func expandDeclarations(handler *guest.Handler, request unsafe.Pointer) (declara
 	return expanded, nil
 }
 
-func expandTemplate(template string, plan *codec.Plan, request unsafe.Pointer) (expanded string, err error) {
+// fieldReader returns a required string field of a request.
+type fieldReader func(path string) (text string, found bool)
+
+// newFieldReader reads a zero request if request is nil.
+func newFieldReader(plan *codec.Plan, request unsafe.Pointer) fieldReader {
+	if request == nil {
+		request = reflect.New(plan.Type).UnsafePointer()
+	}
+	return func(path string) (string, bool) { return readStringField(plan, request, path) }
+}
+
+func expandTemplate(template string, readField fieldReader) (expanded string, err error) {
 	if strings.ContainsAny(placeholderPattern.ReplaceAllString(template, ""), "{}") {
 		return "", fmt.Errorf("template %q has a malformed placeholder, expected {field} or {field:length}", template)
 	}
 	expanded = placeholderPattern.ReplaceAllStringFunc(template, func(placeholder string) string {
 		match := placeholderPattern.FindStringSubmatch(placeholder)
-		value, found := readStringField(plan, request, match[1])
+		value, found := readField(match[1])
 		if !found {
 			err = fmt.Errorf("template %q: %q is not a required string field of the request", template, match[1])
 		}

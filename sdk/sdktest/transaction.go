@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -31,6 +32,8 @@ type transaction struct {
 	harness  *Harness
 	kind     guest.HandlerKind
 	declared declarations
+	now      time.Time
+	calls    callState
 	// isReferenceWriter is set if the handler can access only reference tables, and can write them.
 	isReferenceWriter bool
 
@@ -50,7 +53,7 @@ type transaction struct {
 func newTransaction(harness *Harness, kind guest.HandlerKind, declared declarations) *transaction {
 	return &transaction{
 		harness: harness, kind: kind, declared: declared, isReferenceWriter: harness.isReferenceWriter(kind, declared),
-		entities: map[string]bool{}, writes: map[rowAddress]*string{},
+		entities: map[string]bool{}, writes: map[rowAddress]*string{}, now: harness.now,
 	}
 }
 
@@ -137,6 +140,7 @@ func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
 func (t *transaction) Log(message string) { t.harness.t.Log(message) }
 
 func (t *transaction) commit() {
+	t.commitCallees()
 	for address, value := range t.writes {
 		if value == nil {
 			delete(t.harness.rows, address)

@@ -44,4 +44,6 @@ export interface Proof {
   checkpoint: string;
   membership_chain: string[];
   code?: { preimage: string; manifest: string };
+  /** The other modules that ran, in the order of their first calls. */
+  callees?: { module: string; code_hash: string; code: { preimage: string; manifest: string } }[];
 }

@@ -106,6 +106,8 @@ async function createSteps(api, proofPath, receipt, pastedText) {
   const sections = [
     createReceiptSection(leaf, proof, receipt !== undefined),
     createSection("Code version", await describeCode(api, leaf.code_hash).catch(createAlert)),
+    ...await Promise.all(leaf.callee_code_hashes.map(async (codeHash, index) =>
+      createSection(`Called module ${index + 1}`, await describeCode(api, codeHash).catch(createAlert)))),
     createProofSection(proof, outcome),
     createEffectSection(api, leaf.decision ? [proof, leaf.decision] : [proof]),
   ];

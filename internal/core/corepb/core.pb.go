@@ -1369,9 +1369,11 @@ type Attempt struct {
 	// The partitions along the route whose send queue is full.
 	FullPartitions []uint32 `protobuf:"varint,10,rep,packed,name=full_partitions,json=fullPartitions,proto3" json:"full_partitions,omitempty"`
 	// From protocol version 2: the Send, without its command, that command came from.
-	Send          *Send `protobuf:"bytes,20,opt,name=send,proto3" json:"send,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Send *Send `protobuf:"bytes,20,opt,name=send,proto3" json:"send,omitempty"`
+	// The concatenated code hashes of the versions that the handler can call, directly or not.
+	CalleeCodeHashes []byte `protobuf:"bytes,70,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1477,6 +1479,13 @@ func (x *Attempt) GetFullPartitions() []uint32 {
 func (x *Attempt) GetSend() *Send {
 	if x != nil {
 		return x.Send
+	}
+	return nil
+}
+
+func (x *Attempt) GetCalleeCodeHashes() []byte {
+	if x != nil {
+		return x.CalleeCodeHashes
 	}
 	return nil
 }
@@ -1677,6 +1686,8 @@ type Outcome struct {
 	Sends          []*Send    `protobuf:"bytes,14,rep,name=sends,proto3" json:"sends,omitempty"`
 	// For the home of a throttled retry: how long the decider's throttle lasts, or 0 if a deployment may end it.
 	ThrottleNanos int64 `protobuf:"varint,15,opt,name=throttle_nanos,json=throttleNanos,proto3" json:"throttle_nanos,omitempty"`
+	// The concatenated code hashes of the versions that the handler has called, directly or not.
+	CalleeCodeHashes []byte `protobuf:"bytes,70,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
 	// The version of the reference tables that the run has read or created; 0 if it accessed none.
 	ReferenceVersion uint64 `protobuf:"varint,80,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1816,6 +1827,13 @@ func (x *Outcome) GetThrottleNanos() int64 {
 		return x.ThrottleNanos
 	}
 	return 0
+}
+
+func (x *Outcome) GetCalleeCodeHashes() []byte {
+	if x != nil {
+		return x.CalleeCodeHashes
+	}
+	return nil
 }
 
 func (x *Outcome) GetReferenceVersion() uint64 {
@@ -3184,7 +3202,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
-	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\xbc\x03\n" +
+	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\xea\x03\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -3200,7 +3218,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tfirst_run\x18\t \x01(\v2\x1a.quorate.core.v1.RunInputsR\bfirstRun\x12'\n" +
 	"\x0ffull_partitions\x18\n" +
 	" \x03(\rR\x0efullPartitions\x12)\n" +
-	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\">\n" +
+	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\x12,\n" +
+	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -3212,7 +3231,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xaa\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd8\x05\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -3230,7 +3249,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x11decider_leaf_hash\x18\f \x01(\fR\x0fdeciderLeafHash\x12D\n" +
 	"\x10missing_read_run\x18\r \x01(\v2\x1a.quorate.core.v1.RunInputsR\x0emissingReadRun\x12+\n" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
-	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12+\n" +
+	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
+	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\x83\a\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +

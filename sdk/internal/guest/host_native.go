@@ -16,6 +16,8 @@ type Host interface {
 	Send(target, request string)
 	SetTimer(entity, key, target, request string, delayNanos int64)
 	CancelTimer(entity, key string) bool
+	// Call returns a result that stays valid.
+	Call(importName, request string) ([]byte, *Rejection)
 	Log(message string)
 }
 

@@ -76,7 +76,7 @@ func (p *Program) EncodeManifest() []byte {
 	for _, name := range p.Dropped {
 		manifest = manifest.addString(20, name)
 	}
-	return manifest
+	return manifest.addImports(p.Imports)
 }
 
 func encodeHandler(handler *Handler) message {
@@ -89,5 +89,5 @@ func encodeHandler(handler *Handler) message {
 		}
 		encoded = encoded.addMessage(5, declaration)
 	}
-	return encoded.addBool(6, handler.HiddenFromClients).addString(20, handler.RejectedTarget)
+	return encoded.addBool(6, handler.HiddenFromClients).addString(20, handler.RejectedTarget).addCallFields(handler)
 }

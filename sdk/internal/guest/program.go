@@ -32,6 +32,7 @@ type Program struct {
 	EntityTypes []EntityType
 	Effects     []Effect
 	Targets     []Target
+	Imports     []Import
 	Dropped     []string
 }
 
@@ -41,8 +42,11 @@ type Handler struct {
 	Kind            HandlerKind
 	Request, Result *codec.Plan
 	Entities        []EntityDeclaration
-	// HiddenFromClients is true if only a send can run the command.
+	// HiddenFromClients is true if only a send or a call can run the command.
 	HiddenFromClients bool
+	// Exported is true if other modules can call the handler.
+	Exported bool
+	Calls    []CallDeclaration
 	// RejectedTarget is the Name of the Target whose rejections the command receives, or empty.
 	RejectedTarget string
 	// Run decodes request, calls the author's function and encodes its result.

@@ -28,5 +28,6 @@ type Call struct {
 	Arguments [][]byte
 	// Answer is a row that Get has found, or the keys and rows of Scan in turn.
 	// For CancelTimer, it has one element if the timer was pending.
+	// For Call, it is the result, or the code and the message of a rejection.
 	Answer [][]byte
 }

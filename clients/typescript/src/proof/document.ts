@@ -12,6 +12,9 @@ const isString: Check = (value) => typeof value === "string";
 const isIndex: Check = (value) => Number.isSafeInteger(value) && (value as number) >= 0;
 const isHash: Check = (value) => typeof value === "string" && /^[\da-f]{64}$/.test(value);
 const isPath: Check = (value) => Array.isArray(value) && value.length <= maxPathLength && value.every(isHash);
+const isCode: Check = (value) => isObject(value) && Object.keys(value).length === 2 && isString(value.preimage) && isString(value.manifest);
+const isCallee: Check = (value) =>
+  isObject(value) && Object.keys(value).length === 3 && isString(value.module) && isHash(value.code_hash) && isCode(value.code);
 
 const fieldChecks: Record<keyof Proof, [Check, expected: string]> = {
   version: [(value) => value === 1, "1"],
@@ -28,10 +31,8 @@ const fieldChecks: Record<keyof Proof, [Check, expected: string]> = {
     (value) => Array.isArray(value) && value.length > 0 && value.length <= maxChainLength && value.every(isString),
     `a list of 1 to ${maxChainLength} strings`,
   ],
-  code: [
-    (value) => value === undefined || (isObject(value) && Object.keys(value).length === 2 && isString(value.preimage) && isString(value.manifest)),
-    "an object of preimage and manifest",
-  ],
+  code: [(value) => value === undefined || isCode(value), "an object of preimage and manifest"],
+  callees: [(value) => value === undefined || (Array.isArray(value) && value.every(isCallee)), "a list of objects of module, code_hash and code"],
 };
 
 /** Checks the shape of a proof. It refuses unknown keys, which no signature covers. */

@@ -34,6 +34,8 @@ export interface VerifiedProof {
   codeHash: string;
   /** Undefined if the leaf names no code. */
   module: string | undefined;
+  /** The other modules that ran, in the order of their first calls. */
+  callees: { module: string; codeHash: string }[];
   /** Undefined unless a request was confirmed. */
   command: string | undefined;
   /** `origin` and `checkpointSize` identify the checkpoint, which `signatureCount` of `memberCount` nodes have signed. */
@@ -69,6 +71,7 @@ export class TrustRoot {
       throw new ProofError("consistency_path does not lead from audit_root to the checkpoint's root");
     }
     const manifest = leaf.codeHash === zeroHash && !proof.code ? undefined : verifyCode(proof.code, leaf.codeHash);
+    const callees = verifyCallees(proof, leaf);
 
     if (expected.receipt) compareReceipt(expected.receipt, proof, leaf);
     const handler = expected.request === undefined ? undefined : confirmRequest(leaf, manifest, expected.request);
@@ -79,10 +82,21 @@ export class TrustRoot {
     return {
       kind: leaf.kind, commandId: leaf.commandId, partition: leaf.partition, epoch: leaf.epoch, logIndex: Number(leaf.logIndex),
       leafIndex: proof.leaf_index, time: new Date(Number(leaf.unixNanos / 1_000_000n)), codeHash: leaf.codeHash,
-      module: manifest?.module, command: handler?.name,
+      module: manifest?.module, callees, command: handler?.name,
       origin: checkpoint.origin, checkpointSize: checkpoint.size, signatureCount: checkpoint.signatureCount, memberCount: members.length,
     };
   }
+}
+
+function verifyCallees({ callees = [] }: Proof, leaf: Leaf): VerifiedProof["callees"] {
+  const expectedCount = leaf.calleeCodeHashes.length;
+  if (callees.length !== expectedCount) throw new ProofError(`callees has ${callees.length} elements, but the leaf names ${expectedCount}`);
+  return callees.map(({ module, code_hash: codeHash, code }, index) => {
+    const expectedHash = leaf.calleeCodeHashes[index];
+    if (codeHash !== expectedHash) throw new ProofError(`callees[${index}].code_hash is ${codeHash}, but the leaf names ${expectedHash}`);
+    if (verifyCode(code, codeHash).module !== module) throw new ProofError(`callees[${index}].module is not the name in its manifest`);
+    return { module, codeHash };
+  });
 }
 
 function decodeHash(hex: string): Buffer {

@@ -1,0 +1,48 @@
+// Command adjudication is the adjudication package of the claims example, as a module that is deployed by itself.
+// It stores the claims, and settles each in one transaction with the modules eligibility and payout.
+package main
+
+import (
+	"github.com/nivara-health/quorate/examples/claims/adjudication"
+	"github.com/nivara-health/quorate/examples/claims/eligibility"
+	"github.com/nivara-health/quorate/examples/claims/payout"
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// A claimant has the ID of its member, so both are on one partition.
+var (
+	claimantEntity = sdk.NewEntityType("claimant")
+	claimants      = sdk.NewRecord[claimant](claimantEntity, "claimant")
+	claimTable     = sdk.NewTable[adjudication.Claim](claimantEntity, "claims")
+)
+
+var (
+	checkMember    = sdk.NewImport[memberRequest, sdk.Empty]("eligibility", "get_plan")
+	chargeMember   = sdk.NewImport[eligibility.ChargeRequest, eligibility.Share]("eligibility", "charge_member")
+	refundMember   = sdk.NewImport[eligibility.RefundRequest, sdk.Empty]("eligibility", "refund_member")
+	checkProvider  = sdk.NewImport[payout.ProviderRequest, sdk.Empty]("payout", "check_provider")
+	payClaim       = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "pay_claim")
+	reversePayment = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "reverse_payment")
+)
+
+var home = claimantEntity.Declare("{member_id}", claimants.Declare(), claimTable.Declare("{claim_id}"))
+
+var module = &sdk.Module{
+	Name:            "adjudication",
+	EntityTypes:     []*sdk.EntityType{claimantEntity},
+	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
+	Imports:         []sdk.AnyImport{checkMember, chargeMember, refundMember, checkProvider, payClaim, reversePayment},
+	Handlers: []sdk.Handler{
+		// The provider is the contended entity, so the call of payout comes last.
+		sdk.Command("submit_claim", submitClaim, home, chargeMember.Declare("member_id"), payClaim.Declare("provider_id")),
+		sdk.Command("reverse_claim", reverseClaim, home,
+			refundMember.Declare("member_id"), reversePayment.Declare("provider_id")),
+		sdk.Query("get_claim", getClaim, home, checkMember.Declare("member_id")),
+		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
+		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
+	},
+}
+
+func init() { sdk.Register(module) }
+
+func main() {}

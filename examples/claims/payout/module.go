@@ -1,0 +1,58 @@
+package payout
+
+import "github.com/nivara-health/quorate/sdk"
+
+// ListHandlers returns the handlers that use only a provider.
+func ListHandlers() []sdk.Handler {
+	provider := DeclareProvider()
+	return []sdk.Handler{
+		sdk.Command("register_provider", RegisterProvider, provider),
+		sdk.Command("update_provider", UpdateProvider, provider),
+		sdk.Command("reissue_payouts", ReissuePayouts, provider),
+		sdk.Query("list_claims", ListClaims, provider),
+		sdk.Query("get_ledger", GetLedger, provider),
+		Payouts.Callback("record_payout_result", RecordPayoutResult),
+		Payouts.LostPaymentHandler("accept_lost_payout", AcceptLostPayout, ProviderEntity.Declare("{payload.provider_id}")),
+	}
+}
+
+// DeclareProvider declares the provider in the field provider_id, and its row.
+func DeclareProvider() sdk.EntityDeclaration {
+	return ProviderEntity.Declare("{provider_id}", Providers.Declare())
+}
+
+// NewModule returns this package as a module of its own, which the adjudication module calls.
+func NewModule() *sdk.Module {
+	return &sdk.Module{
+		Name:        "payout",
+		EntityTypes: []*sdk.EntityType{ProviderEntity},
+		Handlers: append(ListHandlers(),
+			sdk.Query("check_provider", checkProvider, DeclareProvider()).Export(),
+			sdk.Command("pay_claim", payClaim, DeclareProvider()).Export().HideFromClients(),
+			sdk.Command("reverse_payment", reversePayment, DeclareProvider()).Export().HideFromClients()),
+	}
+}
+
+// PaymentRequest is the request of pay_claim and reverse_payment.
+type PaymentRequest struct {
+	ClaimReference
+	PlanPaidCents int64 `quorate:"4,plan_paid_cents"`
+}
+
+func checkProvider(ctx *sdk.Context, request ProviderRequest) (sdk.Empty, error) {
+	_, err := LoadProvider(ctx, request.ProviderID)
+	return sdk.Empty{}, err
+}
+
+func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
+	provider, err := LoadProvider(ctx, request.ProviderID)
+	if err == nil {
+		err = PayClaim(ctx, provider, request.ClaimReference, request.PlanPaidCents)
+	}
+	return sdk.Empty{}, err
+}
+
+func reversePayment(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
+	ReverseClaim(ctx, request.ClaimReference, request.PlanPaidCents)
+	return sdk.Empty{}, nil
+}
