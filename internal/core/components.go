@@ -35,6 +35,7 @@ func newMachine(config Config) *Machine {
 	m.references = referencePublisher{
 		partition: config.Partition, metadata: m.metadata, store: &m.store, locator: &m.locator, entry: &m.entry,
 		ledger: &m.ledger, channels: &m.channels,
+		indexes: &referenceIndexCache{store: &m.store, storeMutex: &m.speculator.storeMutex},
 	}
 	m.outboxes = OutboxTable{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, lineage: &m.lineage, modules: &m.modules,
@@ -47,7 +48,7 @@ func newMachine(config Config) *Machine {
 	m.notes = NoteStore{metadata: m.metadata, store: &m.store, scrubber: &m.scrubber}
 	m.runner = handlerRunner{
 		loader: config.Loader, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
-		entry: &m.entry, modules: &m.modules, holds: &m.holds,
+		entry: &m.entry, modules: &m.modules, holds: &m.holds, referenceIndexes: m.references.indexes,
 	}
 	m.speculator = speculator{
 		workers: config.Workers, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,

@@ -47,6 +47,8 @@ type handlerRunner struct {
 	candidate *candidate
 	// queryDebts are not replicated. See getQueryThrottle.
 	queryDebts []*corepb.RunDebt
+	// referenceIndexes is shared with the workers.
+	referenceIndexes *referenceIndexCache
 
 	loader   execution.Loader
 	metadata *corepb.Metadata

@@ -61,6 +61,7 @@ type referencePublisher struct {
 	entry     *entryState
 	ledger    *Ledger
 	channels  *ChannelTable
+	indexes   *referenceIndexCache
 }
 
 // appendReferenceKey appends the key of a row in this partition's copy of table.
@@ -174,6 +175,7 @@ func (p *referencePublisher) activateStagedUpdate() {
 	p.readPublicationRecord(stagedUpdateSuffix, update)
 	for _, row := range update.Rows {
 		p.store.applyWrite(row)
+		p.indexes.discardTable(row.Key)
 	}
 	p.store.Delete([]byte{publicationPrefix, stagedUpdateSuffix})
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version}

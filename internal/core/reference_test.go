@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -226,4 +227,49 @@ func TestCorruptReferenceRowIsDetected(t *testing.T) {
 		reader.RunQuery(coretest.NewQuery("get:@fees:k", "b/1"), 0, audit.Hash{})
 		require.ErrorIs(t, reader.Err(), ErrCorruptValue)
 	}
+}
+
+func TestSentCommandsUpdateAReferenceTableOnceEach(t *testing.T) {
+	c := newTestCluster(t, 0, 1, 2).addReferenceTables()
+	c.deployChanged("v3", 3, func(manifest *wire.Manifest) {
+		addTargets(manifest)
+		coretest.AddReferenceTables(manifest)
+		index := slices.IndexFunc(manifest.Handlers, func(handler *wire.Handler) bool { return handler.Name == "run2" })
+		manifest.Handlers[index].Entities = manifest.Handlers[1].Entities
+	})
+	c.submit(c.newCommand(strings.Repeat("send:unused+unused:script:add.@fees.k ", 3), "b/1"))
+	for range 6 {
+		c.runSendsFor(time.Second)
+	}
+	require.Equal(t, "3", c.readLocalFee("c/1"))
+	require.EqualValues(t, 3, c.partitions[0].GetStatus().Sends.ExecutedCount)
+	c.requireNoSends()
+}
+
+// A command reads the index, unless the table is too large for one, and a query reads the store.
+func TestReferenceIndexEqualsTheStoreAndIsShared(t *testing.T) {
+	c := newTestCluster(t, 0, 1).addReferenceTables()
+	c.partitions[1].speculator.workers = goroutineWorkers(3)
+	var puts, deletes, fills, gets strings.Builder
+	for index := range 500 {
+		fmt.Fprintf(&puts, "put:@fees:%d:%d put:@rates:%[2]d:%[1]d ", index, 2*index)
+		fmt.Fprintf(&deletes, "delete:@fees:%d ", 3*index)
+		fmt.Fprintf(&fills, "fill:@fees:large%d:%d ", index, maxIndexedBytes/500)
+		fmt.Fprintf(&gets, "get:@fees:%d get:@rates:%[1]d get:@fees: ", index)
+	}
+	for _, script := range []string{puts.String(), deletes.String() + "put:@fees::empty", fills.String()} {
+		require.Empty(t, c.publishScript(script))
+		expected, _ := c.partitions[1].RunQuery(coretest.NewQuery(gets.String(), "b/1"), 0, audit.Hash{})
+		createItem := func(entityID string) *corepb.Item { return makeCommandItem(c.newCommand(gets.String(), entityID)) }
+		results := c.applyItems(1, createItem("b/1"), createItem("b/2"), createItem("b/3"))
+		for _, result := range append(results, c.applyItems(0, createItem("a/1"))...) {
+			require.Equal(t, c.formatResult(expected), c.formatResult(result))
+		}
+	}
+	getIndex := func(partition group.ID, table string) *referenceIndex {
+		return c.partitions[partition].references.indexes.findTable(appendReferenceKey(nil, []byte(table), nil)).index
+	}
+	require.Nil(t, getIndex(0, "fees"))
+	require.NotNil(t, getIndex(0, "rates"))
+	require.Same(t, getIndex(0, "rates"), getIndex(1, "rates"))
 }

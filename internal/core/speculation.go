@@ -139,6 +139,7 @@ func (s *speculator) newShadow() *shadowRunner {
 	shadow.runner = handlerRunner{
 		loader: s.runner.loader, metadata: s.metadata, locator: s.runner.locator, entry: s.entry, holds: s.holds,
 		scratch: &shadow.scratch, store: &shadow.store, modules: &shadow.modules,
+		referenceIndexes: s.runner.referenceIndexes,
 	}
 	return shadow
 }

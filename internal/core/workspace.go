@@ -211,7 +211,7 @@ func (w *workspace) readKey(entity touchedEntity, declared bool) ([]byte, error)
 	}
 	var stored []byte
 	if entity.local {
-		stored = w.runner.store.Get(w.key)
+		stored = w.readLocalRow(entity)
 	} else if rows, err := w.findFetchedRows(&corepb.Read{Key: w.key}); err != nil {
 		return nil, err
 	} else if len(rows) > 0 {

@@ -17,6 +17,8 @@ type referenceUse struct {
 	// needsOwner is set for a query while this partition has a staged version, which may be active elsewhere.
 	// Before it reads a copy, its attempt must have passed the owner, whose message then activated that version.
 	needsOwner bool
+	// isQuery selects the store instead of the index, whose rows have no checksum: no majority confirms a query.
+	isQuery bool
 	// version is 0 until the run accesses a reference table.
 	version uint64
 }
@@ -27,6 +29,7 @@ func (w *workspace) prepareReferences() {
 	state := metadata.References
 	w.references = referenceUse{
 		isWriter:   w.call.isReferenceWriter(metadata),
+		isQuery:    w.call.isQuery(),
 		needsOwner: state.GetIsStaged() && w.call.isQuery() && !w.runner.locator.isLocal(referenceOwnerEntity),
 	}
 	switch {
@@ -47,6 +50,16 @@ func (w *workspace) usesReferenceCopy(entity, table []byte) bool {
 	}
 	w.references.version = w.runner.metadata.References.GetVersion()
 	return !w.references.isWriter
+}
+
+// readLocalRow returns the stored value of w.key, or nil.
+func (w *workspace) readLocalRow(entity touchedEntity) []byte {
+	if entity.isReferenceCopy && !w.references.isQuery {
+		if stored, isIndexed := w.runner.referenceIndexes.getValue(w.key); isIndexed {
+			return stored
+		}
+	}
+	return w.runner.store.Get(w.key)
 }
 
 // openReferenceRow is openRow for a copy.
