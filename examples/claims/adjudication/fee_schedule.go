@@ -16,8 +16,25 @@ const maxFeeCents = 1_000_000_000
 //go:embed fee_schedule.csv
 var feeScheduleCSV string
 
-// sampleFeeCents is built during initialization, so no command pays for it.
-var sampleFeeCents = parseFeeSchedule(feeScheduleCSV)
+// sampleFees is built during initialization, so no command pays for it.
+var sampleFees = buildFeeBuckets(parseFeeSchedule(feeScheduleCSV))
+
+// feeBuckets is a hash table. In Wasm, a look-up in a Go map makes several calls, and this one only compares strings.
+type feeBuckets [256][]ProcedureFee
+
+func hashCode(code string) (hash uint8) {
+	for index := range len(code) {
+		hash = 31*hash + code[index]
+	}
+	return hash
+}
+
+func buildFeeBuckets(feeCentsByCode map[string]int64) (buckets feeBuckets) {
+	for code, feeCents := range feeCentsByCode {
+		buckets[hashCode(code)] = append(buckets[hashCode(code)], ProcedureFee{code, feeCents})
+	}
+	return buckets
+}
 
 // parseFeeSchedule panics on an invalid line, which fails the module's build.
 // It avoids encoding/csv, which would link fmt into the module.

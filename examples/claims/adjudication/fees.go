@@ -80,6 +80,10 @@ func findFee(ctx *sdk.Context, baseCode string) (feeCents int64, found bool) {
 	if fee, isSet := Fees.Get(ctx, baseCode); isSet {
 		return fee.FeeCents, true
 	}
-	feeCents, found = sampleFeeCents[baseCode]
-	return feeCents, found
+	for _, sample := range sampleFees[hashCode(baseCode)] {
+		if sample.ProcedureCode == baseCode {
+			return sample.FeeCents, true
+		}
+	}
+	return 0, false
 }
