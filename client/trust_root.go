@@ -51,6 +51,8 @@ type VerifiedProof struct {
 	CodeHash Hash   `json:"code_hash,omitzero"`
 	// Callees are the other modules that ran, in the order of their first calls.
 	Callees []Callee `json:"callees,omitempty"`
+	// ReferenceVersion is the version of the reference tables that the command has read or created, or 0.
+	ReferenceVersion uint64 `json:"reference_version,omitempty"`
 	// Origin and CheckpointSize identify the checkpoint, which SignatureCount of MemberCount nodes have signed.
 	Origin         string `json:"origin"`
 	CheckpointSize uint64 `json:"checkpoint_size"`
@@ -82,7 +84,7 @@ func (t *TrustRoot) Verify(proof *Proof) (*VerifiedProof, error) {
 	return &VerifiedProof{
 		Kind: leaf.Kind.String(), CommandID: leaf.CommandID, Partition: proof.Partition, Epoch: leaf.Epoch,
 		LogIndex: leaf.LogIndex, LeafIndex: proof.LeafIndex, Time: time.Unix(0, leaf.UnixNanos).UTC(),
-		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash, Callees: callees,
+		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash, ReferenceVersion: leaf.ReferenceVersion, Callees: callees,
 		Origin: leaf.Checkpoint.Origin.String(), CheckpointSize: leaf.Checkpoint.TreeSize,
 		SignatureCount: leaf.Checkpoint.SignatureCount, MemberCount: len(leaf.Checkpoint.Membership.Members),
 		Outcome: "unknown", proof: proof, leaf: leaf,

@@ -115,12 +115,13 @@ async function createSteps(api, proofPath, receipt, pastedText) {
 }
 
 /** @param {Leaf} leaf @param {Proof} proof @param {boolean} hasReceipt */
-function createReceiptSection({ kind, command_id, partition, epoch, log_index, timeMs, decision }, proof, hasReceipt) {
+function createReceiptSection({ kind, command_id, partition, epoch, log_index, timeMs, decision, reference_version }, proof, hasReceipt) {
   return createSection(hasReceipt ? "Receipt" : `Audit leaf: ${kind}`, createFieldList({
     "Command ID": createCode(command_id),
     Time: formatTime(timeMs),
     Position: `partition ${partition}, leaf ${proof.leaf_index}, log index ${log_index}`,
     Epoch: createCode(epoch),
+    "Reference version": reference_version ? String(reference_version) : undefined,
     "Handler ran at": decision && createLink(`partition ${decision.partition}, leaf ${decision.leaf_index}`, buildPath`#command/${decision.partition}/${decision.leaf_index}`),
   }));
 }

@@ -32,6 +32,8 @@ export interface VerifiedProof {
   /** The time that the handler saw. */
   time: Date;
   codeHash: string;
+  /** The version of the reference tables that the command has read or created, or 0. */
+  referenceVersion: number;
   /** Undefined if the leaf names no code. */
   module: string | undefined;
   /** The other modules that ran, in the order of their first calls. */
@@ -82,7 +84,7 @@ export class TrustRoot {
     return {
       kind: leaf.kind, commandId: leaf.commandId, partition: leaf.partition, epoch: leaf.epoch, logIndex: Number(leaf.logIndex),
       leafIndex: proof.leaf_index, time: new Date(Number(leaf.unixNanos / 1_000_000n)), codeHash: leaf.codeHash,
-      module: manifest?.module, callees, command: handler?.name,
+      module: manifest?.module, callees, command: handler?.name, referenceVersion: leaf.referenceVersion,
       origin: checkpoint.origin, checkpointSize: checkpoint.size, signatureCount: checkpoint.signatureCount, memberCount: members.length,
     };
   }
