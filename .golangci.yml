@@ -32,6 +32,7 @@ linters:
             - github.com/nivara-health/quorate/internal/audit$
             - github.com/nivara-health/quorate/internal/core/corepb$
             - github.com/nivara-health/quorate/internal/execution$
+            - github.com/nivara-health/quorate/internal/feed$
             - github.com/nivara-health/quorate/internal/group$
             - github.com/nivara-health/quorate/internal/kv$
             - github.com/nivara-health/quorate/internal/placement$

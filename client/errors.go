@@ -18,6 +18,8 @@ const (
 	CodeForbidden       Code = "forbidden"
 	// CodeSessionLost means that the session names history that a restore discarded.
 	CodeSessionLost Code = "session_lost"
+	// CodeCursorLost means that the change feed or an export cannot continue from a cursor.
+	CodeCursorLost  Code = "cursor_lost"
 	CodeClockSkew   Code = "clock_skew"
 	CodeOverloaded  Code = "overloaded"
 	CodeUnavailable Code = "unavailable"

@@ -28,6 +28,8 @@ type httpCall struct {
 	body []byte
 	// timeout replaces Config.RequestTimeout and attemptTimeout if it is set.
 	timeout time.Duration
+	// extraTimeout is added to the timeout of each attempt.
+	extraTimeout time.Duration
 }
 
 // retry repeats attempt until it succeeds or fails for good. id is zero for a read.
@@ -69,7 +71,7 @@ func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error 
 			!c.config.DisableRetries {
 			timeout, readTimeout = readTimeout, min(2*readTimeout, attemptTimeout)
 		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout+call.extraTimeout)
 		defer cancel()
 		return c.sendHTTP(ctx, previous, call, target)
 	})
@@ -95,7 +97,7 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err == nil && response.StatusCode == http.StatusOK {
-		if err = json.Unmarshal(body, target); err == nil {
+		if err = decodeDocument(body, target); err == nil {
 			return nil
 		}
 	}

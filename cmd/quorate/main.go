@@ -38,6 +38,7 @@ type commandLine struct {
 	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
 	Sends       sendsCommand       `cmd:"" help:"Discard blocked sends."`
+	Feed        feedCommand        `cmd:"" help:"Read committed results and row changes, and export tables."`
 	Token       tokenCommand       `cmd:"" help:"Create, list, rotate and revoke bearer tokens."`
 	Backup      backupCommand      `cmd:"" help:"Back up a cluster, and restore it on new nodes."`
 	Audit       auditCommand       `cmd:"" help:"Get and verify proofs, and replay history."`

@@ -41,7 +41,7 @@ func (f *newTokenFlags) createToken(ctx context.Context, request client.TokenReq
 
 type tokenCreateCommand struct {
 	Name   string   `arg:"" help:"Who holds the token, such as claims-service."`
-	Role   []string `required:"" placeholder:"ROLE" help:"Any of submit, read, audit, deploy, monitor and admin."`
+	Role   []string `required:"" placeholder:"ROLE" help:"Any of submit, read, audit, feed, deploy, monitor and admin."`
 	Module []string `placeholder:"NAME" help:"Modules to which the roles are limited; by default all."`
 	newTokenFlags
 }

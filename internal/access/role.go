@@ -19,6 +19,7 @@ const (
 	RoleSubmit  Role = "submit"
 	RoleRead    Role = "read"
 	RoleAudit   Role = "audit"
+	RoleFeed    Role = "feed"
 	RoleDeploy  Role = "deploy"
 	RoleMonitor Role = "monitor"
 	RoleAdmin   Role = "admin"
@@ -27,7 +28,7 @@ const (
 )
 
 // Roles lists the roles that a token can have.
-var Roles = []Role{RoleSubmit, RoleRead, RoleAudit, RoleDeploy, RoleMonitor, RoleAdmin}
+var Roles = []Role{RoleSubmit, RoleRead, RoleAudit, RoleFeed, RoleDeploy, RoleMonitor, RoleAdmin}
 
 const (
 	// MaxCredentialCount bounds a cluster's tokens, revoked and expired ones included.

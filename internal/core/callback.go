@@ -92,6 +92,7 @@ func (r *callbackRun) describeResult(c *callbackRunner, intent *wire.Intent) *le
 		requestHash: digester.Sum(),
 		seed:        c.entry.deriveSeed(),
 		unixNanos:   c.metadata.LogUnixNanos,
+		intent:      intent,
 	}
 	return &r.leaf
 }
@@ -115,7 +116,7 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 	case c.deferThrottledCallback(intent, callback, failure):
 	default:
 		stepRunCallback.Record()
-		leaf.codeHash = callback.version.codeHash[:]
+		leaf.codeHash, leaf.handler = callback.version.codeHash[:], callback.handler.Name
 		leaf.outcome = c.runner.runHandler(callback, nil, leaf.unixNanos, leaf.seed)
 		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
 			intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED

@@ -25,7 +25,11 @@ func (c *committer) commitOutcome(input *leafInput) uint64 {
 	return leafIndex
 }
 
+// applyChanges requires that leafIndex is the last leaf.
 func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafIndex uint64) {
+	if changes := &c.ledger.changes; changes.isRecording {
+		changes.recordChanges(outcome)
+	}
 	for _, write := range outcome.GetWrites() {
 		c.store.applyWrite(write)
 	}

@@ -18,6 +18,7 @@ const (
 	dedupPrefix       = 'd'          // command ID, home entity -> DedupRecord
 	epochPrefix       = 'e'          // epoch ID -> Epoch
 	manifestPrefix    = 'f'          // code hash -> Manifest
+	feedStateKey      = 'g'          // -> FeedState
 	holdPrefix        = 'h'          // home partition, attempt number -> Hold
 	pendingPrefix     = 'i'          // gateway, 0, sequence -> pending Intent
 	parkedPrefix      = 'j'          // gateway, 0, sequence -> Intent in any other state
@@ -38,6 +39,7 @@ const (
 // The second byte of keys under kv.LedgerPrefix, besides the audit tree's.
 const (
 	ledgerArtifactPrefix = 'a' // code hash -> compressed Artifact
+	ledgerChangePrefix   = 'c' // index after the block's last leaf -> block of the change feed
 	ledgerEntryPrefix    = 'e' // log index, suffix -> Entry or Epoch
 	ledgerItemsSuffix    = 'i'
 	ledgerEpochSuffix    = 'e'

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // leafInput is what one audit leaf binds.
@@ -17,6 +18,10 @@ type leafInput struct {
 	unixNanos   int64
 	// outcome holds the result and the changes; nil if there are none.
 	outcome *corepb.Outcome
+
+	// Only the change feed records these. intent is set for the result of an effect.
+	handler, home string
+	intent        *wire.Intent
 }
 
 func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
@@ -59,6 +64,9 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 		leaf.CalleeCodeHashes = append(leaf.CalleeCodeHashes, audit.Hash(codeHash))
 	}
 	l.scratch.codeHashes = leaf.CalleeCodeHashes
+	if l.changes.isRecording {
+		l.changes.recordLeaf(l.tree.GetSize(), input)
+	}
 	return l.tree.Append(&leaf)
 }
 

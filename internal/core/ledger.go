@@ -33,11 +33,14 @@ type Segment struct {
 	Frontier [][]byte
 	// Leaves is in the form that audit.SplitRun reads.
 	Leaves []byte
+	// ChangeBlocks are those of the entries during which the change feed was enabled.
+	ChangeBlocks [][]byte
 }
 
 // Ledger holds the audit tree, and the entries that the archive does not have yet. It writes Metadata.archive.
 type Ledger struct {
-	tree *audit.Tree
+	tree    *audit.Tree
+	changes ChangeLog
 
 	partition group.ID
 	metadata  *corepb.Metadata
@@ -92,6 +95,7 @@ func (l *Ledger) applyArchiveMark(mark *corepb.ArchiveMark) {
 	root, err := l.tree.ReadRoot(mark.TreeSize)
 	if err == nil && bytes.Equal(root, mark.AuditRoot) {
 		l.store.DeleteRange(makeLedgerKey(mark.AfterIndex+1, 0), makeLedgerKey(mark.LastIndex+1, 0))
+		l.changes.pruneBlocks()
 		archive.ArchivedIndex, archive.ArchivedTreeSize = mark.LastIndex, mark.TreeSize
 		archive.BacklogBytes -= mark.ByteCount
 		archive.BacklogSinceUnixNanos = max(archive.BacklogSinceUnixNanos, mark.LastUnixNanos)
@@ -113,12 +117,14 @@ func (l *Ledger) ReadSegment() (*Segment, error) {
 	if l.readSegmentEntries(segment); len(segment.Entries) == 0 {
 		return nil, fmt.Errorf("the ledger has no entry after index %d", archive.ArchivedIndex)
 	}
+	l.changes.readSegmentChanges(segment)
 	l.readSegmentLeaves(segment)
 	mark, last := segment.Mark, segment.Entries[len(segment.Entries)-1]
 	mark.LastIndex, mark.ByteCount = last.Index, uint64(len(segment.Leaves))
 	for _, entry := range segment.Entries {
 		mark.ByteCount += uint64(len(entry.Data) + EncodeEpoch(entry.Epoch).SizeVT())
 	}
+	segment.trimChangeBlocks()
 	lastItems := &corepb.Entry{}
 	if err := lastItems.UnmarshalVTUnsafe(last.Data); err != nil {
 		return nil, fmt.Errorf("decode ledger entry %d: %w", last.Index, err)

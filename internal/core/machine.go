@@ -103,6 +103,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	}
 	positionsErr := m.channels.loadPositions()
 	treeErr := m.ledger.loadTree(config.Store)
+	m.ledger.loadChangeLog()
 	m.lineage.loadEpochs()
 	m.outboxes.loadOutboxes()
 	m.modules.loadModules()
@@ -144,6 +145,7 @@ func (m *Machine) applyItems(data []byte) {
 		m.store.recordFault(fmt.Errorf("decode entry %d: %w", m.entry.index, err))
 		return
 	}
+	m.ledger.changes.recordVersion(entry.Version)
 	// The version never falls, even under a leader that has not heard of an upgrade.
 	m.metadata.Version = max(m.metadata.Version, entry.Version)
 	if err := version.CheckSupported(m.metadata.Version); err != nil {
@@ -223,6 +225,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 // finishEntry computes the entry's root and stores everything that changed in memory.
 func (m *Machine) finishEntry() {
 	m.ledger.commitLeaves()
+	m.ledger.changes.finishEntry(m.ledger.tree.GetSize())
 	m.dedup.storeDedupRecords()
 	m.channels.storeChannels()
 	m.entry.applied.OutboxesChanged = m.outboxes.storeOutboxes()

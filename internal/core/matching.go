@@ -205,6 +205,7 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 		isAllLocal: true,
 	}
 	leaf.codeHash, leaf.outcome = active.codeHash[:], o.runner.runHandler(run, nil, leaf.unixNanos, leaf.seed)
+	leaf.handler, leaf.home = handler.Name, command.Home
 	if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		return newRefusal(wire.Code_CODE_OVERLOADED, "handler %s ended with %s", handler.Name, leaf.outcome.Status)
 	}

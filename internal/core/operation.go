@@ -56,7 +56,9 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation) 
 			return refusal
 		}
 	default:
-		if refusal := o.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
+		if isFeedAction(operation.Action) && o.metadata.Version >= version.Second {
+			o.committer.ledger.changes.applyFeedAction(operation.Action)
+		} else if refusal := o.resolveParkedIntent(operation); refusal.Code != wire.Code_CODE_OK {
 			return refusal
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/feed"
 )
 
 // scratch is working memory. Nothing in it is state, and nothing that points into it may outlive one call of a Machine.
@@ -16,6 +17,7 @@ type scratch struct {
 	share                                 corepb.Outcome
 	keyBuffer, valueBuffer, messageBuffer []byte
 	codeHashes                            []audit.Hash
+	changeEncoder                         feed.Encoder
 	// recordsByKey holds the dedup records of the current entry.
 	recordsByKey map[dedupKey]*corepb.DedupRecord
 }

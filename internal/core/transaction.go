@@ -144,7 +144,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 	stepDecide.Record()
 	leafIndex, leafHash := m.ledger.appendLeaf(&leafInput{
 		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
-		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
+		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.handler.Name, home: c.command.Home,
 	})
 	outcome.Decider = uint32(m.partition)
 	outcome.DeciderLeafIndex, outcome.DeciderLeafHash = leafIndex, leafHash[:]
@@ -222,7 +222,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 		m.committer.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
 			requestHash: held.identity.requestHash, seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos,
-			outcome: outcome,
+			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home,
 		})
 	}
 	for _, entity := range held.LockedEntities {

@@ -118,6 +118,10 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 			extent.beginLeaf, extent.endLeaf, mark.AuditRoot)
 	}
 
+	changeLists, err := encodeChangeLists(segment.ChangeBlocks, header)
+	if err != nil {
+		return nil, err
+	}
 	blocks, remaining := [][]byte{wire.Marshal(header)}, segment.Leaves
 	for begin := extent.beginLeaf; begin < extent.endLeaf; {
 		_, end := extent.getBlockRange(begin)
@@ -131,7 +135,7 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 	for _, entry := range segment.Entries {
 		list.Entries = append(list.Entries, &ledgerpb.Entry{Index: entry.Index, Data: entry.Data, Epoch: core.EncodeEpoch(entry.Epoch)})
 	}
-	return append(blocks, wire.Marshal(list)), nil
+	return append(append(blocks, wire.Marshal(list)), changeLists...), nil
 }
 
 // segmentReader reads one stored segment.

@@ -18,8 +18,9 @@ func (n *Node) Export(request *backuppb.ExportRequest, respond func(*backuppb.Ex
 }
 
 func (n *Node) createExportService() *export.Service {
+	n.exportLoop = n.config.Runtime.NewLoop("export")
 	return export.NewService(export.Config{
-		Loop: n.config.Runtime.NewLoop("export"), BlockBytes: n.config.SnapshotChunkBytes,
+		Loop: n.exportLoop, BlockBytes: n.config.SnapshotChunkBytes,
 		FindRecorder: func(id group.ID) *export.Recorder {
 			if hosted := n.findHosted(id); hosted != nil {
 				return hosted.recorder

@@ -133,5 +133,6 @@ func (r *router) serveForwards(from group.NodeID, payload []byte) error {
 
 // sendResponse leaves batching to the transport, which writes all that is waiting at once.
 func (r *router) sendResponse(to group.NodeID, response *wire.Response) {
-	r.network.Send(to, network.LaneNormal, network.Message{Kind: network.KindResponse, Payload: wire.Marshal(response)})
+	message := network.Message{Kind: network.KindResponse, Payload: wire.Marshal(response)}
+	r.network.Send(to, selectResponseLane(response), message)
 }

@@ -68,7 +68,7 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	return hosted
 }
 
-func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.State, owner group.Replica) *partition.Partition {
+func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.State, owner *replica.Replica) *partition.Partition {
 	var store kv.Store = state.GetOverlay()
 	if n.config.WrapState != nil {
 		store = n.config.WrapState(id, store)
@@ -76,6 +76,7 @@ func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.
 	return partition.New(partition.Config{
 		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
 		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
+		Exports: n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes,
 		Pacer: &n.pacer, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
 		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})

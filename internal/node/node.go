@@ -99,6 +99,7 @@ type Node struct {
 	matcher     *matching.Matcher
 	exports     *export.Service
 	digestLoop  loop.Loop
+	exportLoop  loop.Loop
 	uploadLimit snapshot.UploadLimit
 	// throttle is nil without Config.ReadIdleShare.
 	throttle *replica.Throttle

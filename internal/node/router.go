@@ -98,7 +98,8 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 	switch {
 	case c.isLocalOnly && (entry.getService() == nil || entry.isRetired.Load()):
 		c.finish(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "node %s hosts no replica of partition %d", r.nodeID, entry.id))
-	case c.leaderAtAttempt == r.nodeID || c.isLocalOnly || isSessionQuery(request) && entry.status.Load().CaughtUp:
+	case r.selectTarget(c, c.leaderAtAttempt) == r.nodeID || c.isLocalOnly ||
+		isSessionQuery(request) && entry.status.Load().CaughtUp:
 		r.attemptLocally(attempt{call: c, number: c.recordAttempt(), target: r.nodeID})
 		r.track(c)
 	case r.reserve(c):
@@ -245,8 +246,9 @@ func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 		return
 	}
 	c.leaderAtAttempt, c.nextAttemptTime, c.resendTime = leader, now+scanInterval, now+resendInterval
-	next := attempt{call: c, number: c.recordAttempt(), target: leader}
-	if leader == r.nodeID {
+	target := r.selectTarget(c, leader)
+	next := attempt{call: c, number: c.recordAttempt(), target: target}
+	if target == r.nodeID {
 		r.attemptLocally(next)
 	} else {
 		r.enqueueForward(next)

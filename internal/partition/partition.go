@@ -59,6 +59,10 @@ type Config struct {
 	Workers core.Workers
 	// Archive may be nil; the ledger then stays in Store.
 	Archive *checkpoint.Archive
+	// Exports may be nil; exports of tables are then refused.
+	Exports *ExportSource
+	// FeedPageBytes is the size of a page of the change feed or of an export; 0 selects the default.
+	FeedPageBytes int
 	// Signer is the node's key. Without one, the replica signs nothing and serves no proof.
 	Signer *audit.Signer
 	// OnFault reports a fault of the host that occurred outside Apply.
@@ -105,6 +109,8 @@ type Partition struct {
 	router   channel.Router
 
 	auditReader auditReader
+	feedReader  feedReader
+	exports     exportTable
 	busyTick    tickTimer
 }
 
@@ -113,6 +119,7 @@ func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
+	p.feedReader.partition, p.exports.partition = p, p
 	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
@@ -161,6 +168,7 @@ func (p *Partition) stopLeading() {
 	if stopped := p.leader; stopped != nil {
 		p.leader = nil
 		stopped.stop()
+		p.feedReader.redirectWaiters()
 	}
 }
 

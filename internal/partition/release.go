@@ -177,4 +177,5 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 	l.collector.Release(entry.summary.TreeSize, entry.summary.AuditRoot)
 	l.triggerPropose()
 	l.updateArchive()
+	l.feedReader.wakeWaiters(entry.summary.TreeSize)
 }

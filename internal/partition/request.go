@@ -93,6 +93,8 @@ func (p *Partition) dispatchRequest(r *request) {
 		p.auditReader.serveEffectTrace(r, operation.TraceEffects)
 	case *wire.Request_ListFailedSends:
 		p.serveFailedSendList(r, operation.ListFailedSends)
+	case *wire.Request_Feed:
+		p.serveFeedRequest(r, operation.Feed)
 	case *wire.Request_ListEffects:
 		p.serveEffectList(r, operation.ListEffects)
 	default:

@@ -31,6 +31,8 @@ var expectedRoles = map[string]access.Role{
 	"POST /v1/partitions/{partition}/proofs/{leaf_index}/confirm": access.RoleAudit,
 	"GET /v1/partitions/{partition}/root":                         access.RoleAudit,
 	"GET /v1/partitions/{partition}/effects":                      access.RoleAudit,
+	"GET /v1/partitions/{partition}/feed":                         access.RoleFeed,
+	"GET /v1/partitions/{partition}/rows":                         access.RoleFeed,
 	"GET /v1/operator-actions":                                    access.RoleAudit,
 	"GET /v1/receipts/{command_id}":                               access.RoleAudit,
 	"GET /metrics":                                                access.RoleMonitor,

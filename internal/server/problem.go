@@ -18,6 +18,7 @@ var statusByCode = map[wire.Code]int{
 	wire.Code_CODE_UNAUTHENTICATED: http.StatusUnauthorized,
 	wire.Code_CODE_FORBIDDEN:       http.StatusForbidden,
 	wire.Code_CODE_SESSION_LOST:    http.StatusConflict,
+	wire.Code_CODE_CURSOR_LOST:     http.StatusConflict,
 	wire.Code_CODE_TOO_OLD:         http.StatusGone,
 	wire.Code_CODE_ID_CONFLICT:     http.StatusUnprocessableEntity,
 	wire.Code_CODE_CLOCK_SKEW:      http.StatusTooEarly,

@@ -46,6 +46,10 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/gateways/{gateway}/lost-payments", access.RoleAdmin, s.getLostPayments},
 		{"POST /v1/gateways/{gateway}/lost-payments/acknowledge", access.RoleAdmin, s.postAcknowledgement},
 		{"POST /v1/gateways/{gateway}/statement", access.RoleAdmin, s.postStatement},
+		{"POST /v1/partitions/{partition}/feed/enable",
+			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED)},
+		{"POST /v1/partitions/{partition}/feed/disable",
+			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_DISABLE_FEED)},
 		{forceRecoveryRoute, access.RoleAdmin, s.postForceRecovery},
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
 		{"GET /v1/nodes", access.RoleMonitor, s.getNodes},
@@ -78,6 +82,8 @@ func (s *Server) listModuleRoutes() []route {
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
 		{confirmOutcomeRoute, access.RoleAudit, s.postOutcomeConfirmation},
 		{"GET /v1/receipts/{command_id}", access.RoleAudit, s.getReceipt},
+		{"GET /v1/partitions/{partition}/feed", access.RoleFeed, s.limitFeedRequests(s.getChanges)},
+		{"GET /v1/partitions/{partition}/rows", access.RoleFeed, s.limitFeedRequests(s.getRows)},
 		// A root covers all modules, and reveals nothing about any.
 		{"GET /v1/partitions/{partition}/root", access.RoleAudit, s.getRoot},
 	}

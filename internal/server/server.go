@@ -76,6 +76,7 @@ type Server struct {
 	// reservedBytes is the memory charged to unfinished HTTP requests.
 	reservedBytes atomic.Int64
 	streamCount   atomic.Int32
+	feedLimiter   feedLimiter
 }
 
 // endpoint returns the JSON document of a successful request: encoded, or as a Go value.

@@ -30,7 +30,7 @@ func ListCounterNames() []string {
 		counterNondeterministicReceipt, counterIntentResolved, counterHalt, counterBlockedSend, counterModuleRollback,
 		faultCounterPrefix + string(ModeRollback), faultCounterPrefix + string(ModeUnevenRollback),
 	}
-	names = append(names, restoreCounterNames...)
+	names = append(append(names, restoreCounterNames...), feedCounterNames...)
 	names = append(names, counterCalleeReplaced)
 	names = append(names, counterReferenceRaise, counterReferenceRetried)
 	names = append(names, counterLostTransfer, counterLostOverridden, counterEntryTruncated, counterReservationUnreleased)

@@ -92,6 +92,8 @@ type simulation struct {
 	release   *releaseHistory
 	verifier  *verifier
 	operator  *operator
+	// feedConsumers is empty unless isFeedSeed.
+	feedConsumers []*feedConsumer
 }
 
 // Run executes seed. If logOutput is not nil, it receives the faults, the
@@ -130,6 +132,9 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	if hasModuleCalls(seed) {
 		s.calls.startOrders()
+	}
+	if isFeedSeed(seed) {
+		s.startFeedConsumers()
 	}
 	s.nemesis.injectFaults()
 	s.workload.isStopped = true

@@ -27,6 +27,7 @@ const (
 	maxSeedCount  = 400
 
 	minRestoreSeedCount = 6
+	minFeedSeedCount    = 10
 	referenceSeedCount  = 8
 	callSeedCount       = 8
 )
@@ -59,6 +60,9 @@ func TestSimulator(t *testing.T) {
 			counts[counterCalleeReplaced] == 0; seed++ {
 			runSeeds(seed, 1)
 		}
+		for index := uint64(0); index < minFeedSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedFeedCounter(counts); index++ {
+			runSeeds(firstFeedSeed+index*feedSeedPeriod, 1)
+		}
 		for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 			runSeeds(seed, seedCountStep)
 		}
@@ -66,7 +70,7 @@ func TestSimulator(t *testing.T) {
 	})
 	t.Run("SeedDeterminesExecution", func(t *testing.T) {
 		var previous Result
-		for _, seed := range []uint64{2, 3, 4, firstRestoreSeed} {
+		for _, seed := range []uint64{2, 3, 4, firstRestoreSeed, firstFeedSeed} {
 			result := Run(module, seed, nil)
 			require.Equal(t, result, Run(module, seed, io.Discard))
 			require.NotEqual(t, previous.Digest, result.Digest)
@@ -77,6 +81,10 @@ func TestSimulator(t *testing.T) {
 
 func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
 	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry"), func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedFeedCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(feedCounterNames, func(name string) bool { return counts[name] == 0 })
 }
 
 func listUnreached(counts map[string]uint64) []string {

@@ -67,6 +67,9 @@ func (v *verifier) verifyPromises() {
 	}
 	v.reference.verifyReferenceTables()
 	v.transfers.verifyTransfers()
+	for _, consumer := range v.feedConsumers {
+		consumer.verifyCopy()
+	}
 	v.calls.verifyOrders()
 }
 

@@ -64,6 +64,7 @@ type Snapshot struct {
 	digest   StateDigest
 	// skippedChunk is the buffer that SkipChunk reuses.
 	skippedChunk []byte
+	isScanned    bool
 }
 
 // NewSnapshot captures the state between two entries, and writes its dirty rows

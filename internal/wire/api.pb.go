@@ -40,6 +40,8 @@ const (
 	Code_CODE_OUTCOME_UNKNOWN Code = 12
 	// Between nodes only: not executed; ask leader_node.
 	Code_CODE_NOT_LEADER Code = 13
+	// The change feed or an export cannot continue from the request's cursor.
+	Code_CODE_CURSOR_LOST Code = 90
 )
 
 // Enum value maps for Code.
@@ -59,6 +61,7 @@ var (
 		11: "CODE_UNAVAILABLE",
 		12: "CODE_OUTCOME_UNKNOWN",
 		13: "CODE_NOT_LEADER",
+		90: "CODE_CURSOR_LOST",
 	}
 	Code_value = map[string]int32{
 		"CODE_OK":              0,
@@ -75,6 +78,7 @@ var (
 		"CODE_UNAVAILABLE":     11,
 		"CODE_OUTCOME_UNKNOWN": 12,
 		"CODE_NOT_LEADER":      13,
+		"CODE_CURSOR_LOST":     90,
 	}
 )
 
@@ -132,6 +136,7 @@ type Request struct {
 	//	*Request_ListFailedSends
 	//	*Request_Administration
 	//	*Request_ChangeNode
+	//	*Request_Feed
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -337,6 +342,15 @@ func (x *Request) GetChangeNode() *NodeChange {
 	return nil
 }
 
+func (x *Request) GetFeed() *FeedRequest {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -404,6 +418,10 @@ type Request_ChangeNode struct {
 	ChangeNode *NodeChange `protobuf:"bytes,30,opt,name=change_node,json=changeNode,proto3,oneof"`
 }
 
+type Request_Feed struct {
+	Feed *FeedRequest `protobuf:"bytes,90,opt,name=feed,proto3,oneof"`
+}
+
 func (*Request_Command) isRequest_Operation() {}
 
 func (*Request_Query) isRequest_Operation() {}
@@ -433,6 +451,8 @@ func (*Request_ListFailedSends) isRequest_Operation() {}
 func (*Request_Administration) isRequest_Operation() {}
 
 func (*Request_ChangeNode) isRequest_Operation() {}
+
+func (*Request_Feed) isRequest_Operation() {}
 
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1021,6 +1041,7 @@ type Response struct {
 	//	*Response_EffectTrace
 	//	*Response_FailedSends
 	//	*Response_OperatorActions
+	//	*Response_Feed
 	Detail        isResponse_Detail `protobuf_oneof:"detail"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1210,6 +1231,15 @@ func (x *Response) GetOperatorActions() *OperatorActionList {
 	return nil
 }
 
+func (x *Response) GetFeed() *FeedResponse {
+	if x != nil {
+		if x, ok := x.Detail.(*Response_Feed); ok {
+			return x.Feed
+		}
+	}
+	return nil
+}
+
 type isResponse_Detail interface {
 	isResponse_Detail()
 }
@@ -1242,6 +1272,10 @@ type Response_OperatorActions struct {
 	OperatorActions *OperatorActionList `protobuf:"bytes,40,opt,name=operator_actions,json=operatorActions,proto3,oneof"`
 }
 
+type Response_Feed struct {
+	Feed *FeedResponse `protobuf:"bytes,90,opt,name=feed,proto3,oneof"`
+}
+
 func (*Response_Proof) isResponse_Detail() {}
 
 func (*Response_Root) isResponse_Detail() {}
@@ -1255,6 +1289,8 @@ func (*Response_EffectTrace) isResponse_Detail() {}
 func (*Response_FailedSends) isResponse_Detail() {}
 
 func (*Response_OperatorActions) isResponse_Detail() {}
+
+func (*Response_Feed) isResponse_Detail() {}
 
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2676,7 +2712,7 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\xc4\b\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/feed.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\xf3\b\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
@@ -2698,7 +2734,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x11list_failed_sends\x182 \x01(\v2\".quorate.v1.ListFailedSendsRequestH\x00R\x0flistFailedSends\x12K\n" +
 	"\x0eadministration\x18( \x01(\v2!.quorate.v1.AdministrationRequestH\x00R\x0eadministration\x129\n" +
 	"\vchange_node\x18\x1e \x01(\v2\x16.quorate.v1.NodeChangeH\x00R\n" +
-	"changeNodeB\v\n" +
+	"changeNode\x12-\n" +
+	"\x04feed\x18Z \x01(\v2\x17.quorate.v1.FeedRequestH\x00R\x04feedB\v\n" +
 	"\toperation\"\xa0\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
@@ -2737,7 +2774,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xcd\x06\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xfd\x06\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2760,7 +2797,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\aeffects\x18\x17 \x01(\v2\x16.quorate.v1.EffectListH\x00R\aeffects\x12<\n" +
 	"\feffect_trace\x18\x18 \x01(\v2\x17.quorate.v1.EffectTraceH\x00R\veffectTrace\x12?\n" +
 	"\ffailed_sends\x182 \x01(\v2\x1a.quorate.v1.FailedSendListH\x00R\vfailedSends\x12K\n" +
-	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActionsB\b\n" +
+	"\x10operator_actions\x18( \x01(\v2\x1e.quorate.v1.OperatorActionListH\x00R\x0foperatorActions\x12.\n" +
+	"\x04feed\x18Z \x01(\v2\x18.quorate.v1.FeedResponseH\x00R\x04feedB\b\n" +
 	"\x06detail\"9\n" +
 	"\tRejection\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -2896,7 +2934,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x1f\n" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +
 	"leaderNode\x12#\n" +
-	"\rreplica_nodes\x18\x03 \x03(\rR\freplicaNodes*\xb1\x02\n" +
+	"\rreplica_nodes\x18\x03 \x03(\rR\freplicaNodes*\xc7\x02\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x18\n" +
 	"\x14CODE_INVALID_REQUEST\x10\x01\x12\x12\n" +
@@ -2912,7 +2950,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\x12\x14\n" +
 	"\x10CODE_UNAVAILABLE\x10\v\x12\x18\n" +
 	"\x14CODE_OUTCOME_UNKNOWN\x10\f\x12\x13\n" +
-	"\x0fCODE_NOT_LEADER\x10\r2\x9c\x01\n" +
+	"\x0fCODE_NOT_LEADER\x10\r\x12\x14\n" +
+	"\x10CODE_CURSOR_LOST\x10Z2\x9c\x01\n" +
 	"\x0eQuorateService\x12G\n" +
 	"\bDescribe\x12\x1b.quorate.v1.DescribeRequest\x1a\x1e.quorate.v1.ClusterDescription\x12A\n" +
 	"\x06Stream\x12\x18.quorate.v1.RequestBatch\x1a\x19.quorate.v1.ResponseBatch(\x010\x01B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
@@ -2970,15 +3009,17 @@ var file_internal_wire_api_proto_goTypes = []any{
 	(*ListFailedSendsRequest)(nil), // 35: quorate.v1.ListFailedSendsRequest
 	(*AdministrationRequest)(nil),  // 36: quorate.v1.AdministrationRequest
 	(*NodeChange)(nil),             // 37: quorate.v1.NodeChange
-	(*EffectList)(nil),             // 38: quorate.v1.EffectList
-	(*EffectTrace)(nil),            // 39: quorate.v1.EffectTrace
-	(*FailedSendList)(nil),         // 40: quorate.v1.FailedSendList
-	(*OperatorActionList)(nil),     // 41: quorate.v1.OperatorActionList
-	(*OutboxState)(nil),            // 42: quorate.v1.OutboxState
-	(*PartitionActivity)(nil),      // 43: quorate.v1.PartitionActivity
-	(*Subqueue)(nil),               // 44: quorate.v1.Subqueue
-	(*ModuleThrottle)(nil),         // 45: quorate.v1.ModuleThrottle
-	(*Catalog)(nil),                // 46: quorate.v1.Catalog
+	(*FeedRequest)(nil),            // 38: quorate.v1.FeedRequest
+	(*EffectList)(nil),             // 39: quorate.v1.EffectList
+	(*EffectTrace)(nil),            // 40: quorate.v1.EffectTrace
+	(*FailedSendList)(nil),         // 41: quorate.v1.FailedSendList
+	(*OperatorActionList)(nil),     // 42: quorate.v1.OperatorActionList
+	(*FeedResponse)(nil),           // 43: quorate.v1.FeedResponse
+	(*OutboxState)(nil),            // 44: quorate.v1.OutboxState
+	(*PartitionActivity)(nil),      // 45: quorate.v1.PartitionActivity
+	(*Subqueue)(nil),               // 46: quorate.v1.Subqueue
+	(*ModuleThrottle)(nil),         // 47: quorate.v1.ModuleThrottle
+	(*Catalog)(nil),                // 48: quorate.v1.Catalog
 }
 var file_internal_wire_api_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Request.command:type_name -> quorate.v1.Command
@@ -2996,45 +3037,47 @@ var file_internal_wire_api_proto_depIdxs = []int32{
 	35, // 12: quorate.v1.Request.list_failed_sends:type_name -> quorate.v1.ListFailedSendsRequest
 	36, // 13: quorate.v1.Request.administration:type_name -> quorate.v1.AdministrationRequest
 	37, // 14: quorate.v1.Request.change_node:type_name -> quorate.v1.NodeChange
-	0,  // 15: quorate.v1.Response.code:type_name -> quorate.v1.Code
-	12, // 16: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
-	13, // 17: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
-	14, // 18: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
-	17, // 19: quorate.v1.Response.root:type_name -> quorate.v1.Root
-	18, // 20: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
-	38, // 21: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
-	39, // 22: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
-	40, // 23: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
-	41, // 24: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
-	16, // 25: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
-	15, // 26: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
-	16, // 27: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
-	42, // 28: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
-	30, // 29: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
-	43, // 30: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
-	19, // 31: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
-	26, // 32: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
-	25, // 33: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
-	44, // 34: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
-	45, // 35: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
-	1,  // 36: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
-	11, // 37: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
-	22, // 38: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
-	46, // 39: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
-	31, // 40: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
-	28, // 41: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
-	29, // 42: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
-	29, // 43: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
-	27, // 44: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
-	23, // 45: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
-	20, // 46: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
-	24, // 47: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
-	21, // 48: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
-	47, // [47:49] is the sub-list for method output_type
-	45, // [45:47] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	38, // 15: quorate.v1.Request.feed:type_name -> quorate.v1.FeedRequest
+	0,  // 16: quorate.v1.Response.code:type_name -> quorate.v1.Code
+	12, // 17: quorate.v1.Response.rejection:type_name -> quorate.v1.Rejection
+	13, // 18: quorate.v1.Response.receipt:type_name -> quorate.v1.Receipt
+	14, // 19: quorate.v1.Response.proof:type_name -> quorate.v1.Proof
+	17, // 20: quorate.v1.Response.root:type_name -> quorate.v1.Root
+	18, // 21: quorate.v1.Response.partition_status:type_name -> quorate.v1.PartitionStatus
+	39, // 22: quorate.v1.Response.effects:type_name -> quorate.v1.EffectList
+	40, // 23: quorate.v1.Response.effect_trace:type_name -> quorate.v1.EffectTrace
+	41, // 24: quorate.v1.Response.failed_sends:type_name -> quorate.v1.FailedSendList
+	42, // 25: quorate.v1.Response.operator_actions:type_name -> quorate.v1.OperatorActionList
+	43, // 26: quorate.v1.Response.feed:type_name -> quorate.v1.FeedResponse
+	16, // 27: quorate.v1.Proof.code:type_name -> quorate.v1.CodeDescription
+	15, // 28: quorate.v1.Proof.callees:type_name -> quorate.v1.ProofCallee
+	16, // 29: quorate.v1.ProofCallee.code:type_name -> quorate.v1.CodeDescription
+	44, // 30: quorate.v1.PartitionStatus.outboxes:type_name -> quorate.v1.OutboxState
+	30, // 31: quorate.v1.PartitionStatus.active_code_hashes:type_name -> quorate.v1.PartitionStatus.ActiveCodeHashesEntry
+	45, // 32: quorate.v1.PartitionStatus.activity:type_name -> quorate.v1.PartitionActivity
+	19, // 33: quorate.v1.PartitionStatus.sends:type_name -> quorate.v1.SendQueueState
+	26, // 34: quorate.v1.PartitionStatus.activations:type_name -> quorate.v1.ActivationList
+	25, // 35: quorate.v1.PartitionStatus.gateway_errors:type_name -> quorate.v1.GatewayError
+	46, // 36: quorate.v1.SendQueueState.subqueues:type_name -> quorate.v1.Subqueue
+	47, // 37: quorate.v1.SendQueueState.throttles:type_name -> quorate.v1.ModuleThrottle
+	1,  // 38: quorate.v1.RequestBatch.requests:type_name -> quorate.v1.Request
+	11, // 39: quorate.v1.ResponseBatch.responses:type_name -> quorate.v1.Response
+	22, // 40: quorate.v1.ResponseBatch.leader_notices:type_name -> quorate.v1.LeaderNotice
+	48, // 41: quorate.v1.ClusterDescription.catalog:type_name -> quorate.v1.Catalog
+	31, // 42: quorate.v1.ClusterDescription.placement_groups:type_name -> quorate.v1.ClusterDescription.PlacementGroupsEntry
+	28, // 43: quorate.v1.ClusterDescription.nodes:type_name -> quorate.v1.NodeDescription
+	29, // 44: quorate.v1.ClusterDescription.partitions:type_name -> quorate.v1.GroupDescription
+	29, // 45: quorate.v1.ClusterDescription.control:type_name -> quorate.v1.GroupDescription
+	27, // 46: quorate.v1.ActivationList.activations:type_name -> quorate.v1.PendingActivation
+	23, // 47: quorate.v1.QuorateService.Describe:input_type -> quorate.v1.DescribeRequest
+	20, // 48: quorate.v1.QuorateService.Stream:input_type -> quorate.v1.RequestBatch
+	24, // 49: quorate.v1.QuorateService.Describe:output_type -> quorate.v1.ClusterDescription
+	21, // 50: quorate.v1.QuorateService.Stream:output_type -> quorate.v1.ResponseBatch
+	49, // [49:51] is the sub-list for method output_type
+	47, // [47:49] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_api_proto_init() }
@@ -3044,6 +3087,7 @@ func file_internal_wire_api_proto_init() {
 	}
 	file_internal_wire_administration_proto_init()
 	file_internal_wire_effect_proto_init()
+	file_internal_wire_feed_proto_init()
 	file_internal_wire_inspection_proto_init()
 	file_internal_wire_module_proto_init()
 	file_internal_wire_send_proto_init()
@@ -3064,6 +3108,7 @@ func file_internal_wire_api_proto_init() {
 		(*Request_ListFailedSends)(nil),
 		(*Request_Administration)(nil),
 		(*Request_ChangeNode)(nil),
+		(*Request_Feed)(nil),
 	}
 	file_internal_wire_api_proto_msgTypes[10].OneofWrappers = []any{
 		(*Response_Proof)(nil),
@@ -3073,6 +3118,7 @@ func file_internal_wire_api_proto_init() {
 		(*Response_EffectTrace)(nil),
 		(*Response_FailedSends)(nil),
 		(*Response_OperatorActions)(nil),
+		(*Response_Feed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

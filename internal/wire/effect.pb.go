@@ -149,6 +149,9 @@ const (
 	EffectAction_EFFECT_ACTION_DISCARD_SENDS EffectAction = 21
 	// Applies EffectOperation.matching. It needs protocol version 2.
 	EffectAction_EFFECT_ACTION_MATCH EffectAction = 40
+	// From protocol version 2.
+	EffectAction_EFFECT_ACTION_ENABLE_FEED  EffectAction = 90
+	EffectAction_EFFECT_ACTION_DISABLE_FEED EffectAction = 91
 )
 
 // Enum value maps for EffectAction.
@@ -165,6 +168,8 @@ var (
 		20: "EFFECT_ACTION_RECORD",
 		21: "EFFECT_ACTION_DISCARD_SENDS",
 		40: "EFFECT_ACTION_MATCH",
+		90: "EFFECT_ACTION_ENABLE_FEED",
+		91: "EFFECT_ACTION_DISABLE_FEED",
 	}
 	EffectAction_value = map[string]int32{
 		"EFFECT_ACTION_UNSPECIFIED":        0,
@@ -178,6 +183,8 @@ var (
 		"EFFECT_ACTION_RECORD":             20,
 		"EFFECT_ACTION_DISCARD_SENDS":      21,
 		"EFFECT_ACTION_MATCH":              40,
+		"EFFECT_ACTION_ENABLE_FEED":        90,
+		"EFFECT_ACTION_DISABLE_FEED":       91,
 	}
 )
 
@@ -1002,7 +1009,7 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1aEFFECT_OUTCOME_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16EFFECT_OUTCOME_APPLIED\x10\x01\x12\x1b\n" +
 	"\x17EFFECT_OUTCOME_DECLINED\x10\x02\x12\x1f\n" +
-	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\xdd\x02\n" +
+	"\x1bEFFECT_OUTCOME_NEEDS_REVIEW\x10\x03*\x9c\x03\n" +
 	"\fEffectAction\x12\x1d\n" +
 	"\x19EFFECT_ACTION_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13EFFECT_ACTION_PAUSE\x10\x01\x12\x18\n" +
@@ -1014,7 +1021,9 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x14EFFECT_ACTION_RESEND\x10\f\x12\x18\n" +
 	"\x14EFFECT_ACTION_RECORD\x10\x14\x12\x1f\n" +
 	"\x1bEFFECT_ACTION_DISCARD_SENDS\x10\x15\x12\x17\n" +
-	"\x13EFFECT_ACTION_MATCH\x10(B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
+	"\x13EFFECT_ACTION_MATCH\x10(\x12\x1d\n" +
+	"\x19EFFECT_ACTION_ENABLE_FEED\x10Z\x12\x1e\n" +
+	"\x1aEFFECT_ACTION_DISABLE_FEED\x10[B0Z.github.com/nivara-health/quorate/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_effect_proto_rawDescOnce sync.Once

@@ -1,3 +1,4 @@
+import { setTimeout as sleepFor } from "node:timers/promises";
 import { RetryBudget } from "./budget.js";
 import { Call } from "./call.js";
 import { isUUIDv7 } from "./clock.js";
@@ -5,6 +6,7 @@ import { validateLimit, type ClientConfig } from "./config.js";
 import type { HTTPRequest, HTTPResponse } from "./connection.js";
 import type { CommandResponse, Proof, QueryResponse, Receipt } from "./documents.js";
 import { QuorateError } from "./errors.js";
+import { decodePage, feedPollDelayMs, formatPagePath, maxFeedWaitMs, type ChangePage, type ChangeRequest, type RowPage } from "./feed.js";
 import { isObject, parseJSON, stringifyJSON, type JSONObject } from "./json.js";
 import { NodeSet } from "./nodes.js";
 import { parseProof } from "./proof/document.js";
@@ -107,6 +109,33 @@ export class Client {
   async verifyReceipt(expected: Expectation & { receipt: Receipt }, options: CallOptions = {}): Promise<VerifiedProof> {
     if (!this.#trustRoot) throw new TypeError("verifyReceipt requires ClientConfig.trustRoot");
     return this.#trustRoot.verifyProof(await this.getProof(expected.receipt, options), expected);
+  }
+
+  /** Returns the next page of a partition's change feed. After `cursor_lost`, replace the copy with `exportRows`. */
+  readChanges({ partition, cursor, from, tables = [], limit, waitMs }: ChangeRequest, options: CallOptions = {}): Promise<ChangePage> {
+    const path = formatPagePath(partition, "feed", tables, { cursor, from, limit, wait_ms: waitMs });
+    return this.#fetchDocument(path, options, (body) => decodePage<ChangePage>(body, "records"));
+  }
+
+  /** Yields page after page, empty ones too, until a request fails after its retries. `options` apply to each request. */
+  async *followChanges(request: Omit<ChangeRequest, "waitMs">, options: CallOptions = {}): AsyncGenerator<ChangePage, never> {
+    for (let next: ChangeRequest = request; ; ) {
+      const page = await this.readChanges(next, options);
+      next = { ...request, cursor: page.cursor, from: undefined, waitMs: maxFeedWaitMs };
+      yield page;
+      if (page.remaining_count === 0) await sleepFor(feedPollDelayMs);
+    }
+  }
+
+  /** Yields the rows that `tables`, each "entity_type/table", have at one position. After `cursor_lost`, export again. */
+  async *exportRows(partition: number, tables: string[], options: CallOptions = {}): AsyncGenerator<RowPage, void> {
+    let pageToken: string | undefined;
+    do {
+      const path = formatPagePath(partition, "rows", pageToken ? [] : tables, { page_token: pageToken });
+      const page = await this.#fetchDocument(path, options, (body) => decodePage<RowPage>(body, "rows"));
+      pageToken = page.next_page_token;
+      yield page;
+    } while (pageToken);
   }
 
   /** Ends unfinished calls and closes the sockets. An idle client does not keep the process alive. */

@@ -1,6 +1,7 @@
 const retryableCodes = ["clock_skew", "overloaded", "unavailable", "outcome_unknown"] as const;
 const finalCodes = [
   "invalid_request", "not_found", "too_large", "unauthenticated", "forbidden", "session_lost", "too_old", "id_conflict",
+  "cursor_lost",
 ] as const;
 
 /** A code of the HTTP API. Except with `outcome_unknown` and `too_old`, the call executed nothing. */

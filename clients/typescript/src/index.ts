@@ -5,6 +5,7 @@ export type { ClientConfig } from "./config.js";
 export type { CommandResponse, Outcome, Proof, QueryResponse, Receipt, Rejection } from "./documents.js";
 export { ProofError, QuorateError } from "./errors.js";
 export type { ErrorCode } from "./errors.js";
+export type { ChangePage, ChangeRecord, ChangeRequest, FeedEffect, FeedSend, FeedTimer, RowChange, RowPage } from "./feed.js";
 export { parseJSON, stringifyJSON } from "./json.js";
 export type { JSONObject, JSONValue } from "./json.js";
 export { parseProof } from "./proof/document.js";

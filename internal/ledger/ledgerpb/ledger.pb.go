@@ -120,9 +120,11 @@ type SegmentHeader struct {
 	// The nodes of level 8 and above whose last leaf is in the segment.
 	Nodes []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The root after the segment's last leaf.
-	AuditRoot     []byte `protobuf:"bytes,4,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AuditRoot []byte `protobuf:"bytes,4,opt,name=audit_root,json=auditRoot,proto3" json:"audit_root,omitempty"`
+	// For each ChangeList, the index after its last leaf.
+	ChangeListEnds []uint64 `protobuf:"varint,90,rep,packed,name=change_list_ends,json=changeListEnds,proto3" json:"change_list_ends,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -179,6 +181,13 @@ func (x *SegmentHeader) GetNodes() []*Node {
 func (x *SegmentHeader) GetAuditRoot() []byte {
 	if x != nil {
 		return x.AuditRoot
+	}
+	return nil
+}
+
+func (x *SegmentHeader) GetChangeListEnds() []uint64 {
+	if x != nil {
+		return x.ChangeListEnds
 	}
 	return nil
 }
@@ -243,7 +252,53 @@ func (x *Node) GetHash() []byte {
 	return nil
 }
 
-// EntryList is a segment's last block.
+// ChangeList is each block of a segment after its EntryList.
+type ChangeList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the format of package feed.
+	Blocks        [][]byte `protobuf:"bytes,1,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeList) Reset() {
+	*x = ChangeList{}
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeList) ProtoMessage() {}
+
+func (x *ChangeList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeList.ProtoReflect.Descriptor instead.
+func (*ChangeList) Descriptor() ([]byte, []int) {
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChangeList) GetBlocks() [][]byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// EntryList is the block of a segment after its leaves.
 type EntryList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -253,7 +308,7 @@ type EntryList struct {
 
 func (x *EntryList) Reset() {
 	*x = EntryList{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -265,7 +320,7 @@ func (x *EntryList) String() string {
 func (*EntryList) ProtoMessage() {}
 
 func (x *EntryList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -278,7 +333,7 @@ func (x *EntryList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryList.ProtoReflect.Descriptor instead.
 func (*EntryList) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EntryList) GetEntries() []*Entry {
@@ -301,7 +356,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +368,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_internal_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +381,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Entry) GetIndex() uint64 {
@@ -365,17 +420,21 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\rSegmentHeader\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1a\n" +
 	"\bfrontier\x18\x02 \x03(\fR\bfrontier\x12-\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x17.quorate.ledger.v1.NodeR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"audit_root\x18\x04 \x01(\fR\tauditRoot\"F\n" +
+	"audit_root\x18\x04 \x01(\fR\tauditRoot\x12(\n" +
+	"\x10change_list_ends\x18Z \x03(\x04R\x0echangeListEnds\"F\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"?\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"$\n" +
+	"\n" +
+	"ChangeList\x12\x16\n" +
+	"\x06blocks\x18\x01 \x03(\fR\x06blocks\"?\n" +
 	"\tEntryList\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.quorate.ledger.v1.EntryR\aentries\"_\n" +
 	"\x05Entry\x12\x14\n" +
@@ -395,22 +454,23 @@ func file_internal_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_internal_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Lineage)(nil),       // 0: quorate.ledger.v1.Lineage
 	(*SegmentHeader)(nil), // 1: quorate.ledger.v1.SegmentHeader
 	(*Node)(nil),          // 2: quorate.ledger.v1.Node
-	(*EntryList)(nil),     // 3: quorate.ledger.v1.EntryList
-	(*Entry)(nil),         // 4: quorate.ledger.v1.Entry
-	nil,                   // 5: quorate.ledger.v1.Lineage.PlacementGroupsEntry
-	(*corepb.Epoch)(nil),  // 6: quorate.core.v1.Epoch
+	(*ChangeList)(nil),    // 3: quorate.ledger.v1.ChangeList
+	(*EntryList)(nil),     // 4: quorate.ledger.v1.EntryList
+	(*Entry)(nil),         // 5: quorate.ledger.v1.Entry
+	nil,                   // 6: quorate.ledger.v1.Lineage.PlacementGroupsEntry
+	(*corepb.Epoch)(nil),  // 7: quorate.core.v1.Epoch
 }
 var file_internal_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	6, // 0: quorate.ledger.v1.Lineage.epochs:type_name -> quorate.core.v1.Epoch
-	5, // 1: quorate.ledger.v1.Lineage.placement_groups:type_name -> quorate.ledger.v1.Lineage.PlacementGroupsEntry
+	7, // 0: quorate.ledger.v1.Lineage.epochs:type_name -> quorate.core.v1.Epoch
+	6, // 1: quorate.ledger.v1.Lineage.placement_groups:type_name -> quorate.ledger.v1.Lineage.PlacementGroupsEntry
 	2, // 2: quorate.ledger.v1.SegmentHeader.nodes:type_name -> quorate.ledger.v1.Node
-	4, // 3: quorate.ledger.v1.EntryList.entries:type_name -> quorate.ledger.v1.Entry
-	6, // 4: quorate.ledger.v1.Entry.epoch:type_name -> quorate.core.v1.Epoch
+	5, // 3: quorate.ledger.v1.EntryList.entries:type_name -> quorate.ledger.v1.Entry
+	7, // 4: quorate.ledger.v1.Entry.epoch:type_name -> quorate.core.v1.Epoch
 	5, // [5:5] is the sub-list for method output_type
 	5, // [5:5] is the sub-list for method input_type
 	5, // [5:5] is the sub-list for extension type_name
@@ -429,7 +489,7 @@ func file_internal_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ledger_ledgerpb_ledger_proto_rawDesc), len(file_internal_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ var (
 type ArchiveClient interface {
 	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
+	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error)
 }
 
 // Archive is where a node's partitions keep their ledgers.

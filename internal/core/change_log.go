@@ -1,0 +1,226 @@
+package core
+
+// The ledger holds the inputs of each entry, and only digests of its outputs. Recomputing the outputs needs
+// the state of that time, so the change feed stores them: in blocks beside the ledger, archived with it.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/feed"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// A block takes no further record once it has maxChangeBlockBytes.
+	maxChangeBlockBytes = 64 << 10
+	// A Segment takes no further entry once it has maxSegmentChangeBytes of blocks.
+	maxSegmentChangeBytes = 4 << 20
+)
+
+// ChangeLog stores one record for each leaf while the feed is enabled.
+//
+// The feed is off by default, because recording adds bytes and CPU time to every command, which a cluster without
+// a consumer would spend for nothing. Enable it before the first change that a consumer needs.
+// journal/change-feed.md has the measurements.
+type ChangeLog struct {
+	state wire.FeedState
+	// isRecording is state.IsEnabled as it was before the current entry, so that an entry has all its records or none.
+	isRecording    bool
+	isStateChanged bool
+
+	metadata *corepb.Metadata
+	scratch  *scratchSlot
+	store    *recordStore
+	entry    *entryState
+	lineage  *Lineage
+}
+
+// GetChangeLog returns the ChangeLog of m.
+func (m *Machine) GetChangeLog() *ChangeLog { return &m.ledger.changes }
+
+func makeChangeKey(endLeafIndex uint64) []byte {
+	return appendChangeKey(make([]byte, 0, 10), endLeafIndex)
+}
+
+func appendChangeKey(buffer []byte, endLeafIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, kv.LedgerPrefix, ledgerChangePrefix), endLeafIndex)
+}
+
+func (l *Ledger) loadChangeLog() {
+	c := &l.changes
+	c.metadata, c.scratch, c.store, c.entry, c.lineage = l.metadata, l.scratch, l.store, l.entry, l.lineage
+	c.store.readRecord([]byte{feedStateKey}, &c.state)
+	c.isRecording = c.state.IsEnabled
+}
+
+// GetState returns the state after the last entry. The caller must not modify it.
+func (c *ChangeLog) GetState() *wire.FeedState { return &c.state }
+
+func isFeedAction(action wire.EffectAction) bool {
+	return action == wire.EffectAction_EFFECT_ACTION_ENABLE_FEED || action == wire.EffectAction_EFFECT_ACTION_DISABLE_FEED
+}
+
+// applyFeedAction takes effect after the current entry.
+func (c *ChangeLog) applyFeedAction(action wire.EffectAction) {
+	c.state.IsEnabled, c.isStateChanged = action == wire.EffectAction_EFFECT_ACTION_ENABLE_FEED, true
+}
+
+// recordVersion precedes the change of Metadata.version to that of an entry.
+func (c *ChangeLog) recordVersion(entryVersion uint32) {
+	if c.metadata.Version == version.First && entryVersion > version.First {
+		c.state.HasUncheckedRows, c.isStateChanged = true, true
+	}
+}
+
+// recordLeaf begins the record of the leaf at leafIndex. It requires isRecording.
+func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
+	encoder, outcome := &c.scratch.changeEncoder, input.outcome
+	if encoder.GetSize() >= maxChangeBlockBytes {
+		c.storeBlock()
+	}
+	if encoder.GetSize() == 0 {
+		encoder.BeginBlock(c.lineage.GetEpoch(), c.entry.index, leafIndex)
+	}
+	encoder.BeginRecord(input.kind, input.unixNanos, input.commandID, input.handler, input.home)
+	if len(input.codeHash) > 0 && audit.Hash(input.codeHash) != (audit.Hash{}) {
+		encoder.AddCode(audit.Hash(input.codeHash))
+	}
+	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), len(audit.Hash{})) {
+		encoder.AddCode(audit.Hash(codeHash))
+	}
+	if referenceVersion := outcome.GetReferenceVersion(); referenceVersion != 0 {
+		encoder.AddReferenceVersion(referenceVersion)
+	}
+	// The home's record has the answer of a cross-partition command.
+	if rejection := outcome.GetRejection(); rejection != nil && input.kind != audit.KindDecision {
+		encoder.AddRejection(rejection)
+	} else if input.kind == audit.KindCommand {
+		encoder.AddResult(outcome.GetResult())
+	}
+	if len(outcome.GetDeciderLeafHash()) > 0 {
+		encoder.AddDecision(outcome.Decider, outcome.DeciderLeafIndex)
+	}
+	if input.intent != nil {
+		encoder.AddEffectResult(input.intent)
+	}
+}
+
+// recordChanges adds this partition's share of an outcome to the record of the last leaf. It requires isRecording.
+func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
+	encoder := &c.scratch.changeEncoder
+	for _, write := range outcome.GetWrites() {
+		switch table, isDeleted := getRowTable(write.Key), len(write.Value) == 0; {
+		case string(table) == effectKeyTable:
+		case string(table) == timerTable && isDeleted:
+			encoder.AddCancelledTimer(write.Key[1:])
+		case string(table) == timerTable:
+			send := &corepb.Send{}
+			c.store.checkDecoded(write.Key, send, send.UnmarshalVTUnsafe(write.Value[1:]))
+			encoder.AddTimer(write.Key[1:], send.DueUnixNanos, send.Command)
+		case isDeleted:
+			encoder.AddDelete(write.Key[1:])
+		default:
+			encoder.AddPut(write.Key[1:], write.Value[1:])
+		}
+	}
+	for _, intent := range outcome.GetIntents() {
+		encoder.AddEffect(intent)
+	}
+	for _, send := range outcome.GetSends() {
+		if len(send.TimerRowKey) == 0 {
+			encoder.AddSend(send.Command)
+		}
+	}
+}
+
+// getRowTable returns the table in a row's key.
+func getRowTable(key []byte) []byte {
+	_, rest, _ := bytes.Cut(key, []byte{0})
+	table, _, _ := bytes.Cut(rest, []byte{0})
+	return table
+}
+
+// storeBlock adds the block to the output digest, so a released entry has the blocks of a majority.
+func (c *ChangeLog) storeBlock() {
+	block := c.scratch.changeEncoder.FinishBlock()
+	c.scratch.keyBuffer = appendChangeKey(c.scratch.keyBuffer[:0], feed.GetHeader(block).EndLeafIndex)
+	c.store.Set(c.scratch.keyBuffer, block)
+	c.metadata.Archive.BacklogBytes += uint64(len(block))
+	c.metadata.OutputDigest ^= feed.GetChecksum(block)
+}
+
+// finishEntry precedes advanceOutputDigest. treeSize includes the entry's leaves.
+func (c *ChangeLog) finishEntry(treeSize uint64) {
+	if c.isRecording && c.scratch.changeEncoder.GetSize() > 0 {
+		c.storeBlock()
+	}
+	if !c.isStateChanged {
+		return
+	}
+	if c.state.IsEnabled && !c.isRecording {
+		c.state.Start = &wire.FeedPosition{Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: treeSize}
+	} else if !c.state.IsEnabled && c.isRecording {
+		c.state.EndTreeSize = treeSize
+	}
+	c.isRecording, c.isStateChanged = c.state.IsEnabled, false
+	c.store.writeRecord([]byte{feedStateKey}, &c.state)
+}
+
+// pruneBlocks precedes the change of Metadata.archive by a mark, and deletes the blocks that the previous mark covered.
+// The newest segment thus stays local, and a consumer that keeps up never reads the archive.
+func (c *ChangeLog) pruneBlocks() {
+	prunedSize, archivedSize := c.state.PrunedTreeSize, c.metadata.Archive.ArchivedTreeSize
+	if prunedSize < archivedSize && (c.isRecording || prunedSize < c.state.EndTreeSize) {
+		c.store.DeleteRange(makeChangeKey(prunedSize+1), makeChangeKey(archivedSize+1))
+		c.state.PrunedTreeSize, c.isStateChanged = archivedSize, true
+	}
+}
+
+// ScanBlocks visits the local blocks that end after leafIndex, until visit returns false.
+// A block is valid only during the call. Check Err afterwards.
+func (c *ChangeLog) ScanBlocks(leafIndex uint64, visit func(header feed.BlockHeader, block []byte) bool) {
+	end := []byte{kv.LedgerPrefix, ledgerChangePrefix + 1}
+	c.store.Scan(makeChangeKey(leafIndex+1), end, func(_, block []byte) bool {
+		header, err := feed.VerifyBlock(block)
+		if err != nil {
+			c.store.checksums.recordCorruption()
+		}
+		return err == nil && visit(header, block)
+	})
+}
+
+// readSegmentChanges drops the entries whose blocks do not fit.
+func (c *ChangeLog) readSegmentChanges(segment *Segment) {
+	if c.state.Start == nil {
+		return
+	}
+	lastIndex, byteCount := segment.Entries[len(segment.Entries)-1].Index, 0
+	c.ScanBlocks(segment.FirstLeafIndex, func(header feed.BlockHeader, block []byte) bool {
+		if header.LogIndex > lastIndex {
+			return false
+		}
+		segment.ChangeBlocks = append(segment.ChangeBlocks, bytes.Clone(block))
+		if byteCount += len(block); byteCount >= maxSegmentChangeBytes {
+			lastIndex = header.LogIndex
+		}
+		return true
+	})
+	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool { return entry.Index > lastIndex })
+}
+
+// trimChangeBlocks drops the blocks after Mark.LastIndex, and adds the others to Mark.ByteCount.
+func (s *Segment) trimChangeBlocks() {
+	s.ChangeBlocks = slices.DeleteFunc(s.ChangeBlocks, func(block []byte) bool {
+		return feed.GetHeader(block).LogIndex > s.Mark.LastIndex
+	})
+	for _, block := range s.ChangeBlocks {
+		s.Mark.ByteCount += uint64(len(block))
+	}
+}

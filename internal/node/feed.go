@@ -1,0 +1,41 @@
+package node
+
+import (
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
+	"github.com/nivara-health/quorate/internal/partition"
+	"github.com/nivara-health/quorate/internal/replica"
+	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func (n *Node) createExportSource(state *storage.State, owner *replica.Replica) *partition.ExportSource {
+	return &partition.ExportSource{
+		Loop: n.exportLoop, CompareState: owner.CompareState,
+		NewSnapshot: func() (partition.Snapshot, uint64, error) {
+			snapshot, err := state.NewSnapshot()
+			if err != nil {
+				return nil, 0, err
+			}
+			return snapshot, snapshot.Position.Index, nil
+		},
+	}
+}
+
+// selectTarget returns the node of c's next attempt. A page of an export is first requested from
+// the node that holds its snapshot. If that fails, the leader says whether to wait for that node.
+func (r *router) selectTarget(c *call, leader group.NodeID) group.NodeID {
+	holder := group.NodeID(c.request.GetFeed().GetReadExport().GetNode())
+	if holder == 0 || c.attemptCount > 0 || holder == r.nodeID && c.group.getService() == nil {
+		return leader
+	}
+	return holder
+}
+
+// selectResponseLane keeps pages of the feed from delaying log entries.
+func selectResponseLane(response *wire.Response) network.Lane {
+	if page := response.GetFeed(); len(page.GetBlocks())+len(page.GetRows()) > 0 {
+		return network.LaneBulk
+	}
+	return network.LaneNormal
+}

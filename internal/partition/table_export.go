@@ -1,0 +1,241 @@
+package partition
+
+// An export reads a storage snapshot off the apply loop. The leader begins it, and that
+// replica serves its pages even after it has stopped leading.
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/probe"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	maxExportCount = 8
+	// A snapshot keeps the store from dropping overwritten rows, so its life is bounded.
+	exportIdleTimeout = time.Minute
+	maxExportDuration = 6 * time.Hour
+	// exportPollDelay delays the empty page of an export whose state is being compared.
+	exportPollDelay = 200 * time.Millisecond
+)
+
+var stepReadExportPage = probe.NewStep("partition.read_export_page")
+
+// Snapshot is the committed state at one entry. It is used from ExportSource.Loop.
+type Snapshot interface {
+	core.RowScanner
+	Close()
+}
+
+// ExportSource is what exports need of a replica.
+type ExportSource struct {
+	// Loop reads the snapshots. The partitions of a node share it, so their exports use one core.
+	Loop loop.Loop
+	// NewSnapshot runs on the apply loop.
+	NewSnapshot func() (snapshot Snapshot, logIndex uint64, err error)
+	// CompareState is that of replica.Replica.
+	CompareState func(onPosition func(), done func(digest uint64, err error))
+}
+
+type tableExport struct {
+	id                    uint64
+	beginTime, accessTime time.Duration
+	// divergenceCount is the replica's when the export began.
+	divergenceCount uint64
+
+	// These are set together. snapshot is nil before that, and after the export is closed.
+	snapshot      Snapshot
+	position      *wire.FeedPosition
+	tables        []*wire.ExportedTable
+	isFeedEnabled bool
+
+	isComparing bool
+	// nextKey begins the page at nextPageIndex, and lastKey the one before it, which a client may request again.
+	nextPageIndex    uint64
+	nextKey, lastKey []byte
+}
+
+func (e *tableExport) isFinished() bool { return e.nextPageIndex > 0 && e.nextKey == nil }
+
+// exportTable holds a replica's open exports.
+type exportTable struct {
+	partition *Partition
+	exports   []*tableExport
+}
+
+// beginExport runs on a current leader. The export's ID leaves only once its position is released.
+func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
+	p, now := t.partition, t.partition.loop.GetElapsed()
+	if index := slices.IndexFunc(t.exports, (*tableExport).isFinished); index >= 0 && len(t.exports) == maxExportCount {
+		t.closeExport(t.exports[index])
+	}
+	_, refusal := p.machine.GetModules().ResolveTables(requested)
+	switch {
+	case !p.checkMachine():
+		return
+	case refusal.Code != wire.Code_CODE_OK:
+		p.holdAnswer(r, wire.NewErrorResponse(refusal.Code, "%s", refusal.Message))
+		return
+	case p.config.Exports == nil:
+		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "node %s has no exports", p.config.NodeID)
+		return
+	case len(t.exports) == maxExportCount:
+		p.requests.refuse(r, wire.Code_CODE_OVERLOADED,
+			"partition %d has %d open exports; an abandoned one ends after %s", p.config.ID, maxExportCount, exportIdleTimeout)
+		return
+	}
+	e := &tableExport{id: p.loop.GetRandom().Uint64(), beginTime: now, accessTime: now}
+	e.divergenceCount, t.exports = p.GetDivergence().Count, append(t.exports, e)
+	t.expireExport(e)
+	response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
+	if p.machine.GetChangeLog().GetState().HasUncheckedRows || p.machine.GetProtocolVersion() == version.First {
+		t.captureComparedState(e, requested)
+	} else if err := t.captureState(e, requested); err != nil {
+		response = wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", p.config.ID, err)
+	}
+	if !r.IsAnswered() {
+		p.holdAnswers(heldAnswer{r, response, p.outputs.committed.Position.Index})
+	}
+}
+
+// captureComparedState is for rows without checksums, which only a comparison of the replicas' states can verify.
+func (t *exportTable) captureComparedState(e *tableExport, requested []*wire.ExportedTable) {
+	e.isComparing = true
+	captureErr := errors.New("the comparison had no position")
+	t.partition.config.Exports.CompareState(func() {
+		if slices.Contains(t.exports, e) {
+			captureErr = t.captureState(e, requested)
+		}
+	}, func(_ uint64, err error) {
+		e.isComparing = false
+		if err = cmp.Or(err, captureErr); err != nil {
+			t.partition.config.Logger.Warn("cannot begin an export", "partition", t.partition.config.ID, "error", err)
+			t.closeExport(e)
+		}
+	})
+}
+
+// captureState takes the snapshot at the last committed entry. It closes e if it fails.
+func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTable) (err error) {
+	defer func() {
+		if err != nil {
+			t.closeExport(e)
+		}
+	}()
+	p := t.partition
+	if p.machine == nil {
+		return errStopped
+	}
+	machine := p.getCommittedMachine()
+	if machine == nil {
+		return errStopped
+	}
+	tables, refusal := machine.GetModules().ResolveTables(requested)
+	if !p.checkRead(machine.Err()) {
+		return errStopped
+	} else if refusal.Code != wire.Code_CODE_OK {
+		return errors.New(refusal.Message)
+	}
+	snapshot, logIndex, err := p.config.Exports.NewSnapshot()
+	if err != nil {
+		return err
+	}
+	e.snapshot, e.position, e.tables = snapshot, getFeedPosition(machine.Summarize()), tables
+	if e.isFeedEnabled = machine.GetChangeLog().GetState().IsEnabled; logIndex != e.position.LogIndex {
+		return fmt.Errorf("the snapshot is at log index %d, expected %d", logIndex, e.position.LogIndex)
+	}
+	return nil
+}
+
+func (t *exportTable) makeToken(e *tableExport, pageIndex uint64) *wire.ExportToken {
+	return &wire.ExportToken{Node: uint32(t.partition.config.NodeID), ExportId: e.id, PageIndex: pageIndex}
+}
+
+func (t *exportTable) expireExport(e *tableExport) {
+	applyLoop := t.partition.loop
+	expiryTime := min(e.accessTime+exportIdleTimeout, e.beginTime+maxExportDuration)
+	if remaining := expiryTime - applyLoop.GetElapsed(); remaining > 0 {
+		applyLoop.PostAfter(remaining, func() { t.expireExport(e) })
+	} else {
+		t.closeExport(e)
+	}
+}
+
+func (t *exportTable) closeExport(e *tableExport) {
+	t.exports = slices.DeleteFunc(t.exports, func(open *tableExport) bool { return open == e })
+	if snapshot := e.snapshot; snapshot != nil {
+		e.snapshot = nil
+		t.partition.config.Exports.Loop.Post(snapshot.Close)
+	}
+}
+
+func (t *exportTable) servePage(r *request, token *wire.ExportToken) {
+	p, holder := t.partition, group.NodeID(token.GetNode())
+	index := slices.IndexFunc(t.exports, func(e *tableExport) bool {
+		return e.id == token.GetExportId() && e.divergenceCount == p.GetDivergence().Count &&
+			(e.position == nil || p.hasFeedPosition(e.position))
+	})
+	switch {
+	case holder != p.config.NodeID && p.leader == nil:
+		p.requests.redirect(r)
+	case holder != p.config.NodeID && slices.Contains(p.status.CurrentNodes, holder):
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "node %s, which holds the export, has not answered", holder)
+	case index < 0:
+		p.requests.refuse(r, wire.Code_CODE_CURSOR_LOST,
+			"the export of partition %d has ended: node %s has failed, or no page was requested for %s; begin it again",
+			p.config.ID, holder, exportIdleTimeout)
+	default:
+		t.serveOpenExport(r, t.exports[index], token.PageIndex)
+	}
+}
+
+func (t *exportTable) serveOpenExport(r *request, e *tableExport, pageIndex uint64) {
+	p := t.partition
+	switch e.accessTime = p.loop.GetElapsed(); {
+	case e.isComparing:
+		response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
+		p.loop.PostAfter(exportPollDelay, func() { p.requests.answer(r, response) })
+	case pageIndex == e.nextPageIndex && !e.isFinished():
+		t.readPage(r, e, pageIndex, e.nextKey)
+	case e.nextPageIndex > 0 && pageIndex == e.nextPageIndex-1:
+		t.readPage(r, e, pageIndex, e.lastKey)
+	default:
+		p.requests.refuse(r, wire.Code_CODE_CURSOR_LOST,
+			"page_token names page %d, but the export has returned %d pages and can repeat only the last; begin it again",
+			pageIndex, e.nextPageIndex)
+	}
+}
+
+func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, startKey []byte) {
+	p, snapshot, maxBytes := t.partition, e.snapshot, t.partition.getFeedPageBytes()
+	exportLoop, deadline := p.config.Exports.Loop, r.arrival+requestTimeout
+	stepReadExportPage.Record()
+	exportLoop.Post(func() {
+		// Otherwise the retries of expired requests would lengthen the queue without bound.
+		if exportLoop.GetElapsed() >= deadline {
+			return
+		}
+		page, err := core.ReadExportPage(snapshot, e.tables, startKey, maxBytes)
+		p.loop.Post(func() {
+			if r.IsAnswered() || !p.checkRead(err) {
+				return
+			}
+			if pageIndex == e.nextPageIndex {
+				e.nextPageIndex, e.nextKey, e.lastKey = pageIndex+1, page.NextKey, startKey
+			}
+			detail := &wire.FeedResponse{Position: e.position, Tables: e.tables, Rows: page.Rows, IsEnabled: e.isFeedEnabled}
+			if page.NextKey != nil {
+				detail.NextPage = t.makeToken(e, pageIndex+1)
+			}
+			p.requests.answer(r, newFeedResponse(detail))
+		})
+	})
+}
