@@ -24,6 +24,7 @@ type checkCommand struct {
 	DedupRetention time.Duration `placeholder:"DURATION" help:"The cluster's dedup retention. By default it outlasts the run."`
 	DataDirectory  string        `name:"data-dir" placeholder:"DIR" help:"Empty directory that keeps the history, logs and data. By default a temporary one, which is kept only if a check fails."`
 	History        string        `placeholder:"FILE" help:"Check this saved history instead of running a cluster."`
+	Feed           bool          `default:"true" negatable:"" help:"Enable the change feed and check it. Not with --cluster."`
 	seedFlag
 	existingClusterFlags
 }
@@ -42,6 +43,7 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 		return checkHistory(history)
 	}
 	options := c.buildOptions()
+	options.ChecksFeed = c.Feed
 	if c.Cluster != "" {
 		if options.ClusterFile, err = c.loadClusterFile(); err != nil {
 			return err

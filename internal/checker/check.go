@@ -126,10 +126,12 @@ func Check(history *History) Report {
 		{CheckModel, "attempts", x.checkErrorCodes},
 		{CheckSends, "sent commands", x.checkSends},
 		{CheckCalls, "orders", x.checkModuleCalls},
+		{CheckFeed, "records of the change feed", x.checkFeed},
 		{CheckRestore, "restores", x.checkRestores},
 		{CheckRecovery, "faults", x.checkCompletion},
 	} {
 		if check.name == CheckSends && !history.Header.HasSends || check.name == CheckRestore && !x.hasRestore() ||
+			check.name == CheckFeed && !history.Header.HasFeed ||
 			check.name == CheckCalls && !history.Header.HasModuleCalls {
 			continue
 		}

@@ -61,6 +61,9 @@ type Header struct {
 	// HasModuleCalls is set if the run had orders, which call other modules, and OrderCount of them got a receipt.
 	HasModuleCalls bool `json:"module_calls,omitempty"`
 	OrderCount     int  `json:"orders,omitempty"`
+	// HasFeed is set if the run read the change feed, which had FeedRecordCount records.
+	HasFeed         bool `json:"feed,omitempty"`
+	FeedRecordCount int  `json:"feed_records,omitempty"`
 	// IsComplete is set if the run recorded the cluster's final state.
 	IsComplete bool `json:"complete"`
 }

@@ -137,7 +137,12 @@ func (r *restoreRun) runCommand(ctx context.Context, arguments ...string) error 
 }
 
 func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail string, err error) {
+	stopSampling, err := r.sampleFeed(ctx)
+	if err != nil {
+		return "", err
+	}
 	backupTime, err := r.backUpAndLoseCluster(ctx)
+	feedSamples := stopSampling()
 	if err != nil {
 		return "", err
 	}
@@ -162,6 +167,9 @@ func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail stri
 		if err == nil {
 			err = verify(ctx)
 		}
+	}
+	if err == nil {
+		err = r.verifyCursors(ctx, feedSamples, report)
 	}
 	if err == nil {
 		err = verifySuperseded(ctx, oldNode)

@@ -55,6 +55,8 @@ type Options struct {
 	RefusalTimeout time.Duration
 	// DedupRetention is the cluster's. The default outlasts every run.
 	DedupRetention time.Duration
+	// ChecksFeed enables the change feed, and adds a consumer. It does not apply to an existing cluster.
+	ChecksFeed bool
 	// Directory receives the cluster's files. It must be empty.
 	Directory string
 	// ClusterFile, if set, names a running cluster with the claims module, whose faults come from another tool.
@@ -108,7 +110,9 @@ type runner struct {
 	divergedReplicas map[[2]string]bool
 	// transfers and calls are nil without the fault "deploy".
 	transfers *transferRun
-	calls     *callRun
+	// feedConsumers is indexed by partition, and nil unless the run checks the feed.
+	feedConsumers []*feedConsumer
+	calls         *callRun
 }
 
 // Run starts a cluster, loads it under faults, and returns the history. A
@@ -214,7 +218,7 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		runID:         r.workload.GetGenerator().GetRunID(),
 		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
 	}
-	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx), r.setUpOrders(ctx))
+	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx), r.setUpFeed(ctx), r.setUpOrders(ctx))
 }
 
 // getWorkloadParameters returns the standard workload with more cross-partition claims, retries and reads.
@@ -249,6 +253,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	load.Go(func() { r.registers.sendLoad(loadContext) })
 	load.Go(func() { r.sendTransfers(ctx, loadContext) })
 	load.Go(func() { r.sendOrders(ctx, loadContext) })
+	load.Go(func() { r.followFeed(loadContext) })
 	load.Go(func() { r.sampleRoots(loadContext) })
 	load.Go(func() { r.watchDivergences(loadContext) })
 	deadline := time.Now().Add(r.Duration)
@@ -301,6 +306,7 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		{"Comparing orders, wallets and books", r.verifyOrders},
 		{"Comparing the workload with the model", r.verifyWorkload},
 		{"Reading the registers", r.registers.readFinalState},
+		{"Comparing the change feed with exports, ledgers and receipts", r.verifyFeed},
 		{"Reading proofs and roots", r.recordAudit},
 		{"Reading the roots that were sampled under load again", r.confirmSampledRoots},
 		{"Reading the partitions' times and locks", r.verifyPartitions},
