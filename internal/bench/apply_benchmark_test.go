@@ -333,9 +333,12 @@ func newApplyCluster(b *testing.B, partitionCount int) (*placement.Table, execut
 }
 
 func measureApply(b *testing.B, partitionCount int, directories ...string) {
-	b.ReportAllocs()
 	table, loader := newApplyCluster(b, partitionCount)
-	recorder := newLogRecorder(b, table, loader, directories...)
+	measureFollower(b, table, loader, newLogRecorder(b, table, loader, directories...))
+}
+
+func measureFollower(b *testing.B, table *placement.Table, loader execution.Loader, recorder *logRecorder) {
+	b.ReportAllocs()
 	setup, claims := recorder.recordWorkload()
 	for b.Loop() {
 		follower := newApplyNode(b, table, loader)
