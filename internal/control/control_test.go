@@ -274,8 +274,32 @@ func TestOnRejectionIsRefusedUntilProtocolTwo(t *testing.T) {
 	manifest.Handlers[0].RejectedTarget = "other/record"
 	artifact := execution.CompressArtifact(&wire.Artifact{Wasm: []byte("1"), Manifest: wire.Marshal(manifest)})
 	require.Contains(t, f.deploy(1, artifact).Message, "uses OnRejection, which needs protocol version 2")
+	f.raiseProtocolVersion()
+	require.Equal(t, wire.Code_CODE_OK, f.deploy(2, artifact).Code)
+}
+
+func TestCallsAreCheckedAtDeploymentAndAtRollback(t *testing.T) {
+	f := newFixture(t)
+	compressManifest := func(manifest *wire.Manifest) []byte {
+		return execution.CompressArtifact(&wire.Artifact{Wasm: []byte("1"), Manifest: wire.Marshal(manifest)})
+	}
+	callee := schematest.NewManifest()
+	handler, rollback := callee.Handlers[0], f.deploy(1, compressManifest(callee)).CodeHash
+	handler.Exported = true
+	require.Equal(t, wire.Code_CODE_OK, f.deploy(2, compressManifest(callee)).Code)
+	caller := compressManifest(&wire.Manifest{
+		Module: "caller", Imports: []*wire.Import{{Module: callee.Module, Handler: handler.Name, Request: handler.Request}},
+	})
+	require.Contains(t, f.deploy(3, caller).Message, "calls other modules, which needs protocol version 2")
+	f.raiseProtocolVersion()
+
+	f.partitions[0].isDown = true
+	require.Empty(t, f.deploy(4, caller).CodeHash, "the caller's deployment is expected to be in progress")
+	require.Contains(t, f.submitDeployment(5, &wire.DeployRequest{CodeHash: rollback}).Message, "exports no such handler")
+}
+
+func (f *fixture) raiseProtocolVersion() {
 	raise := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: 2}}
 	f.control.Handle(&wire.Request{Operation: &wire.Request_Administration{Administration: raise}}, func(*wire.Response) {})
 	f.scheduler.RunFor(time.Second)
-	require.Equal(t, wire.Code_CODE_OK, f.deploy(2, artifact).Code)
 }

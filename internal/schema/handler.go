@@ -64,6 +64,8 @@ type Resolver struct {
 	text     strings.Builder
 	accesses []Access
 	rows     []RowKey
+	// arguments is a stack with the captures of each callee that is being expanded.
+	arguments []captures
 }
 
 // Reset invalidates the slices that Resolve has returned.

@@ -53,8 +53,11 @@ func (r *Resolver) expandCalls(
 		call := &h.calls[index]
 		callee := &expansion.linkage[moduleIndex][call.importIndex]
 		if int(call.EntityCount) == entityCount && callee.Err == nil && expansion.remainingCount > 0 {
-			var arguments captures
-			r.expandCallee(expansion, callee, &arguments, call.bindArguments(callee.Handler, captured, unknown, &arguments))
+			depth := len(r.arguments)
+			r.arguments = append(r.arguments, captures{})
+			arguments := &r.arguments[depth]
+			r.expandCallee(expansion, callee, arguments, call.bindArguments(callee.Handler, captured, unknown, arguments))
+			r.arguments = slices.Delete(r.arguments, depth, depth+1)
 		}
 	}
 }

@@ -43,6 +43,9 @@ type Share struct {
 }
 
 func chargeMember(ctx *sdk.Context, request ChargeRequest) (share Share, err error) {
+	if request.AllowedCents < 0 {
+		return share, sdk.Reject("invalid_claim", "allowed_cents is negative")
+	}
 	member, err := LoadMember(ctx, request.MemberID)
 	if err != nil {
 		return share, err

@@ -33,7 +33,7 @@ func NewModule() *sdk.Module {
 	}
 }
 
-// PaymentRequest is the request of pay_claim and reverse_payment.
+// PaymentRequest is the request of pay_claim.
 type PaymentRequest struct {
 	ClaimReference
 	PlanPaidCents int64 `quorate:"4,plan_paid_cents"`
@@ -45,6 +45,9 @@ func checkProvider(ctx *sdk.Context, request ProviderRequest) (sdk.Empty, error)
 }
 
 func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
+	if request.PlanPaidCents < 0 || request.MemberID == "" {
+		return sdk.Empty{}, sdk.Reject("invalid_claim", "plan_paid_cents is negative, or member_id is empty")
+	}
 	provider, err := LoadProvider(ctx, request.ProviderID)
 	if err == nil {
 		err = PayClaim(ctx, provider, request.ClaimReference, request.PlanPaidCents)
@@ -52,7 +55,12 @@ func payClaim(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
 	return sdk.Empty{}, err
 }
 
-func reversePayment(ctx *sdk.Context, request PaymentRequest) (sdk.Empty, error) {
-	ReverseClaim(ctx, request.ClaimReference, request.PlanPaidCents)
+// reversePayment takes the amount from this module's own row, so no caller can unbalance the ledger.
+func reversePayment(ctx *sdk.Context, claim ClaimReference) (sdk.Empty, error) {
+	row, found := providerClaims.Get(ctx, claim.ProviderID, claim.formatKey())
+	if !found || row.IsReversed {
+		return sdk.Empty{}, sdk.Reject("unknown_claim", "the provider has no such claim that is not reversed")
+	}
+	ReverseClaim(ctx, claim, row.PlanPaidCents)
 	return sdk.Empty{}, nil
 }

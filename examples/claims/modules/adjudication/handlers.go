@@ -67,9 +67,7 @@ func reverseClaim(ctx *sdk.Context, request payout.ClaimReference) (adjudication
 	refund := eligibility.RefundRequest{MemberID: request.MemberID, Year: claim.Year}
 	refund.DeductibleCents, refund.CoinsuranceCents = claim.DeductibleCents, claim.CoinsuranceCents
 	if _, err = refundMember.Call(ctx, refund); err == nil {
-		_, err = reversePayment.Call(ctx, payout.PaymentRequest{
-			ClaimReference: request, PlanPaidCents: claim.GetPlanPaidCents(),
-		})
+		_, err = reversePayment.Call(ctx, request)
 	}
 	return claim.BuildResult(), err
 }

@@ -22,7 +22,7 @@ var (
 	refundMember   = sdk.NewImport[eligibility.RefundRequest, sdk.Empty]("eligibility", "refund_member")
 	checkProvider  = sdk.NewImport[payout.ProviderRequest, sdk.Empty]("payout", "check_provider")
 	payClaim       = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "pay_claim")
-	reversePayment = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "reverse_payment")
+	reversePayment = sdk.NewImport[payout.ClaimReference, sdk.Empty]("payout", "reverse_payment")
 )
 
 var home = claimantEntity.Declare("{member_id}", claimants.Declare(), claimTable.Declare("{claim_id}"))
