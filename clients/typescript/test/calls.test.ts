@@ -37,6 +37,6 @@ test("a proof with changed callees is refused", () => {
     [[first, { ...second, code: first!.code }], /code\.preimage/],
     [[first, { ...second, extra: 1 }], /field callees/],
   ] as const) {
-    assert.throws(() => trustRoot.verifyProof({ ...proof, callees } as Proof), { name: "ProofError", message });
+    assert.throws(() => trustRoot.verifyProof({ ...proof, callees } as unknown as Proof), { name: "ProofError", message });
   }
 });
