@@ -57,7 +57,7 @@ test("a proof holds across a membership change, and says what the CLI says", asy
   const printed = JSON.parse((await runProgram(quorateBinary, commandArguments, { cwd: cluster.directory })).stdout);
   assert.deepEqual(verified, {
     kind: printed.kind, commandId: printed.command_id, partition: printed.partition, epoch: BigInt(printed.epoch), logIndex: printed.log_index,
-    leafIndex: printed.leaf_index, time: new Date(printed.time), codeHash: printed.code_hash, module: printed.module, callees: [], command: "echo",
+    leafIndex: printed.leaf_index, time: new Date(printed.time), codeHash: printed.code_hash, module: printed.module, callees: [], referenceVersion: 0, command: "echo",
     origin: printed.origin, checkpointSize: printed.checkpoint_size, signatureCount: printed.signature_count, memberCount: printed.member_count,
   });
 });
