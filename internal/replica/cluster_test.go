@@ -39,7 +39,9 @@ type testCluster struct {
 	// blockedLinks holds {from, to} pairs.
 	blockedLinks map[[2]group.NodeID]bool
 	// dropMessage, if set, sees each message and returns true to drop it.
-	dropMessage  func(from, to group.NodeID, envelope *replicapb.Envelope) bool
+	dropMessage func(from, to group.NodeID, envelope *replicapb.Envelope) bool
+	// getDelay, if set, replaces the 1 ms that a message takes.
+	getDelay     func(from, to group.NodeID) time.Duration
 	isLoadPaused bool
 	// isThrottled gives the processes that start from now on no spare CPU time.
 	isThrottled bool
@@ -199,7 +201,11 @@ func (m *machine) Send(to group.NodeID, _ network.Lane, message network.Message)
 			receiver.replica.Receive(m.id, message.Payload)
 		}
 	}
-	c.Schedule(time.Millisecond+time.Duration(random.Float64()*c.faultRate*float64(50*time.Millisecond)), deliver)
+	delay := time.Millisecond
+	if c.getDelay != nil {
+		delay = c.getDelay(m.id, to)
+	}
+	c.Schedule(delay+time.Duration(random.Float64()*c.faultRate*float64(50*time.Millisecond)), deliver)
 	if random.Float64() < c.faultRate {
 		c.Schedule(time.Duration(random.ExpFloat64()*float64(2*time.Second)), deliver)
 	}

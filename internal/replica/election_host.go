@@ -3,9 +3,14 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/election"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
+	"github.com/nivara-health/quorate/internal/storage"
 )
 
 // electionHost implements election.Host.
@@ -14,7 +19,19 @@ type electionHost struct {
 	member  *member
 }
 
-func (h electionHost) GetLeader() group.NodeID   { return membership.GetNodeID(h.member.leaderID) }
+// GetLeader asks Raft, because member.leaderID changes only with the next Ready.
+func (h electionHost) GetLeader() group.NodeID {
+	return membership.GetNodeID(h.member.node.BasicStatus().Lead)
+}
+
+func (h electionHost) GetLastPosition() storage.Position {
+	return h.replica.config.Log.GetLastPosition()
+}
+
+func (h electionHost) IsApplyBehind() bool {
+	return h.replica.applied.Index < h.member.commitIndexBeforeLastTick
+}
+
 func (h electionHost) GetVoters() []group.NodeID { return h.replica.recovery.GetNodes() }
 func (h electionHost) IsWillingToLead() bool     { return h.replica.isWillingToLead() }
 
@@ -27,10 +44,40 @@ func (h electionHost) ForgetLeader() {
 	h.replica.queueReady()
 }
 
-func (h electionHost) Campaign() {
-	if h.replica.canCampaign(h.member) {
-		_ = h.member.node.Campaign() // Never fails.
-		h.replica.queueReady()
+func (h electionHost) Campaign() bool {
+	if !h.replica.canCampaign(h.member) {
+		return false
+	}
+	_ = h.member.node.Campaign() // Never fails.
+	h.replica.queueReady()
+	return true
+}
+
+// stepMessage passes a peer's message to Raft.
+func (r *Replica) stepMessage(m *member, message *raftpb.Message) {
+	_ = m.node.Step(message) // Fails only for a sender outside the configuration.
+	r.queueReady()
+}
+
+func (r *Replica) handlePreVote(m *member, message *raftpb.Message) {
+	if m.leadership != nil || message.GetTerm() <= m.term {
+		r.stepMessage(m, message)
+		return
+	}
+	m.election.ReceivePreVote(election.PreVote{
+		Candidate:    membership.GetNodeID(message.GetFrom()),
+		LastPosition: storage.Position{Index: message.GetIndex(), Term: message.GetLogTerm()},
+		Deliver:      func() { r.stepMessage(m, message) },
+	})
+}
+
+func (r *Replica) handlePreVoteResponse(m *member, message *raftpb.Message) {
+	if !message.GetReject() && !m.election.IsCampaigning() {
+		return
+	}
+	wasPreCandidate := m.node.BasicStatus().RaftState == raft.StatePreCandidate
+	if r.stepMessage(m, message); wasPreCandidate && m.node.BasicStatus().RaftState == raft.StateCandidate {
+		m.election.ObserveCandidate()
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
-	"github.com/nivara-health/quorate/internal/storage"
 )
 
 // sendToNode sends envelope to whichever replica runs on node.
@@ -158,8 +157,11 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 			m.election.ObserveLeaderContact()
 		}
 	case raftpb.MsgPreVote:
-		candidate := storage.Position{Index: message.GetIndex(), Term: message.GetLogTerm()}
-		m.election.ObservePreVote(candidate, r.config.Log.GetLastPosition())
+		r.handlePreVote(m, message)
+		return
+	case raftpb.MsgPreVoteResp:
+		r.handlePreVoteResponse(m, message)
+		return
 	case raftpb.MsgVote:
 		if message.GetTerm() > m.term {
 			m.election.ObserveCandidate()
@@ -174,8 +176,7 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		}
 	default:
 	}
-	_ = m.node.Step(message) // Fails only for a sender outside the configuration.
-	r.queueReady()
+	r.stepMessage(m, message)
 }
 
 func encodeRaftMessage(message *raftpb.Message) *replicapb.RaftMessage {

@@ -3,7 +3,6 @@
 package election
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,8 +18,8 @@ const (
 	campaignStagger = 25 * time.Millisecond
 	// MessageDelay allows for the messages in flight: those of a dead process arrive before its disconnect is used.
 	MessageDelay = campaignStagger / 5
-	// leaseExpiryDelay lets the other followers reach health.FastTimeout before the first campaign.
-	leaseExpiryDelay = 15 * time.Millisecond
+	// silenceCampaignDelay follows health.FastTimeout. A leader that was only stalled may still return in it.
+	silenceCampaignDelay = campaignStagger
 
 	// suspicionTicks after a disconnect, the lease is only health.ResponsiveTicks.
 	suspicionTicks = health.LeaseTicks - 1
@@ -45,8 +44,11 @@ type Host interface {
 	IsWillingToLead() bool
 	// ForgetLeader makes the member grant votes.
 	ForgetLeader()
-	// Campaign does nothing if the member may not lead.
-	Campaign()
+	// IsApplyBehind is true if the member would have to apply older entries before it could serve.
+	IsApplyBehind() bool
+	GetLastPosition() storage.Position
+	// Campaign returns false if the member may not lead.
+	Campaign() bool
 	PostAfter(delay time.Duration, task func())
 }
 
@@ -71,6 +73,18 @@ type counters struct {
 	delayEndTick int
 	// lastLeader is left out when campaigns are staggered.
 	lastLeader group.NodeID
+	// Until hintEndTime, a message of lastLeader may precede the hint of its end.
+	hintEndTime time.Duration
+	// isFastTimeoutOver is true after a silence of health.FastTimeout, even one that was not conclusive.
+	isFastTimeoutOver bool
+
+	// held has at most one request of each candidate, in order of arrival.
+	held          []heldPreVote
+	isCampaigning bool
+	campaignTime  time.Duration
+	// A candidate has until yieldEndTime to win its pre-vote, and until voteEndTick to win its vote.
+	yieldEndTime time.Duration
+	voteEndTick  int
 }
 
 // NewTimer returns the Timer of a member that has just heard a leader.
@@ -84,45 +98,57 @@ func (t *Timer) Reset() {
 	t.generation++
 }
 
-// SkipLease makes the next tick end the lease.
-func (t *Timer) SkipLease() { t.silentTicks = health.LeaseTicks - 1 }
+// SkipLease campaigns without waiting for a leader's silence.
+func (t *Timer) SkipLease() {
+	if t.silentTicks = health.LeaseTicks; t.host.IsWillingToLead() {
+		t.scheduleCampaign()
+	}
+}
 
 // CampaignNow campaigns without a lease or a stagger.
 func (t *Timer) CampaignNow() {
 	t.silentTicks, t.retryTicks = health.LeaseTicks, health.ResponsiveTicks
-	t.host.Campaign()
+	t.startCampaign()
 }
 
 // ObserveLeaderContact notes a message from the leader of the current term.
 func (t *Timer) ObserveLeaderContact() {
 	t.silentTicks, t.retryTicks, t.campaignCount, t.delayEndTick = 0, 0, 0, 0
 	t.generation++
-	t.monitor.ObserveLeaderContact(t.loop.GetElapsed())
-}
-
-// ObserveCandidate gives the candidate of a new term time to win.
-func (t *Timer) ObserveCandidate() {
-	t.retryTicks = max(t.retryTicks, candidateTicks)
-	t.generation++
-}
-
-// ObservePreVote takes the ends of a candidate's log and of this member's.
-// Without a spare voter, only the longest log can win.
-func (t *Timer) ObservePreVote(candidate, own storage.Position) {
-	isShorter := cmp.Or(cmp.Compare(candidate.Term, own.Term), cmp.Compare(candidate.Index, own.Index)) < 0
-	if isShorter && t.delayEndTick == 0 && t.host.GetLeader() == 0 {
-		t.delayEndTick = t.monitor.GetTickCount() + candidateTicks
+	t.isFastTimeoutOver, t.isCampaigning, t.voteEndTick = false, false, 0
+	now := t.loop.GetElapsed()
+	t.monitor.ObserveLeaderContact(now)
+	if now < t.hintEndTime {
+		t.postUnlessCanceled(MessageDelay, func() {
+			if t.host.GetLeader() == t.lastLeader {
+				t.abandonLeader(0)
+			}
+		})
 	}
+}
+
+// ObserveCandidate gives the candidate of a new term, which may be this member, time to win.
+func (t *Timer) ObserveCandidate() {
+	t.retryTicks, t.voteEndTick = max(t.retryTicks, candidateTicks), t.monitor.GetTickCount()+candidateTicks
+	t.hintEndTime = 0
+	t.generation++
 }
 
 // SuspectLeader acts on a hint that the leader has ended. A wrong hint is
 // harmless: the other followers refuse the pre-vote while they hear the leader.
 func (t *Timer) SuspectLeader() {
 	stepSuspectLeader.Record()
+	t.hintEndTime = t.loop.GetElapsed() + health.TickPeriod
+	t.abandonLeader(0)
+}
+
+func (t *Timer) abandonLeader(campaignDelay time.Duration) {
 	t.expireLease()
-	if t.host.IsWillingToLead() {
-		t.scheduleCampaign()
-	}
+	t.postUnlessCanceled(campaignDelay, func() {
+		if t.host.IsWillingToLead() && t.retryTicks <= 0 {
+			t.scheduleCampaign()
+		}
+	})
 }
 
 // Tick runs at each tick of a follower. It grants votes when the lease ends, and campaigns one tick later.
@@ -153,16 +179,13 @@ func (t *Timer) armFastTimeout() {
 		return
 	}
 	t.postUnlessCanceled(deadline-now, func() {
-		if !t.monitor.IsSilenceConclusive(deadline, t.loop.GetElapsed()) {
-			return
+		t.isFastTimeoutOver = health.IsTimerPunctual(deadline, t.loop.GetElapsed())
+		if t.monitor.IsSilenceConclusive(deadline, t.loop.GetElapsed()) {
+			stepFastTimeout.Record()
+			t.abandonLeader(silenceCampaignDelay)
+		} else {
+			t.expireLeaseIfDecisive()
 		}
-		stepFastTimeout.Record()
-		t.expireLease()
-		t.postUnlessCanceled(leaseExpiryDelay, func() {
-			if t.host.IsWillingToLead() && t.retryTicks <= 0 {
-				t.scheduleCampaign()
-			}
-		})
 	})
 }
 
@@ -176,23 +199,45 @@ func (t *Timer) forgetLeader() {
 	if leader := t.host.GetLeader(); leader != 0 {
 		t.lastLeader = leader
 		t.host.ForgetLeader()
+		t.answerHeldPreVotes()
 	}
 }
 
-// scheduleCampaign delays a first campaign by the machine's rank, and each later one at random.
-func (t *Timer) scheduleCampaign() {
+// getRank returns the number of machines that should campaign before this one.
+func (t *Timer) getRank() int {
 	voters := t.host.GetVoters()
 	rank := max(slices.Index(voters, t.nodeID), 0)
 	if slices.Contains(voters[:rank], t.lastLeader) {
 		rank--
 	}
-	delay := MessageDelay + time.Duration(rank)*campaignStagger + t.getRandomDelay(MessageDelay)
+	if t.host.IsApplyBehind() {
+		rank += len(voters)
+	}
+	return rank
+}
+
+// scheduleCampaign delays a first campaign by the machine's rank, and each later one at random.
+func (t *Timer) scheduleCampaign() {
+	delay := time.Duration(t.getRank()) * campaignStagger
 	if t.campaignCount > 0 {
 		delay = t.getRandomDelay(health.TickPeriod * 3 / 2)
 	}
-	t.retryTicks = min(health.ResponsiveTicks+t.campaignCount, MaxDelayTicks)
+	t.scheduleCampaignAfter(delay)
 	t.campaignCount++
-	t.postUnlessCanceled(delay, t.host.Campaign)
+}
+
+// scheduleCampaignAfter replaces any scheduled campaign.
+func (t *Timer) scheduleCampaignAfter(delay time.Duration) {
+	t.retryTicks = min(health.ResponsiveTicks+t.campaignCount, MaxDelayTicks) + int(delay/health.TickPeriod)
+	t.generation++
+	t.postUnlessCanceled(delay, func() {
+		// One postponement is the limit, so that a candidate that cannot win blocks no other.
+		t.postUnlessCanceled(max(t.yieldEndTime-t.loop.GetElapsed(), 0), t.startCampaign)
+	})
+}
+
+func (t *Timer) startCampaign() {
+	t.isCampaigning, t.campaignTime = t.host.Campaign(), t.loop.GetElapsed()
 }
 
 func (t *Timer) postUnlessCanceled(delay time.Duration, task func()) {

@@ -78,9 +78,12 @@ func (m *Monitor) ObserveLeaderContact(now time.Duration) { m.heartbeats.Observe
 // GetFastDeadline returns the time at which the leader's silence reaches FastTimeout.
 func (m *Monitor) GetFastDeadline() time.Duration { return m.heartbeats.lastEventTime + FastTimeout }
 
+// IsTimerPunctual is false if a timer for deadline has fired so late that unread messages may explain a silence.
+func IsTimerPunctual(deadline, now time.Duration) bool { return now-deadline <= maxPunctualDelay }
+
 // IsSilenceConclusive reports whether a silence until deadline, whose timer has fired at now, shows a failure.
 func (m *Monitor) IsSilenceConclusive(deadline, now time.Duration) bool {
-	return now-deadline <= maxPunctualDelay && m.ticks.isPunctual(now) && m.heartbeats.isPunctual(now)
+	return IsTimerPunctual(deadline, now) && m.ticks.isPunctual(now) && m.heartbeats.isPunctual(now)
 }
 
 // SetEligible takes the node's verdict on its clock and its process.
