@@ -31,10 +31,14 @@ const (
 	lockPollInterval = 20 * time.Millisecond
 )
 
+func getCacheEntryPath(cacheDirectory string, key [sha256.Size]byte) string {
+	return filepath.Join(cacheDirectory, cacheEntryPrefix+hex.EncodeToString(key[:]))
+}
+
 // useCacheEntry locks the entry for wasm, empties it if it is corrupt, and calls compile with wazero's directory.
 func useCacheEntry(ctx context.Context, cacheDirectory string, wasm []byte, compile func(directory string) error) error {
 	key := sha256.Sum256(wasm)
-	entryPath := filepath.Join(cacheDirectory, cacheEntryPrefix+hex.EncodeToString(key[:]))
+	entryPath := getCacheEntryPath(cacheDirectory, key)
 	codePath, checksumPath := filepath.Join(entryPath, codeDirectory), filepath.Join(entryPath, checksumFileName)
 	if err := os.MkdirAll(entryPath, 0o700); err != nil {
 		return err

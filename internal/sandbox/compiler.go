@@ -61,7 +61,7 @@ func ServeCompiler(ctx context.Context, input io.Reader, output io.Writer) error
 	if err := artifact.UnmarshalVTUnsafe(request.Artifact); err != nil {
 		return fmt.Errorf("decode artifact: %w", err)
 	}
-	instrumented, err := instrumentArtifact(artifact)
+	instrumented, err := instrumentWithCache(artifact, request.CacheDirectory)
 	if err != nil {
 		return err
 	}

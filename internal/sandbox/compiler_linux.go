@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strconv"
 	"syscall"
 	"time"
@@ -13,6 +14,17 @@ import (
 
 // runningExecutable names this build even after an upgrade has replaced its file.
 const runningExecutable = "/proc/self/exe"
+
+// getExecutableID returns a text that any change to the running executable's file changes, or "" if it has none.
+func getExecutableID() string {
+	var status unix.Stat_t
+	if unix.Stat(runningExecutable, &status) != nil {
+		return ""
+	}
+	// Some read-only file systems have constant times, so the build's revision counts too.
+	build, _ := debug.ReadBuildInfo()
+	return fmt.Sprint(status.Dev, status.Ino, status.Size, status.Mtim, status.Ctim, build)
+}
 
 // getChildAttributes ends the child with the node, even while it is stopped.
 func getChildAttributes() *syscall.SysProcAttr {

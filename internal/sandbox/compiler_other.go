@@ -11,6 +11,8 @@ import (
 // runningExecutable is empty, so modules are compiled in the node's process.
 const runningExecutable = ""
 
+func getExecutableID() string { return "" }
+
 func getChildAttributes() *syscall.SysProcAttr { return nil }
 
 func setIdlePriority() error { return errors.ErrUnsupported }

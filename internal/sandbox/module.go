@@ -63,7 +63,7 @@ type compiledModule struct {
 // compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
 func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *rewrite.Module, options Options) (_ *compiledModule, err error) {
 	if instrumented == nil {
-		if instrumented, err = instrumentArtifact(artifact); err != nil {
+		if instrumented, err = instrumentWithCache(artifact, options.CacheDirectory); err != nil {
 			return nil, err
 		}
 	}
