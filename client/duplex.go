@@ -5,6 +5,7 @@ package client
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -14,6 +15,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -41,23 +43,42 @@ type duplexStream struct {
 }
 
 func (n *node) openDuplexStream(ctx context.Context) (batchStream, error) {
+	if standby := n.standby.Swap(nil); standby != nil {
+		context.AfterFunc(ctx, standby.cancel)
+		// The node may have closed the connection.
+		if stream, err := n.requestDuplexStream(ctx, standby); err == nil {
+			return stream, nil
+		}
+		standby.cancel()
+	}
+	connection, err := n.openConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return n.requestDuplexStream(ctx, connection)
+}
+
+// openConnection returns a connection for HTTP/1.1 that is closed when ctx ends.
+func (n *node) openConnection(ctx context.Context) (net.Conn, error) {
+	parsed, err := url.Parse(n.url)
+	if err != nil {
+		return nil, err
+	}
+	connection, err := n.dial(ctx, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)))
+	if err != nil || parsed.Scheme != "https" {
+		return connection, err
+	}
+	config := n.client.tlsConfig.Clone()
+	config.ServerName, config.NextProtos = parsed.Hostname(), []string{"http/1.1"}
+	secured := tls.Client(connection, config)
+	return secured, secured.HandshakeContext(ctx)
+}
+
+func (n *node) requestDuplexStream(ctx context.Context, connection net.Conn) (batchStream, error) {
 	streamURL := n.url + wireconnect.QuorateServiceStreamProcedure
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, streamURL, nil)
 	if err != nil {
 		return nil, err
-	}
-	port := request.URL.Port()
-	if port == "" {
-		port = request.URL.Scheme
-	}
-	connection, err := n.dial(ctx, net.JoinHostPort(request.URL.Hostname(), port))
-	if err != nil {
-		return nil, err
-	}
-	if request.URL.Scheme == "https" {
-		config := n.client.tlsConfig.Clone()
-		config.ServerName, config.NextProtos = request.URL.Hostname(), []string{"http/1.1"}
-		connection = tls.Client(connection, config)
 	}
 	// Without "Connection: close", a node would wait for the end of the body before it refused the request.
 	request.Header = http.Header{

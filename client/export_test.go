@@ -1,5 +1,11 @@
 package client
 
+import (
+	"net"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
 // CountBackloggedCalls includes the finished calls that a backlog still holds.
 func (c *Client) CountBackloggedCalls() (callCount int) {
 	pacers := c.router.topology.Load().pacers
@@ -10,4 +16,17 @@ func (c *Client) CountBackloggedCalls() (callCount int) {
 		b.mutex.Unlock()
 	}
 	return callCount
+}
+
+// GetStandbyConnection returns nil unless a connection to nodeURL waits for a stream.
+func (c *Client) GetStandbyConnection(nodeURL string) net.Conn {
+	if standby := c.getNode(nodeURL).standby.Load(); standby != nil {
+		return standby
+	}
+	return nil
+}
+
+// ReceiveLeaderNotice acts as if a node had sent notice.
+func (c *Client) ReceiveLeaderNotice(notice *wire.LeaderNotice) {
+	c.handleLeaderNotices([]*wire.LeaderNotice{notice})
 }

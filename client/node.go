@@ -54,11 +54,16 @@ type node struct {
 	isDescribed atomic.Bool
 	// silentTicks counts monitor ticks since the last byte was received.
 	silentTicks atomic.Int32
+	// standby is nil unless a connection waits for the next stream. isOpeningStandby covers its whole lifetime.
+	standby          atomic.Pointer[standbyConnection]
+	isOpeningStandby atomic.Bool
 
 	mutex   sync.Mutex
 	queue   []*call
 	sent    map[uint64]*call
 	lastTag uint64
+	// hadAttemptsAtTick is true if sent was not empty at the last monitor tick.
+	hadAttemptsAtTick bool
 	// abort ends the current stream; nil if there is none.
 	abort context.CancelCauseFunc
 }

@@ -252,6 +252,9 @@ func (c *Client) runMonitor() {
 		c.mutex.Unlock()
 		for _, monitored := range nodes {
 			monitored.checkSilence()
+			if monitored.hasFallenSilent() {
+				c.router.topology.Load().connectSuccessors(monitored)
+			}
 			if tickCount%int(time.Second/monitorInterval) == 0 {
 				monitored.expireAttempts()
 			}
