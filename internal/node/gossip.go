@@ -75,6 +75,7 @@ func (g *gossiper) start() {
 	g.sendHeartbeats(len(g.peers))
 	g.updateLiveness()
 	g.startStallProbes()
+	g.startStandbyConnections()
 	loop.PostEvery(g.loop, gossipInterval, func() {
 		g.guard.Evaluate()
 		g.beat++

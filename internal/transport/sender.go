@@ -46,6 +46,8 @@ type sender struct {
 	// queuedBytes includes the batch that is being written.
 	queuedBytes int
 	isStarted   bool
+	// isInUse is true from a Send until a dial fails or the connection is idle.
+	isInUse bool
 	// isRefusing is true from a failure until a dial succeeds or the peer dials this node.
 	isRefusing bool
 }
@@ -60,9 +62,9 @@ func (s *sender) enqueue(message network.Message) bool {
 	size := len(message.Payload) + queueEntryBytes
 	s.mutex.Lock()
 	if !s.isStarted {
-		s.isStarted = true
-		s.isRefusing = !s.transport.startGoroutine(s.run)
+		s.startGoroutine()
 	}
+	s.isInUse = true
 	wasEmpty := len(s.queue) == 0
 	isAccepted := !s.isRefusing && (s.queuedBytes == 0 || s.queuedBytes+size <= maxQueuedBytes[s.lane])
 	if isAccepted {
@@ -76,6 +78,12 @@ func (s *sender) enqueue(message network.Message) bool {
 		s.wakeGoroutine()
 	}
 	return isAccepted
+}
+
+// startGoroutine requires mutex.
+func (s *sender) startGoroutine() {
+	s.isStarted = true
+	s.isRefusing = !s.transport.startGoroutine(s.run)
 }
 
 func (s *sender) wakeGoroutine() {
@@ -119,26 +127,14 @@ func (s *sender) discardAndRefuse() {
 }
 
 // run dials until the transport closes: at once after a connection fails, and
-// after a failed dial or an idle connection only when there is something to send.
+// after a failed dial or an idle connection only for a Send or a standby.
 func (s *sender) run() {
 	defer s.discardAndRefuse()
 	ctx := s.peer.ctx
 	for {
 		nextDial := time.After(redialInterval)
-		connection, err := s.transport.dialPeer(s.peer, s.lane)
-		isIdle := false
-		if err == nil {
-			s.recordConnection()
-			isIdle = s.sendFrames(connection)
-		} else {
-			s.discardAndRefuse()
-			s.recordDialFailure(err)
-		}
-		if isIdle || err != nil {
-			select {
-			case <-s.wake:
-			case <-ctx.Done():
-			}
+		if shouldRedial := s.runConnection(); !shouldRedial {
+			s.waitForDialRequest()
 		}
 		select {
 		case <-nextDial:
@@ -148,8 +144,25 @@ func (s *sender) run() {
 	}
 }
 
+func (s *sender) runConnection() (shouldRedial bool) {
+	wasInUse := s.checkInUse()
+	connection, err := s.transport.dialPeer(s.peer, s.lane)
+	if err != nil && wasInUse {
+		s.discardAndRefuse()
+		s.recordDialFailure(err)
+		return false
+	}
+	if err == nil {
+		s.resumeAccepting()
+	}
+	if err != nil || !s.waitUntilInUse(connection) {
+		return s.checkInUse()
+	}
+	s.recordConnection()
+	return !s.sendFrames(connection)
+}
+
 func (s *sender) recordConnection() {
-	s.resumeAccepting()
 	s.peer.isRefusalLogged.Store(false)
 	if !s.peer.isReachable.Swap(true) {
 		s.transport.config.Logger.Info("peer is reachable", "peer", s.peer.id.String())

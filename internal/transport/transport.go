@@ -199,6 +199,9 @@ func (t *Transport) serveConnection(requestContext context.Context, connection n
 	for _, sender := range source.senders {
 		sender.resumeAccepting()
 	}
+	if exchange.lane == network.LaneNormal {
+		source.senders[network.LaneNormal].openStandby()
+	}
 	t.receiveFrames(source, exchange.lane, bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes))
 }
 
