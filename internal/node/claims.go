@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/node/nodepb"
 )
 
@@ -80,7 +81,25 @@ func (g *gossiper) selectLeader(entry *groupEntry) {
 	}
 	g.onLeaderChange()
 	if best != nil && g.isRelaying {
-		g.triggerBroadcast()
+		if g.changedGroups = append(g.changedGroups, entry); len(g.changedGroups) == 1 {
+			g.loop.Post(g.relayLeaderChanges)
+		}
+	}
+}
+
+// relayLeaderChanges sends only the changed claims. After the loss of a zone, a heartbeat
+// and its reply for each of its leaders would load every node just when the successors need it.
+func (g *gossiper) relayLeaderChanges() {
+	changes := &nodepb.LeaderChanges{}
+	for _, entry := range g.changedGroups {
+		if best := entry.findBestClaim(); best != nil {
+			changes.Claims = append(changes.Claims, best)
+		}
+	}
+	g.changedGroups = g.changedGroups[:0]
+	message := encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_LeaderChanges{LeaderChanges: changes}})
+	for _, peer := range g.peers {
+		g.network.Send(peer.id, network.LaneUrgent, message)
 	}
 }
 

@@ -61,6 +61,8 @@ type gossiper struct {
 	liveness      livenessTracker
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
+	// changedGroups have a new leader, and wait for relayLeaderChanges.
+	changedGroups []*groupEntry
 }
 
 type peerState struct {
@@ -128,6 +130,10 @@ func (g *gossiper) receive(from group.NodeID, payload []byte) error {
 		switch content := gossip.Content.(type) {
 		case *nodepb.Gossip_Heartbeat:
 			g.handleHeartbeat(from, content.Heartbeat)
+		case *nodepb.Gossip_LeaderChanges:
+			for _, relayed := range content.LeaderChanges.Claims {
+				g.recordClaim(relayed, true)
+			}
 		case *nodepb.Gossip_ClockReply:
 			g.handleClockReply(from, content.ClockReply)
 		case *nodepb.Gossip_NodeReport:

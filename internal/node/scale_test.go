@@ -18,7 +18,7 @@ import (
 
 var nodeCount = flag.Int("node-count", 60, "number of simulated nodes of TestLargeCluster")
 
-func TestLargeClusterLearnsLeadersThroughFewPeersWithoutControlGroup(t *testing.T) {
+func startLargeCluster(t *testing.T) (*testCluster, *config.Cluster) {
 	cluster := &config.Cluster{ID: "test", Placement: placement.Table{PartitionCount: *nodeCount * 64 / 300}, DedupRetention: config.Duration(time.Hour)}
 	for index := range *nodeCount {
 		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), Zone: fmt.Sprint(index % 3)})
@@ -26,7 +26,11 @@ func TestLargeClusterLearnsLeadersThroughFewPeersWithoutControlGroup(t *testing.
 	topology.PlaceReplicas(cluster, 5, 5)
 	c := startConfiguredCluster(t, 1, cluster)
 	c.scheduler.RunFor(time.Second)
+	return c, cluster
+}
 
+func TestLargeClusterLearnsLeadersThroughFewPeersWithoutControlGroup(t *testing.T) {
+	c, cluster := startLargeCluster(t)
 	senders, messageCounts := map[group.NodeID]map[group.NodeID]bool{}, map[group.NodeID]int{}
 	c.observeMessage = func(from, to group.NodeID, _ network.Message) {
 		if senders[to] == nil {
@@ -68,4 +72,37 @@ func TestLargeClusterLearnsLeadersThroughFewPeersWithoutControlGroup(t *testing.
 		require.Zero(t, m.GetLeader(group.ControlID))
 		require.Equal(t, leader, m.GetLeader(1))
 	}
+}
+
+func TestLargeClusterLearnsTheSuccessorsOfAZoneWithLittleGossip(t *testing.T) {
+	const period = time.Second
+	c, cluster := startLargeCluster(t)
+	var messageCount, byteCount int
+	c.observeMessage = func(_, _ group.NodeID, message network.Message) {
+		if message.Kind == network.KindGossip {
+			messageCount, byteCount = messageCount+1, byteCount+len(message.Payload)
+		}
+	}
+	c.scheduler.RunFor(period)
+	t.Logf("normal: %d messages of %d bytes", messageCount, byteCount)
+	normalByteCount, startTime, failedZone := byteCount, c.scheduler.GetElapsed(), c.machines[1].GetLeader(0)%3
+	messageCount, byteCount = 0, 0
+	var survivors []*machine
+	for _, m := range c.machines[1:] {
+		if m.id%3 == failedZone {
+			m.killProcess()
+		} else {
+			survivors = append(survivors, m)
+		}
+	}
+	for partition := range group.ID(cluster.Placement.PartitionCount) {
+		for _, m := range survivors {
+			c.waitUntil(func() bool { return m.GetLeader(partition) != 0 && m.GetLeader(partition)%3 != failedZone })
+		}
+	}
+	elapsed := c.scheduler.GetElapsed() - startTime
+	require.Less(t, elapsed, period)
+	c.scheduler.RunFor(period - elapsed)
+	t.Logf("failover: %d messages of %d bytes; every leader is known after %s", messageCount, byteCount, elapsed)
+	require.Less(t, byteCount, normalByteCount)
 }

@@ -131,6 +131,7 @@ type Gossip struct {
 	//	*Gossip_CatalogRequest
 	//	*Gossip_CatalogReply
 	//	*Gossip_NodeReport
+	//	*Gossip_LeaderChanges
 	Content       isGossip_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -218,6 +219,15 @@ func (x *Gossip) GetNodeReport() *NodeReport {
 	return nil
 }
 
+func (x *Gossip) GetLeaderChanges() *LeaderChanges {
+	if x != nil {
+		if x, ok := x.Content.(*Gossip_LeaderChanges); ok {
+			return x.LeaderChanges
+		}
+	}
+	return nil
+}
+
 type isGossip_Content interface {
 	isGossip_Content()
 }
@@ -242,6 +252,10 @@ type Gossip_NodeReport struct {
 	NodeReport *NodeReport `protobuf:"bytes,10,opt,name=node_report,json=nodeReport,proto3,oneof"`
 }
 
+type Gossip_LeaderChanges struct {
+	LeaderChanges *LeaderChanges `protobuf:"bytes,110,opt,name=leader_changes,json=leaderChanges,proto3,oneof"`
+}
+
 func (*Gossip_Heartbeat) isGossip_Content() {}
 
 func (*Gossip_ClockReply) isGossip_Content() {}
@@ -251,6 +265,8 @@ func (*Gossip_CatalogRequest) isGossip_Content() {}
 func (*Gossip_CatalogReply) isGossip_Content() {}
 
 func (*Gossip_NodeReport) isGossip_Content() {}
+
+func (*Gossip_LeaderChanges) isGossip_Content() {}
 
 // Heartbeat describes its sender, and asks for a ClockReply.
 type Heartbeat struct {
@@ -366,6 +382,52 @@ func (x *Heartbeat) GetContactAges() []uint32 {
 	return nil
 }
 
+// LeaderChanges relays the claims of new leaders at once, and has no reply.
+// The first release ignores it, and learns them from the next Heartbeat.
+type LeaderChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        []*LeaderClaim         `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderChanges) Reset() {
+	*x = LeaderChanges{}
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderChanges) ProtoMessage() {}
+
+func (x *LeaderChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderChanges.ProtoReflect.Descriptor instead.
+func (*LeaderChanges) Descriptor() ([]byte, []int) {
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LeaderChanges) GetClaims() []*LeaderClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
 type LeaderClaim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Group uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -379,7 +441,7 @@ type LeaderClaim struct {
 
 func (x *LeaderClaim) Reset() {
 	*x = LeaderClaim{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +453,7 @@ func (x *LeaderClaim) String() string {
 func (*LeaderClaim) ProtoMessage() {}
 
 func (x *LeaderClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[4]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +466,7 @@ func (x *LeaderClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderClaim.ProtoReflect.Descriptor instead.
 func (*LeaderClaim) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaderClaim) GetGroup() uint32 {
@@ -448,7 +510,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +522,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[5]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +535,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeReport) GetGroups() []*GroupReport {
@@ -503,7 +565,7 @@ type LoadReport struct {
 
 func (x *LoadReport) Reset() {
 	*x = LoadReport{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +577,7 @@ func (x *LoadReport) String() string {
 func (*LoadReport) ProtoMessage() {}
 
 func (x *LoadReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[6]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +590,7 @@ func (x *LoadReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadReport.ProtoReflect.Descriptor instead.
 func (*LoadReport) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LoadReport) GetProcessorCount() uint32 {
@@ -570,7 +632,7 @@ type ReplicaLoad struct {
 
 func (x *ReplicaLoad) Reset() {
 	*x = ReplicaLoad{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +644,7 @@ func (x *ReplicaLoad) String() string {
 func (*ReplicaLoad) ProtoMessage() {}
 
 func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[7]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +657,7 @@ func (x *ReplicaLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaLoad.ProtoReflect.Descriptor instead.
 func (*ReplicaLoad) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaLoad) GetPartition() uint32 {
@@ -631,7 +693,7 @@ type GroupReport struct {
 
 func (x *GroupReport) Reset() {
 	*x = GroupReport{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +705,7 @@ func (x *GroupReport) String() string {
 func (*GroupReport) ProtoMessage() {}
 
 func (x *GroupReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[8]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +718,7 @@ func (x *GroupReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupReport.ProtoReflect.Descriptor instead.
 func (*GroupReport) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupReport) GetGroup() uint32 {
@@ -702,7 +764,7 @@ type ClockReply struct {
 
 func (x *ClockReply) Reset() {
 	*x = ClockReply{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +776,7 @@ func (x *ClockReply) String() string {
 func (*ClockReply) ProtoMessage() {}
 
 func (x *ClockReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[9]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +789,7 @@ func (x *ClockReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockReply.ProtoReflect.Descriptor instead.
 func (*ClockReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClockReply) GetProcessId() uint64 {
@@ -775,7 +837,7 @@ type CatalogPosition struct {
 
 func (x *CatalogPosition) Reset() {
 	*x = CatalogPosition{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +849,7 @@ func (x *CatalogPosition) String() string {
 func (*CatalogPosition) ProtoMessage() {}
 
 func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[10]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +862,7 @@ func (x *CatalogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogPosition.ProtoReflect.Descriptor instead.
 func (*CatalogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CatalogPosition) GetEpoch() uint64 {
@@ -828,7 +890,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +902,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[11]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +915,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CatalogRequest) GetTag() uint64 {
@@ -882,7 +944,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +956,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_node_nodepb_node_proto_msgTypes[12]
+	mi := &file_internal_node_nodepb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +969,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_node_nodepb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatalogReply) GetTag() uint64 {
@@ -940,7 +1002,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\bforwards\x18\x01 \x03(\v2\x18.quorate.node.v1.ForwardR\bforwards\"5\n" +
 	"\aForward\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"\xe1\x02\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xaa\x03\n" +
 	"\x06Gossip\x12:\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1a.quorate.node.v1.HeartbeatH\x00R\theartbeat\x12>\n" +
 	"\vclock_reply\x18\x02 \x01(\v2\x1b.quorate.node.v1.ClockReplyH\x00R\n" +
@@ -949,7 +1011,8 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\rcatalog_reply\x18\x04 \x01(\v2\x1d.quorate.node.v1.CatalogReplyH\x00R\fcatalogReply\x12>\n" +
 	"\vnode_report\x18\n" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
-	"nodeReportB\t\n" +
+	"nodeReport\x12G\n" +
+	"\x0eleader_changes\x18n \x01(\v2\x1e.quorate.node.v1.LeaderChangesH\x00R\rleaderChangesB\t\n" +
 	"\acontent\"\x90\x03\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
@@ -963,7 +1026,9 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"stall_free\x18\v \x01(\bR\tstallFree\x12#\n" +
 	"\rcontact_nodes\x18\x14 \x03(\rR\fcontactNodes\x12!\n" +
-	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\"_\n" +
+	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\"E\n" +
+	"\rLeaderChanges\x124\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"_\n" +
 	"\vLeaderClaim\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1021,42 +1086,45 @@ func file_internal_node_nodepb_node_proto_rawDescGZIP() []byte {
 	return file_internal_node_nodepb_node_proto_rawDescData
 }
 
-var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_node_nodepb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_node_nodepb_node_proto_goTypes = []any{
 	(*ForwardBatch)(nil),    // 0: quorate.node.v1.ForwardBatch
 	(*Forward)(nil),         // 1: quorate.node.v1.Forward
 	(*Gossip)(nil),          // 2: quorate.node.v1.Gossip
 	(*Heartbeat)(nil),       // 3: quorate.node.v1.Heartbeat
-	(*LeaderClaim)(nil),     // 4: quorate.node.v1.LeaderClaim
-	(*NodeReport)(nil),      // 5: quorate.node.v1.NodeReport
-	(*LoadReport)(nil),      // 6: quorate.node.v1.LoadReport
-	(*ReplicaLoad)(nil),     // 7: quorate.node.v1.ReplicaLoad
-	(*GroupReport)(nil),     // 8: quorate.node.v1.GroupReport
-	(*ClockReply)(nil),      // 9: quorate.node.v1.ClockReply
-	(*CatalogPosition)(nil), // 10: quorate.node.v1.CatalogPosition
-	(*CatalogRequest)(nil),  // 11: quorate.node.v1.CatalogRequest
-	(*CatalogReply)(nil),    // 12: quorate.node.v1.CatalogReply
+	(*LeaderChanges)(nil),   // 4: quorate.node.v1.LeaderChanges
+	(*LeaderClaim)(nil),     // 5: quorate.node.v1.LeaderClaim
+	(*NodeReport)(nil),      // 6: quorate.node.v1.NodeReport
+	(*LoadReport)(nil),      // 7: quorate.node.v1.LoadReport
+	(*ReplicaLoad)(nil),     // 8: quorate.node.v1.ReplicaLoad
+	(*GroupReport)(nil),     // 9: quorate.node.v1.GroupReport
+	(*ClockReply)(nil),      // 10: quorate.node.v1.ClockReply
+	(*CatalogPosition)(nil), // 11: quorate.node.v1.CatalogPosition
+	(*CatalogRequest)(nil),  // 12: quorate.node.v1.CatalogRequest
+	(*CatalogReply)(nil),    // 13: quorate.node.v1.CatalogReply
 }
 var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	1,  // 0: quorate.node.v1.ForwardBatch.forwards:type_name -> quorate.node.v1.Forward
 	3,  // 1: quorate.node.v1.Gossip.heartbeat:type_name -> quorate.node.v1.Heartbeat
-	9,  // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
-	11, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
-	12, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
-	5,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
-	10, // 6: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
-	4,  // 7: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
-	4,  // 8: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
-	8,  // 9: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
-	6,  // 10: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
-	7,  // 11: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
-	10, // 12: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
-	10, // 13: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 2: quorate.node.v1.Gossip.clock_reply:type_name -> quorate.node.v1.ClockReply
+	12, // 3: quorate.node.v1.Gossip.catalog_request:type_name -> quorate.node.v1.CatalogRequest
+	13, // 4: quorate.node.v1.Gossip.catalog_reply:type_name -> quorate.node.v1.CatalogReply
+	6,  // 5: quorate.node.v1.Gossip.node_report:type_name -> quorate.node.v1.NodeReport
+	4,  // 6: quorate.node.v1.Gossip.leader_changes:type_name -> quorate.node.v1.LeaderChanges
+	11, // 7: quorate.node.v1.Heartbeat.catalog:type_name -> quorate.node.v1.CatalogPosition
+	5,  // 8: quorate.node.v1.Heartbeat.claims:type_name -> quorate.node.v1.LeaderClaim
+	5,  // 9: quorate.node.v1.Heartbeat.relayed_claims:type_name -> quorate.node.v1.LeaderClaim
+	5,  // 10: quorate.node.v1.LeaderChanges.claims:type_name -> quorate.node.v1.LeaderClaim
+	9,  // 11: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
+	7,  // 12: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
+	8,  // 13: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
+	11, // 14: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	11, // 15: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
@@ -1070,6 +1138,7 @@ func file_internal_node_nodepb_node_proto_init() {
 		(*Gossip_CatalogRequest)(nil),
 		(*Gossip_CatalogReply)(nil),
 		(*Gossip_NodeReport)(nil),
+		(*Gossip_LeaderChanges)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1077,7 +1146,7 @@ func file_internal_node_nodepb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_node_nodepb_node_proto_rawDesc), len(file_internal_node_nodepb_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
