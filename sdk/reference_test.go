@@ -31,7 +31,7 @@ func newRateModule(body *func(*sdk.Context)) *sdk.Module {
 	return &sdk.Module{
 		Name: "rates", EntityTypes: []*sdk.EntityType{loanEntity}, ReferenceTables: []sdk.AnyReferenceTable{rates},
 		Handlers: []sdk.Handler{
-			sdk.Command("writer", runBody, rates.Declare()), sdk.Query("query", runBody, rates.Declare()),
+			sdk.Command("writer", runBody, rates.Declare()), sdk.Query("query", runBody, rates.Declare()).Export(),
 			sdk.Command("reader", runBody, loanEntity.Declare("home"), loanEntity.Declare("last")),
 		},
 	}
@@ -68,6 +68,25 @@ func TestReferenceTableRules(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "reference table rates would have")
 	require.Equal(t, limits.MaxReferenceTableBytes/limits.MaxValueBytes+1, rowCount)
+}
+
+func TestCalleeReadsItsReferenceTable(t *testing.T) {
+	var found bool
+	body := func(ctx *sdk.Context) { _, found = rates.Get(ctx, "a") }
+	query, bankEntity := sdk.NewImport[sdk.Empty, sdk.Empty]("rates", "query"), sdk.NewEntityType("bank")
+	callee, caller := sdktest.New(t, newRateModule(&body)), sdktest.New(t, &sdk.Module{
+		Name: "bank", EntityTypes: []*sdk.EntityType{bankEntity}, Imports: []sdk.AnyImport{query},
+		Handlers: []sdk.Handler{sdk.Command("lend", query.Call, bankEntity.Declare("home"))},
+	})
+	sdktest.Link(caller, callee)
+	require.NoError(t, callee.Run(func(ctx *sdk.Context) error {
+		rates.Put(ctx, "a", rateRow{})
+		return nil
+	}))
+	_, err := sdktest.Call[sdk.Empty](caller, "lend", sdk.Empty{})
+	require.NoError(t, err)
+	require.True(t, found)
+	require.Empty(t, caller.GetUndeclaredReads())
 }
 
 func TestInvalidReferenceDeclarationsAreReported(t *testing.T) {

@@ -273,3 +273,22 @@ func TestReferenceIndexEqualsTheStoreAndIsShared(t *testing.T) {
 	require.NotNil(t, getIndex(0, "rates"))
 	require.Same(t, getIndex(0, "rates"), getIndex(1, "rates"))
 }
+
+func TestCalleeReadsItsOwnReferenceTables(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	c.deployArtifact(c.buildArtifact("i1", func(manifest *wire.Manifest) {
+		manifest.Module = "inner"
+		coretest.AddImports(manifest)
+		coretest.AddReferenceTables(manifest)
+	}))
+	c.deployArtifact(c.buildCaller("script", "s1", "inner"))
+	update := c.newPublishCommand("put:@fees:k:7")
+	update.Module = "inner"
+	require.Empty(t, c.formatResult(c.execute(update)))
+	for script, expected := range map[string]string{"get:@fees:k": "7", "get:@fees:k fail:a": "rejected"} {
+		result := c.execute(c.newCommand(formatCall("inner/run1", script), "a/1", "b/1"))
+		require.Equal(t, expected, c.formatResult(result))
+		require.EqualValues(t, 1, c.readReferenceVersion(result))
+	}
+	c.requireBrokenRule("not in the module's manifest", "get:@fees:k")
+}
