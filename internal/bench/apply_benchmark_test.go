@@ -31,6 +31,7 @@ import (
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 	"github.com/nivara-health/quorate/internal/workload"
+	"github.com/nivara-health/quorate/internal/workload/model"
 )
 
 const (
@@ -286,8 +287,10 @@ func (r *logRecorder) addPayoutResults(partition group.ID) {
 
 // recordWorkload returns the entries that enroll the members, and those of the claims with their payouts.
 func (r *logRecorder) recordWorkload() (setup, claims []partitionEntry) {
-	fees, err := workload.LoadFeeSchedule()
-	require.NoError(r.b, err)
+	return r.recordWorkloadWithFees(createFeeSchedule(r.b, 0))
+}
+
+func (r *logRecorder) recordWorkloadWithFees(fees model.FeeSchedule) (setup, claims []partitionEntry) {
 	parameters := workload.GetStandardParameters(1)
 	parameters.MemberCount = applyMemberCount
 	generator, err := workload.NewGenerator(parameters, "run", workload.Placement{
