@@ -56,6 +56,7 @@ func TestFaultCatalogue(t *testing.T) {
 			requireEvidence: func(t *testing.T, history *checker.History) { require.Positive(t, history.Header.SentCommandCount) },
 		},
 		{name: "TruncatedEntries", faults: []string{"truncate", "deploy", "gateway-limit"}},
+		{name: "ReferenceTables", faults: []string{"reference", "deploy", "kill", "partition", "wipe", "kill-all"}},
 		{name: "Restore", faults: []string{"restore"}},
 		{name: "Snapshots", faults: []string{"snapshot", "rollback-state"}},
 		{name: "RestartsDuringRecovery", faults: []string{"restart-rejoin", "restart-cold-start"}},

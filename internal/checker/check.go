@@ -127,12 +127,14 @@ func Check(history *History) Report {
 		{CheckSends, "sent commands", x.checkSends},
 		{CheckCalls, "orders", x.checkModuleCalls},
 		{CheckFeed, "records of the change feed", x.checkFeed},
+		{CheckReference, "reads of reference tables", x.checkReferenceTables},
 		{CheckRestore, "restores", x.checkRestores},
 		{CheckRecovery, "faults", x.checkCompletion},
 	} {
 		if check.name == CheckSends && !history.Header.HasSends || check.name == CheckRestore && !x.hasRestore() ||
 			check.name == CheckFeed && !history.Header.HasFeed ||
-			check.name == CheckCalls && !history.Header.HasModuleCalls {
+			check.name == CheckCalls && !history.Header.HasModuleCalls ||
+			check.name == CheckReference && !history.Header.HasReferenceTables {
 			continue
 		}
 		result := &CheckResult{Name: check.name, Subject: check.subject}

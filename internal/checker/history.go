@@ -64,6 +64,9 @@ type Header struct {
 	// HasFeed is set if the run read the change feed, which had FeedRecordCount records.
 	HasFeed         bool `json:"feed,omitempty"`
 	FeedRecordCount int  `json:"feed_records,omitempty"`
+	// HasReferenceTables is set if the run used reference tables, and checked ReferenceAnswerCount answers.
+	HasReferenceTables   bool `json:"reference_tables,omitempty"`
+	ReferenceAnswerCount int  `json:"reference_answers,omitempty"`
 	// IsComplete is set if the run recorded the cluster's final state.
 	IsComplete bool `json:"complete"`
 }

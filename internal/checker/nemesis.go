@@ -66,7 +66,7 @@ func GetFaultNames() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return append(names, faultRestore)
+	return append(names, faultReference, faultRestore)
 }
 
 // injection is one occurrence of a fault.

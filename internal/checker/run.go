@@ -110,6 +110,8 @@ type runner struct {
 	divergedReplicas map[[2]string]bool
 	// transfers and calls are nil without the fault "deploy".
 	transfers *transferRun
+	// reference is nil without the fault "reference".
+	reference *referenceRun
 	// feedConsumers is indexed by partition, and nil unless the run checks the feed.
 	feedConsumers []*feedConsumer
 	calls         *callRun
@@ -218,7 +220,8 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		runID:         r.workload.GetGenerator().GetRunID(),
 		writeInterval: min(max(40*time.Second/time.Duration(r.Rate), 25*time.Millisecond), 200*time.Millisecond),
 	}
-	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx), r.setUpFeed(ctx), r.setUpOrders(ctx))
+	return errors.Join(r.workload.SetUp(ctx), r.registers.setUp(ctx), r.setUpTransfers(ctx),
+		r.setUpReferenceTables(ctx), r.setUpFeed(ctx), r.setUpOrders(ctx))
 }
 
 // getWorkloadParameters returns the standard workload with more cross-partition claims, retries and reads.
@@ -254,6 +257,7 @@ func (r *runner) runFaults(ctx context.Context, abortRun context.CancelCauseFunc
 	load.Go(func() { r.sendTransfers(ctx, loadContext) })
 	load.Go(func() { r.sendOrders(ctx, loadContext) })
 	load.Go(func() { r.followFeed(loadContext) })
+	load.Go(func() { r.sendReferenceLoad(ctx, loadContext) })
 	load.Go(func() { r.sampleRoots(loadContext) })
 	load.Go(func() { r.watchDivergences(loadContext) })
 	deadline := time.Now().Add(r.Duration)
@@ -302,6 +306,7 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 		{"Waiting for every replica", r.waitForReplicas},
 		{"Sending the workload's commands again", r.workload.ResendCommands},
 		{"Sending the registers' writes again", r.registers.resendWrites},
+		{"Reading the reference tables", r.verifyReferenceTables},
 		{"Comparing accounts, statements and holds", r.verifyTransfers},
 		{"Comparing orders, wallets and books", r.verifyOrders},
 		{"Comparing the workload with the model", r.verifyWorkload},

@@ -185,6 +185,9 @@ func (r *runner) compareTransferState(ctx context.Context) error {
 			}
 		}
 	}
+	if r.reference != nil {
+		executedCount -= r.reference.load.CountSends()
+	}
 	r.recorder.history.Header.SentCommandCount = int(executedCount)
 	return r.transfers.load.Verify(func(request transferload.Request) ([]byte, error) {
 		result, err := r.cluster.Client.Query(ctx, client.Query{Module: request.Module, Name: request.Handler, Request: request.JSON})

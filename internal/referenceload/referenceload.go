@@ -99,6 +99,10 @@ func (l *Load) ListFinalReads() (requests []*Request) {
 	return requests
 }
 
+// CountSends returns the number of commands that the module has sent, one for each generation.
+// It requires an answer to a raise that has followed all others.
+func (l *Load) CountSends() uint64 { return uint64(l.acknowledgedGeneration) }
+
 // RecordAnswer returns an error if the result or the rejection code of request is impossible.
 func (l *Load) RecordAnswer(request *Request, session *Session, resultJSON []byte, rejectionCode string) error {
 	if rejectionCode != "" {
