@@ -27,6 +27,14 @@ type countingScan func(start, end []byte, skippedCount *int, visit visitFunc) er
 type emptyRanges struct {
 	// ranges is ordered by start. It is nil until the first addRange.
 	ranges *btree.BTreeG[keyRange]
+	// classBits has a bit for each key class that a range has overlapped.
+	classBits [256 / 64]uint64
+}
+
+// mayContain spares the writes to most classes a search of the ranges.
+func (e *emptyRanges) mayContain(key []byte) bool {
+	class := getKeyClass(key)
+	return e.classBits[class/64]>>(class%64)&1 != 0
 }
 
 // findRange returns the range that contains key, or else the next one.
@@ -51,6 +59,9 @@ func (e *emptyRanges) findRange(key []byte) (found keyRange, isFound bool) {
 func (e *emptyRanges) addRange(start, end []byte) {
 	if e.ranges == nil || e.ranges.Len() == maxEmptyRangeCount {
 		e.ranges = btree.NewG(scanTreeDegree, func(x, y keyRange) bool { return bytes.Compare(x.start, y.start) < 0 })
+	}
+	for class, lastClass := getClassRange(start, end); class <= lastClass; class++ {
+		e.classBits[class/64] |= 1 << (class % 64)
 	}
 	added := keyRange{bytes.Clone(start), bytes.Clone(end)}
 	for r, isFound := e.findRange(start); isFound && bytes.Compare(r.start, end) <= 0; r, isFound = e.findRange(start) {

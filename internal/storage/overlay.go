@@ -6,7 +6,21 @@ import (
 	"sync"
 
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/prefetch"
 )
+
+const (
+	mergeBatchRows = 16
+	// Past maxPrefetchedLayerBytes, the processor's own prefetcher follows a layer's rows.
+	maxPrefetchedLayerBytes = 2 << 10
+)
+
+// hashedRow names a row of a layer, and holds what a merge needs before it reads that row.
+type hashedRow struct {
+	hash        uint64
+	address     arenaAddress
+	isLedgerRow bool
+}
 
 // Overlay is a State with the writes of uncommitted entries on top, one layer for each entry.
 // Those writes reach no cache, flush or snapshot until MergeOldestLayer. Without a layer, it
@@ -22,7 +36,7 @@ type Overlay struct {
 // spareLayers are empty. All groups share them, since a processor's last layer is likely to be in its cache.
 var spareLayers = sync.Pool{New: func() any {
 	layer := newWriteBuffer()
-	layer.hasOneRegion = true
+	layer.isLayer = true
 	return layer
 }}
 
@@ -41,25 +55,38 @@ func (o *Overlay) MergeOldestLayer() {
 	for _, deleted := range layer.ranges {
 		o.state.DeleteRange(deleted.start, deleted.end)
 	}
-	for _, classIndex := range layer.usedClasses {
-		for addresses := range slices.Chunk(layer.classes[classIndex].addresses, prefetchDistance) {
-			o.mergeRows(layer, addresses)
+	if len(layer.hashedRows) > 0 {
+		// Other groups have run since the layer was written, perhaps on another processor.
+		firstChunk := layer.arena.chunks[0]
+		for offset := 0; offset < min(layer.size, maxPrefetchedLayerBytes); offset += cacheLineBytes {
+			prefetch.LoadLine(&firstChunk[offset])
 		}
+	}
+	for rows := range slices.Chunk(layer.hashedRows, mergeBatchRows) {
+		o.mergeRows(layer, rows)
 	}
 	layer.reset()
 	spareLayers.Put(layer)
 }
 
-// mergeRows overlaps the cache misses of at most prefetchDistance rows.
-func (o *Overlay) mergeRows(layer *writeBuffer, addresses []arenaAddress) {
-	var hashes [prefetchDistance]uint64
-	for index, address := range addresses {
-		hashes[index] = hashKey(layer.getRow(address).getKey())
-		o.state.prefetchIndexes(hashes[index])
+// mergeRows overlaps the cache misses of rows: first those of the indexes, then those of the rows that they name.
+func (o *Overlay) mergeRows(layer *writeBuffer, rows []hashedRow) {
+	for _, hashed := range rows {
+		if hashed.isLedgerRow {
+			prefetch.LoadLine(o.state.dirty.getFirstSlot(hashed.hash))
+		} else {
+			o.state.prefetchIndexes(hashed.hash)
+		}
 	}
-	for index, address := range addresses {
-		row := layer.getRow(address)
-		o.state.writeHashedRow(row.getKey(), hashes[index], layer.getRowValue(row))
+	for _, hashed := range rows {
+		if !hashed.isLedgerRow {
+			o.state.cache.prefetchRow(hashed.hash)
+			o.state.dirty.prefetchRow(hashed.hash)
+		}
+	}
+	for _, hashed := range rows {
+		row := layer.getRow(hashed.address)
+		o.state.writeHashedRow(row.getKey(), hashed.hash, layer.getRowValue(row))
 	}
 }
 

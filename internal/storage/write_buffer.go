@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/google/btree"
+
+	"github.com/nivara-health/quorate/internal/prefetch"
 )
 
 const (
@@ -70,16 +72,18 @@ type writeBuffer struct {
 	table       []tableSlot
 	arena       arena
 	valueRegion arenaRegion
-	// freeValues holds, by capacity, the memory of values that no row refers to any more.
-	freeValues map[int][]arenaAddress
+	// freeValues holds, by getCapacityClass, the memory of values that no row refers to any more.
+	freeValues [][]arenaAddress
 	ranges     []keyRange
 	rowCount   int
 	size       int
 	classes    [256]*rowClass
 	// usedClasses are the indexes of the classes that have rows.
 	usedClasses []byte
-	// hasOneRegion keeps the keys beside the values, for a buffer that is too small to need a chunk for each class.
-	hasOneRegion bool
+	// isLayer is true in an Overlay. A layer is too small to need a chunk for each class, so it
+	// keeps the keys beside the values. It lists its rows in hashedRows, in the order of insertion.
+	isLayer    bool
+	hashedRows []hashedRow
 	// pivotKey is the key of pivotAddress in the order of a class.
 	pivotKey []byte
 	// deletionCount is at least the number of deleted rows.
@@ -98,7 +102,7 @@ func (b *writeBuffer) reset() {
 	const maxSlotsPerRow, minRetainedSlots = 16, 512
 	b.arena.freeChunks()
 	if len(b.table) > max(maxSlotsPerRow*b.rowCount, minRetainedSlots) {
-		*b = writeBuffer{table: make([]tableSlot, minTableSlots), hasOneRegion: b.hasOneRegion}
+		*b = writeBuffer{table: make([]tableSlot, minTableSlots), isLayer: b.isLayer}
 		return
 	}
 	clear(b.table)
@@ -108,7 +112,7 @@ func (b *writeBuffer) reset() {
 	}
 	b.usedClasses, b.valueRegion, b.ranges, b.rowCount, b.size = b.usedClasses[:0], arenaRegion{}, nil, 0, 0
 	b.pivotKey, b.marker, b.deletionCount, b.emptyRanges = nil, stateMarker{}, 0, emptyRanges{}
-	b.freeValues = nil
+	b.freeValues, b.hashedRows = nil, b.hashedRows[:0]
 	b.isCommitted.Store(false)
 }
 
@@ -124,6 +128,13 @@ func (b *writeBuffer) getRowValue(row dirtyRow) []byte {
 
 func (b *writeBuffer) getFirstSlot(hash uint64) *tableSlot {
 	return &b.table[hash&uint64(len(b.table)-1)]
+}
+
+// prefetchRow waits for the first slot of hash.
+func (b *writeBuffer) prefetchRow(hash uint64) {
+	if slot := b.getFirstSlot(hash); slot.tag == getTableTag(hash) {
+		prefetch.LoadLine(&b.getRow(slot.address)[0])
+	}
 }
 
 func (b *writeBuffer) findRow(key []byte, hash uint64) dirtyRow {
@@ -177,7 +188,7 @@ func (b *writeBuffer) isInDeletedRange(key []byte) bool {
 // writeRow sets key, or deletes it if value is empty. isAbsent means
 // that key has no value in an older layer, unless the buffer has a row for it.
 func (b *writeBuffer) writeRow(key []byte, hash uint64, value []byte, isAbsent bool) {
-	if b.emptyRanges.ranges != nil && len(value) > 0 {
+	if len(value) > 0 && b.emptyRanges.mayContain(key) {
 		b.emptyRanges.excludeKey(key)
 	}
 	row := b.findRow(key, hash)
@@ -197,11 +208,14 @@ func (b *writeBuffer) addRow(key []byte, hash uint64, isNew bool) dirtyRow {
 		b.usedClasses = append(b.usedClasses, byte(getKeyClass(key)))
 	}
 	region := &class.region
-	if b.hasOneRegion {
+	if b.isLayer {
 		region = &b.valueRegion
 	}
 	address := b.arena.allocateBytes(region, dirtyRowHeaderBytes+len(key))
 	class.addresses = append(class.addresses, address)
+	if b.isLayer {
+		b.hashedRows = append(b.hashedRows, hashedRow{hash, address, isLedgerKey(key)})
+	}
 	row := b.getRow(address)
 	clear(row[:dirtyRowHeaderBytes])
 	binary.LittleEndian.PutUint32(row, uint32(len(key)))

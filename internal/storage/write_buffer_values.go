@@ -22,6 +22,13 @@ func roundValueCapacity(length int) int {
 	return roundUp(length, max(1<<bits.Len(uint(length))/16, dirtyValueAlignment))
 }
 
+// getCapacityClass numbers the results of roundValueCapacity, from 0 for minReusedValueBytes.
+func getCapacityClass(capacity int) int {
+	const stepsPerDoubling = 8
+	doublingCount := bits.Len(uint(capacity) / (2 * minReusedValueBytes))
+	return (doublingCount-1)*stepsPerDoubling + (capacity>>doublingCount)/(minReusedValueBytes/stepsPerDoubling)
+}
+
 // allocateValue gives row new memory for length bytes.
 func (b *writeBuffer) allocateValue(row dirtyRow, length int) {
 	capacity := roundValueCapacity(length)
@@ -35,14 +42,12 @@ func (b *writeBuffer) allocateValue(row dirtyRow, length int) {
 }
 
 func (b *writeBuffer) takeFreeValue(capacity int) (address arenaAddress, isFound bool) {
-	if capacity < minReusedValueBytes {
+	class := getCapacityClass(capacity)
+	if capacity < minReusedValueBytes || class >= len(b.freeValues) || len(b.freeValues[class]) == 0 {
 		return 0, false
 	}
-	addresses := b.freeValues[capacity]
-	if len(addresses) == 0 {
-		return 0, false
-	}
-	b.freeValues[capacity] = addresses[:len(addresses)-1]
+	addresses := b.freeValues[class]
+	b.freeValues[class] = addresses[:len(addresses)-1]
 	return addresses[len(addresses)-1], true
 }
 
@@ -52,9 +57,8 @@ func (b *writeBuffer) releaseValue(row dirtyRow) {
 	if capacity < minReusedValueBytes {
 		return
 	}
-	if b.freeValues == nil {
-		b.freeValues = map[int][]arenaAddress{}
-	}
-	b.freeValues[capacity] = append(b.freeValues[capacity], row.getValueAddress())
+	class := getCapacityClass(capacity)
+	b.freeValues = append(b.freeValues, make([][]arenaAddress, max(class+1-len(b.freeValues), 0))...)
+	b.freeValues[class] = append(b.freeValues[class], row.getValueAddress())
 	binary.LittleEndian.PutUint32(row[8:], 0)
 }

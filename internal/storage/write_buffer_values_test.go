@@ -30,3 +30,11 @@ func TestArchivedLedgerEntriesNeverReachEngine(t *testing.T) {
 	f.waitForCallback(state.Flush)
 	require.Equal(t, expectedRows, scanAllRows(state))
 }
+
+func TestEachReusedCapacityHasItsOwnClass(t *testing.T) {
+	expectedClass := 0
+	for capacity := minReusedValueBytes; capacity < 1<<30; capacity = roundValueCapacity(capacity + 1) {
+		require.Equal(t, expectedClass, getCapacityClass(capacity), "capacity %d", capacity)
+		expectedClass++
+	}
+}
