@@ -29,6 +29,8 @@ type State struct {
 	frozenMarker stateMarker
 	// frozen is nil, or on its way to the engine. spare is nil, or empty.
 	dirty, frozen, spare *writeBuffer
+	// keptIntervalCount counts the periods of Limits.DirtyInterval at whose end dirty was too small to be written.
+	keptIntervalCount int
 	// emptyEngineRanges may contain rows of frozen, and is therefore dropped with it.
 	emptyEngineRanges emptyRanges
 	// reportedDirtyBytes is this state's part of Store.dirtyBytes.

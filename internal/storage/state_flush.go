@@ -7,6 +7,15 @@ import (
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
+// A table costs a file, its syncs and a sublevel whatever its size, and the groups of a node divide its load.
+// So a buffer of less than maxKeptDirtyBytes, about 2,000 claims for a restart to replay, stays for up to
+// maxKeptIntervals more periods of Limits.DirtyInterval. One below minKeptDirtyBytes would never fill a table.
+const (
+	minKeptDirtyBytes = 64 << 10
+	maxKeptDirtyBytes = 3 << 20
+	maxKeptIntervals  = 3
+)
+
 var stepCommitState = probe.NewStep("storage.commit_state")
 
 func (s *State) attach(applyLoop loop.Loop) {
@@ -120,6 +129,8 @@ func (s *State) writeOldRows() {
 		if s.spare = nil; len(s.dirty.table) > minTableSlots {
 			s.dirty = newWriteBuffer()
 		}
+	case s.dirty.size >= minKeptDirtyBytes && s.dirty.size < maxKeptDirtyBytes && s.keptIntervalCount < maxKeptIntervals:
+		s.keptIntervalCount++
 	case !s.isInEntry && s.frozen == nil:
 		s.commitInBackground()
 	}
@@ -150,7 +161,7 @@ func (s *State) freezeDirty() {
 	s.releaseFrozen()
 	s.cancelParallelReads()
 	s.dirty.marker, s.frozenMarker = s.stateMarker, s.stateMarker
-	s.frozen, s.dirty, s.spare = s.dirty, s.spare, nil
+	s.frozen, s.dirty, s.spare, s.keptIntervalCount = s.dirty, s.spare, nil, 0
 	if s.dirty == nil {
 		s.dirty = newWriteBuffer()
 	}

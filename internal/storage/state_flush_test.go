@@ -1,0 +1,28 @@
+package storage
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyBuffersThatCanGrowIntoATableOutlastTheirInterval(t *testing.T) {
+	expectedKeptCounts := map[int]int{100: 0, minKeptDirtyBytes: maxKeptIntervals, maxKeptDirtyBytes: 0}
+	for valueBytes, expectedKeptCount := range expectedKeptCounts {
+		f := newSimulatedFixture(t, 1)
+		f.limits = Limits{DirtyInterval: time.Second}
+		f.openStore()
+		_, state := f.openGroup(0)
+		var lastWriteTime time.Duration
+		for index := uint64(1); index <= 3; index++ {
+			state.Set([]byte("key"), make([]byte, valueBytes))
+			state.FinishEntry(Position{index, 1})
+			require.True(t, f.scheduler.RunUntil(time.Minute, func() bool { return state.frozenMarker.applied.Index == index }))
+			if index > 1 {
+				require.Equal(t, time.Duration(expectedKeptCount+1)*time.Second, f.scheduler.GetElapsed()-lastWriteTime)
+			}
+			lastWriteTime = f.scheduler.GetElapsed()
+		}
+	}
+}
