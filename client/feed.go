@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/nivara-health/quorate/internal/delay"
 )
@@ -22,6 +24,8 @@ const (
 	MaxFeedWait = time.Second
 	// feedPollDelay follows a page that reaches the end of a feed, so that a busy partition's pages hold many entries.
 	feedPollDelay = 25 * time.Millisecond
+	// Decoding a page takes longer than fetching it, so a consumer that is behind decodes this many in parallel.
+	maxPrefetchedPageCount = 3
 	// feedPageTimeout extends the timeout of an attempt, for a page that is read from the archive or from disk.
 	feedPageTimeout = 2 * time.Second
 )
@@ -181,28 +185,28 @@ func (c *Client) SetFeedEnabled(ctx context.Context, partition int, isEnabled bo
 	return c.callHTTP(ctx, httpCall{method: http.MethodPost, path: path, id: c.NewCommandID()}, &struct{}{})
 }
 
-// largeDocument selects the faster decoder for target.
-type largeDocument struct{ target any }
+// largeDocument selects the faster decoder for target, and keeps the body.
+type largeDocument struct {
+	target any
+	body   []byte
+}
 
 func decodeDocument(body []byte, target any) error {
-	if large, isLarge := target.(largeDocument); isLarge {
-		return jsonv2.Unmarshal(body, large.target)
+	if large, isLarge := target.(*largeDocument); isLarge {
+		large.body = body
+		// A node repeats no name, and the check for that is costly.
+		return jsonv2.Unmarshal(body, large.target, jsontext.AllowDuplicateNames(true))
 	}
 	return json.Unmarshal(body, target)
 }
 
-func fetchPage[T any](ctx context.Context, c *Client, path string, query url.Values, wait time.Duration) (*T, error) {
-	page := new(T)
-	call := httpCall{method: http.MethodGet, path: path + "?" + query.Encode(), extraTimeout: wait + feedPageTimeout}
-	if err := c.callHTTP(ctx, call, largeDocument{page}); err != nil {
-		return nil, err
-	}
-	return page, nil
+func (c *Client) fetchPage(ctx context.Context, path string, wait time.Duration, target any) (body []byte, err error) {
+	document := &largeDocument{target: target}
+	err = c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path, extraTimeout: wait + feedPageTimeout}, document)
+	return document.body, err
 }
 
-// ReadChanges returns the next page of a partition's change feed. It fails with CodeCursorLost if the
-// feed does not continue from request.Cursor; the consumer must then replace its copy with ExportRows.
-func (c *Client) ReadChanges(ctx context.Context, request ChangeRequest) (*ChangePage, error) {
+func (c *Client) fetchChanges(ctx context.Context, request ChangeRequest, target any) (body []byte, err error) {
 	query := url.Values{"table": request.Tables, "wait_ms": {strconv.FormatInt(request.Wait.Milliseconds(), 10)}}
 	if request.Cursor != "" {
 		query.Set("cursor", request.Cursor)
@@ -213,7 +217,37 @@ func (c *Client) ReadChanges(ctx context.Context, request ChangeRequest) (*Chang
 	if request.Limit != 0 {
 		query.Set("limit", strconv.Itoa(request.Limit))
 	}
-	return fetchPage[ChangePage](ctx, c, fmt.Sprintf("/v1/partitions/%d/feed", request.Partition), query, max(request.Wait, 0))
+	path := fmt.Sprintf("/v1/partitions/%d/feed?%s", request.Partition, query.Encode())
+	return c.fetchPage(ctx, path, max(request.Wait, 0), target)
+}
+
+// ReadChanges returns the next page of a partition's change feed. It fails with CodeCursorLost if the
+// feed does not continue from request.Cursor; the consumer must then replace its copy with ExportRows.
+func (c *Client) ReadChanges(ctx context.Context, request ChangeRequest) (*ChangePage, error) {
+	page := &ChangePage{}
+	if _, err := c.fetchChanges(ctx, request, page); err != nil {
+		return nil, err
+	}
+	return page, nil
+}
+
+// pageEnd is the part of a ChangePage that the next request depends on.
+type pageEnd struct {
+	Cursor         string `json:"cursor"`
+	RemainingCount uint64 `json:"remaining_count"`
+}
+
+// decodeInBackground returns a function that waits for the page in body.
+func decodeInBackground(body []byte) func() (*ChangePage, error) {
+	getPage := sync.OnceValues(func() (*ChangePage, error) {
+		page := &ChangePage{}
+		if err := decodeDocument(body, &largeDocument{target: page}); err != nil {
+			return nil, fmt.Errorf("decode a page of the change feed: %w", err)
+		}
+		return page, nil
+	})
+	go func() { _, _ = getPage() }()
+	return getPage
 }
 
 // FollowChanges yields page after page, empty ones too, until ctx ends. It ignores request.Wait.
@@ -221,16 +255,24 @@ func (c *Client) ReadChanges(ctx context.Context, request ChangeRequest) (*Chang
 func (c *Client) FollowChanges(ctx context.Context, request ChangeRequest) iter.Seq2[*ChangePage, error] {
 	return func(yield func(*ChangePage, error) bool) {
 		next := request
+		var decoding []func() (*ChangePage, error)
 		for next.Wait = 0; ; {
-			page, err := c.ReadChanges(ctx, next)
-			isFinal := err != nil && (!GetCode(err).IsRetryable() || ctx.Err() != nil || c.lifetime.Err() != nil)
+			var end pageEnd
+			body, err := c.fetchChanges(ctx, next, &end)
 			if err == nil {
-				next.Cursor, next.From, next.Wait = page.Cursor, "", MaxFeedWait
+				next.Cursor, next.From, next.Wait = end.Cursor, "", MaxFeedWait
+				decoding = append(decoding, decodeInBackground(body))
 			}
-			if !yield(page, err) || isFinal {
+			isBehind := err == nil && end.RemainingCount > 0
+			for ; len(decoding) > maxPrefetchedPageCount || len(decoding) > 0 && !isBehind; decoding = decoding[1:] {
+				if page, err := decoding[0](); !yield(page, err) || err != nil {
+					return
+				}
+			}
+			if err != nil && (!yield(nil, err) || !GetCode(err).IsRetryable() || ctx.Err() != nil || c.lifetime.Err() != nil) {
 				return
 			}
-			if err != nil || page.RemainingCount == 0 {
+			if !isBehind {
 				delay.SleepFor(ctx, feedPollDelay)
 			}
 		}
@@ -242,8 +284,12 @@ func (c *Client) FollowChanges(ctx context.Context, request ChangeRequest) iter.
 func (c *Client) ExportRows(ctx context.Context, partition int, tables ...string) iter.Seq2[*RowPage, error] {
 	return func(yield func(*RowPage, error) bool) {
 		for query := (url.Values{"table": tables}); ; {
-			page, err := fetchPage[RowPage](ctx, c, fmt.Sprintf("/v1/partitions/%d/rows", partition), query, 0)
-			if !yield(page, err) || err != nil || page.NextPageToken == "" {
+			page, path := &RowPage{}, fmt.Sprintf("/v1/partitions/%d/rows?%s", partition, query.Encode())
+			if _, err := c.fetchPage(ctx, path, 0, page); err != nil {
+				yield(nil, err)
+				return
+			}
+			if !yield(page, nil) || page.NextPageToken == "" {
 				return
 			}
 			query = url.Values{"page_token": {page.NextPageToken}}

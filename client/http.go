@@ -95,7 +95,9 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 		return newError(CodeOutcomeUnknown, "%v", err)
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+	body := buffer.Bytes()
 	if err == nil && response.StatusCode == http.StatusOK {
 		if err = decodeDocument(body, target); err == nil {
 			return nil

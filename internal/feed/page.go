@@ -11,7 +11,7 @@ const (
 	// A page takes no further record once its JSON has maxPageJSONBytes.
 	maxPageJSONBytes = 4 << 20
 	// jsonExpansion estimates the size of JSON over that of the binary form.
-	jsonExpansion = 4
+	jsonExpansion = 5
 )
 
 // FormatChangePage returns the client.ChangePage of the response to read.

@@ -63,7 +63,7 @@ type pageWriter struct {
 // writePage writes values and sets the cursor that follows them.
 func writePage[T any](w *pageWriter, values []T, partition int, cursor string) error {
 	var lines bytes.Buffer
-	encoder := jsontext.NewEncoder(&lines)
+	encoder := jsontext.NewEncoder(&lines, jsontext.AllowDuplicateNames(true))
 	for index := range values {
 		if err := json.MarshalEncode(encoder, &values[index]); err != nil {
 			return err
