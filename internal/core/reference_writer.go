@@ -44,7 +44,7 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 	outcome.ReferenceVersion = m.metadata.References.GetVersion() + 1
 	decision := &leafInput{
 		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
-		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome,
+		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.handler.Name, home: c.command.Home,
 	}
 	leafIndex, leafHash := m.ledger.appendLeaf(decision)
 	outcome.Home, outcome.Number = uint32(m.partition), attempt.Number

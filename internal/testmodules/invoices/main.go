@@ -9,6 +9,7 @@ var (
 )
 
 type line struct {
+	sdk.UnknownFields
 	Text  string `quorate:"1,text"`
 	Cents int64  `quorate:"2,cents"`
 }
