@@ -51,7 +51,7 @@ Without a loaded table, the counts of `BenchmarkApply` are those from before: 6.
 
 - Wrong guess: that the row cache would hold the table. Each partition has its own copy, and the cache admits a row at its second miss; in the profile, 0.74 of the
   0.94 s of row reads were misses.
-- Separate processes differed by 8% between runs of one binary. Only taking turns showed the 1 to 2% that the extra check cost.
+- Separate processes differed by up to 17% between runs of one binary. Only taking turns showed the 1 to 2% that the extra check cost.
 - The index is built from each replica's own store and then shared if it is equal byte for byte. Sharing by version number would be cheaper, but would
   hide a corrupt copy, and a version number can recur after a restore. Queries do not use it, since it has no checksums.
 - What remains with a loaded table is a host call for each line, and with 20,000 rows used uniformly, cache misses in the index. Removing the call would need the
