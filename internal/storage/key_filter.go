@@ -79,6 +79,17 @@ func (f bloomFilter) addHashesAtomically(hashes []uint64) {
 	}
 }
 
+// mergeAdjacentBlocks returns a filter of half the size that contains every hash of f. len(f) must be even.
+func (f bloomFilter) mergeAdjacentBlocks() bloomFilter {
+	merged := make(bloomFilter, len(f)/2)
+	for blockIndex := range f {
+		for wordIndex, word := range f[blockIndex] {
+			merged[blockIndex/2][wordIndex] |= word
+		}
+	}
+	return merged
+}
+
 // keyFilter contains every key that has a value in a state, except ledger
 // keys. Half of a command's reads look for a key that is new, and the filter
 // answers those without a search of each level of the engine.
@@ -91,8 +102,8 @@ type keyFilter struct {
 	// keyCount includes deleted keys, and false positives: a saturated filter
 	// recognizes no key as new. At maxKeyCount the filter is full.
 	keyCount, maxKeyCount int
-	// loadedKeyCount is keyCount after the last load.
-	loadedKeyCount int
+	// loadedKeyCount is keyCount after the last load, and estimatedKeyCount the estimate before it.
+	loadedKeyCount, estimatedKeyCount int
 	// loader is nil unless a replacement is being loaded.
 	loader *filterLoader
 	// chargedBytes is this filter's part of Store.filterBytes.

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -9,14 +10,8 @@ import (
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
-const (
-	// A new filter has room for minFilterGrowth times its keys, and within its
-	// group's share of the node's budget for up to maxFilterGrowth times.
-	minFilterGrowth = 2
-	maxFilterGrowth = 8
-	// filterLoadPause separates the steps of a load while the previous filter still serves.
-	filterLoadPause = 20 * time.Millisecond
-)
+// filterLoadPause separates the steps of a load while the previous filter still serves.
+const filterLoadPause = 20 * time.Millisecond
 
 var (
 	stepLoadFilterInBackground = probe.NewStep("storage.load_filter_in_background")
@@ -46,7 +41,7 @@ type filterLoader struct {
 func (s *State) resetFilter() error {
 	s.filter.releaseFilter(s.store)
 	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
-	if err == nil {
+	if err = errors.Join(err, s.store.updateKeyCount(0)); err == nil {
 		err = s.beginFilterLoad(keyCount, 0).loadKeys()
 		s.adoptLoadedFilter()
 	}
@@ -68,6 +63,11 @@ func (s *State) replaceFullFilter() {
 	if !s.store.isReplacingFilter.CompareAndSwap(false, true) {
 		return
 	}
+	s.store.commitLoop.Post(func() {
+		if s.store.Err() == nil {
+			_ = s.store.recordFault(s.store.updateKeyCount(0))
+		}
+	})
 	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
 	keyCount = max(keyCount+s.frozen.rowCount, s.filter.loadedKeyCount)
 	if s.store.recordFault(err) != nil || !s.filter.isReplacementSparser(s.store, keyCount) {
@@ -82,35 +82,6 @@ func (s *State) replaceFullFilter() {
 		s.commitFrozen()
 		loader.continueLoad()
 	})
-}
-
-// isReplacementSparser reports whether a new filter for keyCount keys would have at least a quarter fewer
-// keys in each block. Past the node's budget that needs deleted keys; otherwise a load reads all keys for nothing.
-func (f *keyFilter) isReplacementSparser(store *Store, keyCount int) bool {
-	blockCount := f.getBlockCount(store, keyCount, len(store.listGroups()), store.filterBytes.Load())
-	return 4*float64(keyCount)*float64(len(f.current)) <= 3*float64(f.keyCount)*float64(blockCount)
-}
-
-// getBlockCount returns the size of f's replacement for keyCount keys and their growth, if the node's filters
-// have usedBytes. Past the node's budget a filter is too small, which only sends more reads to the engine.
-func (f *keyFilter) getBlockCount(store *Store, keyCount, groupCount int, usedBytes int64) int {
-	limits := &store.limits
-	size := keyCount * cacheLineBytes / keysPerFilterBlock
-	size = max(minFilterGrowth*size, min(maxFilterGrowth*size, limits.FilterBytes/groupCount))
-	freeBytes := limits.FilterBytes - int(usedBytes) + f.chargedBytes
-	return max(min(size, freeBytes), limits.MinFilterBytes, cacheLineBytes) / cacheLineBytes
-}
-
-// allocateFilter returns an empty filter for keyCount keys, and charges it in place of f's previous one.
-func (f *keyFilter) allocateFilter(store *Store, keyCount, groupCount int) bloomFilter {
-	for {
-		usedBytes := store.filterBytes.Load()
-		blockCount := f.getBlockCount(store, keyCount, groupCount, usedBytes)
-		if store.filterBytes.CompareAndSwap(usedBytes, usedBytes+int64(blockCount*cacheLineBytes-f.chargedBytes)) {
-			f.chargedBytes = blockCount * cacheLineBytes
-			return make(bloomFilter, blockCount)
-		}
-	}
 }
 
 func (s *State) beginFilterLoad(keyCount int, pause time.Duration) *filterLoader {

@@ -192,7 +192,7 @@ func (s *State) BeginInstall() *Install {
 // ExpectKeys makes the Install build the state's key filter, for about keyCount keys. Without
 // it, the state reads all rows again after FinishInstall. It does nothing after the first chunk.
 func (i *Install) ExpectKeys(keyCount int) {
-	if i.lastEngineKey == nil && !i.isEnded {
+	if i.lastEngineKey == nil && !i.isEnded && i.store.Err() == nil && i.store.recordFault(i.store.updateKeyCount(keyCount)) == nil {
 		i.filter.current = i.filter.allocateFilter(i.store, keyCount, len(i.store.listGroups()))
 	}
 }

@@ -87,6 +87,7 @@ func (s *State) FinishEntry(position Position) {
 // releaseMemory drops a replaced filter, a committed buffer and expired cache chunks.
 func (s *State) releaseMemory() {
 	s.adoptLoadedFilter()
+	s.filter.shrinkFilter(s.store)
 	s.releaseFrozen()
 	s.cache.evictExpiredChunks()
 }

@@ -66,6 +66,8 @@ type Store struct {
 
 	cacheBudget cacheBudget
 	missHistory missHistory
+	// keyCount estimates the keys of all groups, as of the last decision on a filter's size.
+	keyCount atomic.Int64
 	// filterBytes and dirtyBytes are sums over all groups.
 	filterBytes, dirtyBytes atomic.Int64
 	engineReadCount         atomic.Uint64
