@@ -163,12 +163,12 @@ func (l *loadPlanner) applyMove(chosen loadMove) {
 	move := Move{GroupIndex: chosen.groupIndex, From: from.Id, To: to.Id, Reason: ReasonLoad}
 	if chosen.isLeadership {
 		target[slices.Index(target, to.Id)] = from.Id
-		target[0], to.LeadsByLoad = to.Id, true
+		target[0] = to.Id
 		l.LeaderMoves = append(l.LeaderMoves, move)
 	} else {
 		l.beginMove(move)
 	}
-	from.RelievedAtBusyPercent = uint32(math.Round(100 * from.load.BusyShare))
+	from.RelievedAtBusyPercent, to.ReceivedLoad = uint32(math.Round(100*from.load.BusyShare)), true
 	from.busyShare, to.busyShare = chosen.fromShare, chosen.toShare
 	l.Loads.recordMove(move)
 }
@@ -180,6 +180,6 @@ func isRelieved(node *wire.TopologyNode) bool { return node.GetRelievedAtBusyPer
 func restoreCountBalance(t *wire.Topology, node *wire.TopologyNode) {
 	node.RelievedAtBusyPercent = 0
 	for _, other := range t.Nodes {
-		other.LeadsByLoad = false
+		other.ReceivedLoad = false
 	}
 }

@@ -99,7 +99,10 @@ func (c *loadedCluster) runFor(duration time.Duration) (changeCount, replicaMove
 		for _, report := range observation.Groups {
 			report.Leader = report.Voters[0]
 		}
-		replicaMoveCount += len(Plan(c.Topology, observation).Moves)
+		for _, move := range Plan(c.Topology, observation).Moves {
+			require.Equal(c.t, ReasonLoad, move.Reason, "a move by count must not follow one by load")
+			replicaMoveCount++
+		}
 		for index, placed := range c.Groups {
 			if !slices.Equal(placed.Target, observation.Groups[index].Voters) {
 				changeCount++
@@ -181,6 +184,14 @@ func TestHotLeaderLosesItsOtherReplicas(t *testing.T) {
 	require.Len(t, c.measureNode(c.Groups[0].Target[0], 0).Replicas, 1)
 	c.requireZoneLimit(2)
 	c.requireNoChangeFor(10 * time.Minute)
+
+	// After its replacement, the node returns to an even share.
+	relieved := c.Groups[0].Target[0]
+	c.liveness[relieved] = Dead
+	c.converge()
+	c.liveness[relieved] = Alive
+	c.converge()
+	require.GreaterOrEqual(t, CountReplicas(c.Topology, relieved), 4)
 }
 
 func TestPlacementConvergesUnderNoisyAndShiftingLoad(t *testing.T) {

@@ -91,7 +91,7 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 	}
 	isUneven := func(from, to uint32) bool {
 		return leaderCounts[to]+1 < leaderCounts[from] &&
-			!FindNode(p.topology, from).GetLeadsByLoad() && !isRelieved(FindNode(p.topology, to))
+			!FindNode(p.topology, from).GetReceivedLoad() && !isRelieved(FindNode(p.topology, to))
 	}
 	for hasChanged := true; hasChanged; {
 		hasChanged = false

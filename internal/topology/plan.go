@@ -102,9 +102,6 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	}
 	activeCount := 0
 	for _, node := range t.Nodes {
-		if isRelieved(node) && (!isActive(node) || p.GetLiveness(node.Id) == Dead) {
-			restoreCountBalance(t, node)
-		}
 		hasReplicas := CountReplicas(t, node.Id) > 0
 		switch {
 		case node.State == wire.NodeState_NODE_STATE_LEAVING && !hasReplicas:
@@ -190,6 +187,9 @@ func (p *planner) planMove(index int, report *GroupReport, reason Reason) (hasMo
 		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
 			continue
 		}
+		if reason == ReasonDead {
+			restoreCountBalance(p.topology, FindNode(p.topology, from)) // For its return.
+		}
 		p.beginMove(Move{GroupIndex: index, From: from, To: to.Id, Reason: reason})
 		return true
 	}
@@ -216,7 +216,7 @@ func (p *planner) isDue(id uint32, target []uint32, report *GroupReport, reason 
 	case ReasonZone:
 		return p.getZoneExcess(target, id) > 0
 	default:
-		return p.replicaCounts[id] > p.minReplicaCount+1
+		return p.replicaCounts[id] > p.minReplicaCount+1 && !FindNode(p.topology, id).GetReceivedLoad()
 	}
 }
 

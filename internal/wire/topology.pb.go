@@ -138,8 +138,8 @@ type TopologyNode struct {
 	State NodeState              `protobuf:"varint,4,opt,name=state,proto3,enum=quorate.v1.NodeState" json:"state,omitempty"`
 	// The use of the node's processors when it last gave up work by load. Unless it is 0, balancing by count gives it none.
 	RelievedAtBusyPercent uint32 `protobuf:"varint,100,opt,name=relieved_at_busy_percent,json=relievedAtBusyPercent,proto3" json:"relieved_at_busy_percent,omitempty"`
-	// The node has received a leadership by load, so balancing by count takes none from it.
-	LeadsByLoad   bool `protobuf:"varint,101,opt,name=leads_by_load,json=leadsByLoad,proto3" json:"leads_by_load,omitempty"`
+	// The node has received work by load, so balancing by count takes none from it.
+	ReceivedLoad  bool `protobuf:"varint,101,opt,name=received_load,json=receivedLoad,proto3" json:"received_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,9 +209,9 @@ func (x *TopologyNode) GetRelievedAtBusyPercent() uint32 {
 	return 0
 }
 
-func (x *TopologyNode) GetLeadsByLoad() bool {
+func (x *TopologyNode) GetReceivedLoad() bool {
 	if x != nil {
-		return x.LeadsByLoad
+		return x.ReceivedLoad
 	}
 	return false
 }
@@ -342,14 +342,14 @@ const file_internal_wire_topology_proto_rawDesc = "" +
 	"quorate.v1\"n\n" +
 	"\bTopology\x12.\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x18.quorate.v1.TopologyNodeR\x05nodes\x122\n" +
-	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xce\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x1a.quorate.v1.GroupPlacementR\x06groups\"\xcf\x01\n" +
 	"\fTopologyNode\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\x127\n" +
-	"\x18relieved_at_busy_percent\x18d \x01(\rR\x15relievedAtBusyPercent\x12\"\n" +
-	"\rleads_by_load\x18e \x01(\bR\vleadsByLoad\"D\n" +
+	"\x18relieved_at_busy_percent\x18d \x01(\rR\x15relievedAtBusyPercent\x12#\n" +
+	"\rreceived_load\x18e \x01(\bR\freceivedLoad\"D\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
 	"\x06target\x18\x02 \x03(\rR\x06target\"\x80\x01\n" +

@@ -60,7 +60,7 @@ func (m *TopologyNode) CloneVT() *TopologyNode {
 	r.Zone = m.Zone
 	r.State = m.State
 	r.RelievedAtBusyPercent = m.RelievedAtBusyPercent
-	r.LeadsByLoad = m.LeadsByLoad
+	r.ReceivedLoad = m.ReceivedLoad
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -208,9 +208,9 @@ func (m *TopologyNode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeadsByLoad {
+	if m.ReceivedLoad {
 		i--
-		if m.LeadsByLoad {
+		if m.ReceivedLoad {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -432,7 +432,7 @@ func (m *TopologyNode) SizeVT() (n int) {
 	if m.RelievedAtBusyPercent != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RelievedAtBusyPercent))
 	}
-	if m.LeadsByLoad {
+	if m.ReceivedLoad {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -755,7 +755,7 @@ func (m *TopologyNode) UnmarshalVT(dAtA []byte) error {
 			}
 		case 101:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeadsByLoad", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedLoad", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -772,7 +772,7 @@ func (m *TopologyNode) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.LeadsByLoad = bool(v != 0)
+			m.ReceivedLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1418,7 +1418,7 @@ func (m *TopologyNode) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 101:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeadsByLoad", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceivedLoad", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1435,7 +1435,7 @@ func (m *TopologyNode) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.LeadsByLoad = bool(v != 0)
+			m.ReceivedLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
