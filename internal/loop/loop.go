@@ -44,6 +44,9 @@ type Runtime interface {
 	// NewSharedLoop starts a loop for short tasks. All shared loops take turns on one
 	// thread, and a task that blocks delays the others by a few milliseconds.
 	NewSharedLoop(name string) Loop
+	// NewPooledLoop starts a loop that takes turns with the shared loops, but whose
+	// tasks may be long. Other threads then take over, and RunInline never runs them.
+	NewPooledLoop(name string) Loop
 	// RunInline calls post, which must not block. If no thread is running the shared loops, the
 	// caller then runs what was posted to them, instead of waking one. It must hold no lock.
 	RunInline(post func())

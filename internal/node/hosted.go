@@ -40,13 +40,12 @@ func FormatGroupID(id group.ID) string {
 // createGroup returns a replica that has not started. isFounder bootstraps it.
 func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	name := FormatGroupID(entry.id)
-	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), n.config.Runtime.NewLoop("apply-"+name)
+	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), n.config.Runtime.NewPooledLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.id, raftLoop, applyLoop)
 	hosted := &hostedGroup{entry: entry, replica: replica.New(replica.Config{
 		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id), Target: entry.getTarget(), Create: isFounder,
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
-		RunInline:  n.config.Runtime.RunInline,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },

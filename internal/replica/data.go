@@ -70,6 +70,7 @@ func (r *Replica) markCompleteAt(index uint64) bool {
 func (r *Replica) replaceState(position storage.Position, replace func(done func()), finish func()) {
 	r.isReplacingState = true
 	resetLog := func() {
+		r.collectApplied() // Every dispatched batch preceded replace.
 		r.dispatched, r.applied = position, position
 		r.markCompleteAt(position.Index)
 		r.writeLog(storage.Update{Reset: &position, Metadata: r.recovery.EncodeMetadata()}, func() {

@@ -124,6 +124,7 @@ func (r *Replica) suspendNode() {
 
 // processReady submits queued work to Raft and carries out what Raft asks for.
 func (r *Replica) processReady() {
+	r.collectApplied()
 	m := r.member
 	if m == nil || m.node == nil {
 		return
@@ -235,32 +236,6 @@ func (r *Replica) deliverResponses(node *raft.RawNode, responses []*raftpb.Messa
 	}
 	r.sendRaftMessages(m, responses)
 	r.queueReady()
-}
-
-// dispatchEntries hands committed entries to the apply loop. Configuration
-// changes take effect here, without waiting for the application.
-func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
-	node, entries := m.node, request.Entries
-	last := entries[len(entries)-1]
-	position := storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
-	r.dispatched = position
-	r.config.ApplyLoop.Post(func() {
-		r.applier.applyEntries(entries)
-		// The entry that was appended with this commit is executed first.
-		r.config.ApplyLoop.Post(func() {
-			r.tasks.postInline(func() {
-				r.applied = position
-				r.allowCompaction()
-				r.deliverResponses(node, request.Responses)
-			})
-		})
-	})
-	r.postDigests(m, true) // After the entries, which the leader may not have executed on append.
-	for _, entry := range entries {
-		if entry.GetType() != raftpb.EntryNormal && entry.GetIndex() > m.configuration.Index && m.node != nil {
-			r.applyConfiguration(m, entry)
-		}
-	}
 }
 
 // allowCompaction releases the applied entries that no snapshot's receiver will need.

@@ -101,9 +101,10 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 }
 
 func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.Message) {
-	encoded := encodeRaftMessage(message)
-	encoded.AcceptsLeadership = r.acceptsLeadership(m)
-	envelope := &replicapb.Envelope{Raft: encoded}
+	buffer := envelopeBuffers.Get().(*envelopeBuffer)
+	defer buffer.releaseMemory()
+	envelope := buffer.wrapMessage(message)
+	envelope.Raft.AcceptsLeadership = r.acceptsLeadership(m)
 	isAck := message.GetType() == raftpb.MsgAppResp && !message.GetReject()
 	if s := m.speculation; s != nil && isAck && message.GetTerm() == s.term {
 		envelope.ExecutedEntry = s.takeDigest(message.GetIndex())
@@ -177,37 +178,4 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 	default:
 	}
 	r.stepMessage(m, message)
-}
-
-func encodeRaftMessage(message *raftpb.Message) *replicapb.RaftMessage {
-	encoded := &replicapb.RaftMessage{
-		Type: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(),
-		Index: message.GetIndex(), Commit: message.GetCommit(), Reject: message.GetReject(),
-		RejectHint: message.GetRejectHint(), Context: message.Context,
-		Entries: make([]*replicapb.RaftEntry, len(message.Entries)),
-	}
-	for index, entry := range message.Entries {
-		encoded.Entries[index] = &replicapb.RaftEntry{
-			Term: entry.GetTerm(), Type: int32(entry.GetType()), Data: entry.Data,
-		}
-	}
-	return encoded
-}
-
-// decodeRaftMessage returns a message whose fields point into envelope, which saves an allocation for each.
-func decodeRaftMessage(envelope *replicapb.Envelope) *raftpb.Message {
-	encoded := envelope.Raft
-	message := &raftpb.Message{
-		Type: (*raftpb.MessageType)(&encoded.Type), From: &envelope.From, To: &envelope.To,
-		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
-		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
-		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
-	}
-	for index, entry := range encoded.Entries {
-		message.Entries[index] = &raftpb.Entry{
-			Index: new(encoded.Index + 1 + uint64(index)), Term: &entry.Term,
-			Type: (*raftpb.EntryType)(&entry.Type), Data: entry.Data,
-		}
-	}
-	return message
 }

@@ -51,8 +51,6 @@ type Config struct {
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
 	ApplyLoop loop.Loop
-	// RunInline is loop.Runtime.RunInline if RaftLoop is shared, and otherwise may be nil.
-	RunInline func(post func())
 	// SnapshotLoop reads and writes the replica's snapshots, which would delay commits on RaftLoop.
 	SnapshotLoop loop.Loop
 	// DigestLoop hashes states. The replicas of a node share it, so that hashing takes at most one core.
@@ -129,8 +127,9 @@ type Replica struct {
 	recovery *recovery.Recovery
 	// isReplacingState is true while the apply loop creates, installs or wipes the state.
 	isReplacingState bool
-	// dispatched is the last entry handed to the apply loop, and applied the last that it finished.
+	// dispatched is the last entry handed to the apply loop, and applied the last that it is known to have finished.
 	dispatched, applied storage.Position
+	dispatches          dispatchQueue
 	publishedStatus     group.Status
 
 	member         *member // Set in PhaseMember.
@@ -150,14 +149,11 @@ func New(config Config) *Replica {
 	if config.Target == nil {
 		config.Target = config.Nodes
 	}
-	if config.RunInline == nil {
-		config.RunInline = func(post func()) { post() }
-	}
 	if config.ReadTrustedClock == nil {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
-	r.tasks = guardedLoop{loop: config.RaftLoop, runInline: config.RunInline, onLogFault: r.fail}
+	r.tasks = guardedLoop{loop: config.RaftLoop, onLogFault: r.fail}
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
@@ -251,6 +247,7 @@ func (r *Replica) handleTick() {
 		return
 	}
 	r.checkHealth(now)
+	r.collectApplied()
 	if r.member != nil && r.member.node != nil {
 		r.tickMember()
 		r.processReady()

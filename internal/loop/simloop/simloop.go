@@ -98,6 +98,9 @@ func (p *Process) NewLoop(name string) loop.Loop {
 // NewSharedLoop implements loop.Runtime.
 func (p *Process) NewSharedLoop(name string) loop.Loop { return p.NewLoop(name) }
 
+// NewPooledLoop implements loop.Runtime.
+func (p *Process) NewPooledLoop(name string) loop.Loop { return p.NewLoop(name) }
+
 // RunInline implements loop.Runtime. The posted tasks run later, in the scheduler's order.
 func (p *Process) RunInline(post func()) { post() }
 

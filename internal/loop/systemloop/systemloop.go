@@ -17,6 +17,7 @@ type Runtime struct {
 	wallOffsetNanos atomic.Int64
 
 	shared *pool
+	timers timerQueue
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -29,7 +30,7 @@ type Runtime struct {
 func New() *Runtime {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Runtime{start: time.Now(), ctx: ctx, cancel: cancel}
-	r.shared = &pool{runtime: r, name: "shared"}
+	r.shared, r.timers.clock = &pool{runtime: r, name: "shared"}, r
 	return r
 }
 
@@ -61,10 +62,16 @@ func (r *Runtime) startGoroutine(run func()) {
 }
 
 // NewLoop implements loop.Runtime.
-func (r *Runtime) NewLoop(name string) loop.Loop { return (&pool{runtime: r, name: name}).newLoop() }
+func (r *Runtime) NewLoop(name string) loop.Loop {
+	p := &pool{runtime: r, name: name}
+	return p.newLoop(&p.longLoops)
+}
+
+// NewPooledLoop implements loop.Runtime.
+func (r *Runtime) NewPooledLoop(string) loop.Loop { return r.shared.newLoop(&r.shared.longLoops) }
 
 // NewSharedLoop implements loop.Runtime.
-func (r *Runtime) NewSharedLoop(string) loop.Loop { return r.shared.newLoop() }
+func (r *Runtime) NewSharedLoop(string) loop.Loop { return r.shared.newLoop(&r.shared.shortLoops) }
 
 // RunInline implements loop.Runtime.
 func (r *Runtime) RunInline(post func()) { r.shared.runInline(post) }
