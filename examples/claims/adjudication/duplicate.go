@@ -30,7 +30,7 @@ func ReserveClaimID(
 	if cases.Generation != eligibility.ClaimIDCasesGeneration {
 		rebuildCases(ctx, claims, memberID, cases)
 	}
-	upperMask, lowerMask := computeCaseMasks(claimID)
+	upperMask, lowerMask := ComputeCaseMasks(claimID)
 	if upperMask&cases.LowerMask|lowerMask&cases.UpperMask != 0 && hasCaseVariant(ctx, claims, memberID, claimID) {
 		return false
 	}
@@ -42,7 +42,8 @@ func ReserveClaimID(
 	return true
 }
 
-func computeCaseMasks(id string) (upperMask, lowerMask uint64) {
+// ComputeCaseMasks returns the masks that id adds to a ClaimIDCases.
+func ComputeCaseMasks(id string) (upperMask, lowerMask uint64) {
 	for index := range len(id) {
 		switch character := id[index]; {
 		case 'A' <= character && character <= 'Z':
@@ -73,7 +74,7 @@ func visitClaimIDs(ctx *sdk.Context, claims *ClaimTable, memberID string, visit 
 func rebuildCases(ctx *sdk.Context, claims *ClaimTable, memberID string, cases *eligibility.ClaimIDCases) {
 	cases.Generation = eligibility.ClaimIDCasesGeneration
 	isComplete := visitClaimIDs(ctx, claims, memberID, func(storedID string) {
-		upperMask, lowerMask := computeCaseMasks(storedID)
+		upperMask, lowerMask := ComputeCaseMasks(storedID)
 		cases.UpperMask |= upperMask
 		cases.LowerMask |= lowerMask
 		cases.HasPaddedID = cases.HasPaddedID || identifier.TrimPadding(storedID) != storedID

@@ -34,30 +34,42 @@ type ChargeRequest struct {
 	Year         int    `quorate:"2,year"`
 	ServiceDate  string `quorate:"3,service_date"`
 	AllowedCents int64  `quorate:"4,allowed_cents"`
+	// UpperMask and LowerMask are added to the member's ClaimIDCases.
+	UpperMask uint64 `quorate:"5,claim_id_upper_mask"`
+	LowerMask uint64 `quorate:"6,claim_id_lower_mask"`
 }
 
-// Share is the member's part of a claim, and the result of charge_member.
+// Share is the member's part of a claim.
 type Share struct {
 	DeductibleCents  int64 `quorate:"3,deductible_cents"`
 	CoinsuranceCents int64 `quorate:"4,coinsurance_cents"`
 }
 
-func chargeMember(ctx *sdk.Context, request ChargeRequest) (share Share, err error) {
+// ChargeResult is the result of charge_member. ClaimIDCases is the summary before this claim.
+type ChargeResult struct {
+	Share
+	ClaimIDCases
+}
+
+func chargeMember(ctx *sdk.Context, request ChargeRequest) (result ChargeResult, err error) {
 	if request.AllowedCents < 0 {
-		return share, sdk.Reject("invalid_claim", "allowed_cents is negative")
+		return result, sdk.Reject("invalid_claim", "allowed_cents is negative")
 	}
 	member, err := LoadMember(ctx, request.MemberID)
 	if err != nil {
-		return share, err
+		return result, err
 	}
 	if !member.IsCovered(request.ServiceDate) {
-		return share, ErrNotCovered
+		return result, ErrNotCovered
 	}
 	remaining := member.GetRemainingBenefits(request.Year)
-	share.DeductibleCents, share.CoinsuranceCents = remaining.ComputeShare(request.AllowedCents)
-	member.AddSpending(request.Year, share.DeductibleCents, share.CoinsuranceCents)
+	result.DeductibleCents, result.CoinsuranceCents = remaining.ComputeShare(request.AllowedCents)
+	member.AddSpending(request.Year, result.DeductibleCents, result.CoinsuranceCents)
+	result.ClaimIDCases = member.ClaimIDCases
+	member.UpperMask |= request.UpperMask
+	member.LowerMask |= request.LowerMask
 	Members.Put(ctx, request.MemberID, member)
-	return share, nil
+	return result, nil
 }
 
 // RefundRequest is the request of refund_member, which undoes one charge_member.

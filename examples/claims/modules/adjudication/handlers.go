@@ -10,11 +10,6 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 )
 
-type claimant struct {
-	sdk.UnknownFields
-	eligibility.ClaimIDCases
-}
-
 type memberRequest struct {
 	MemberID string `quorate:"1,member_id"`
 }
@@ -25,10 +20,13 @@ func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	if err := claim.PriceRequest(ctx, &request); err != nil {
 		return result, err
 	}
-	share, err := chargeMember.Call(ctx, eligibility.ChargeRequest{
+	upperMask, lowerMask := adjudication.ComputeCaseMasks(request.ClaimID)
+	charge, err := chargeMember.Call(ctx, eligibility.ChargeRequest{
 		MemberID: request.MemberID, Year: claim.Year, ServiceDate: request.ServiceDate, AllowedCents: claim.AllowedCents,
+		UpperMask: upperMask, LowerMask: lowerMask,
 	})
-	if err == nil && !reserveClaimID(ctx, request.MemberID, request.ClaimID) {
+	if err == nil &&
+		!adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &charge.ClaimIDCases, request.ClaimID) {
 		err = adjudication.ErrDuplicateClaim
 	}
 	if err != nil {
@@ -37,25 +35,12 @@ func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 		_, providerErr := checkProvider.Call(ctx, payout.ProviderRequest{ProviderID: request.ProviderID})
 		return result, cmp.Or(memberErr, providerErr, err)
 	}
-	claim.DeductibleCents, claim.CoinsuranceCents = share.DeductibleCents, share.CoinsuranceCents
+	claim.DeductibleCents, claim.CoinsuranceCents = charge.DeductibleCents, charge.CoinsuranceCents
 	claimTable.Put(ctx, request.MemberID, request.ClaimID, claim)
 	payment := payout.PaymentRequest{PlanPaidCents: claim.GetPlanPaidCents()}
 	payment.ClaimID, payment.MemberID, payment.ProviderID = request.ClaimID, request.MemberID, request.ProviderID
 	_, err = payClaim.Call(ctx, payment)
 	return claim.BuildResult(), err
-}
-
-func reserveClaimID(ctx *sdk.Context, memberID, claimID string) bool {
-	row, found := claimants.Get(ctx, memberID)
-	storedCases := row.ClaimIDCases
-	if !found {
-		row.Generation = eligibility.ClaimIDCasesGeneration // The member has no claim, so the empty summary is complete.
-	}
-	isReserved := adjudication.ReserveClaimID(ctx, claimTable, memberID, &row.ClaimIDCases, claimID)
-	if row.ClaimIDCases != storedCases {
-		claimants.Put(ctx, memberID, row)
-	}
-	return isReserved
 }
 
 func reverseClaim(ctx *sdk.Context, request payout.ClaimReference) (adjudication.Result, error) {

@@ -12,20 +12,19 @@ import (
 // A claimant has the ID of its member, so both are on one partition.
 var (
 	claimantEntity = sdk.NewEntityType("claimant")
-	claimants      = sdk.NewRecord[claimant](claimantEntity, "claimant")
 	claimTable     = sdk.NewTable[adjudication.Claim](claimantEntity, "claims")
 )
 
 var (
 	checkMember    = sdk.NewImport[memberRequest, sdk.Empty]("eligibility", "get_plan")
-	chargeMember   = sdk.NewImport[eligibility.ChargeRequest, eligibility.Share]("eligibility", "charge_member")
+	chargeMember   = sdk.NewImport[eligibility.ChargeRequest, eligibility.ChargeResult]("eligibility", "charge_member")
 	refundMember   = sdk.NewImport[eligibility.RefundRequest, sdk.Empty]("eligibility", "refund_member")
 	checkProvider  = sdk.NewImport[payout.ProviderRequest, sdk.Empty]("payout", "check_provider")
 	payClaim       = sdk.NewImport[payout.PaymentRequest, sdk.Empty]("payout", "pay_claim")
 	reversePayment = sdk.NewImport[payout.ClaimReference, sdk.Empty]("payout", "reverse_payment")
 )
 
-var home = claimantEntity.Declare("{member_id}", claimants.Declare(), claimTable.Declare("{claim_id}"))
+var home = claimantEntity.Declare("{member_id}", claimTable.Declare("{claim_id}"))
 
 var module = &sdk.Module{
 	Name:            "adjudication",
