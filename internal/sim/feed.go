@@ -59,6 +59,12 @@ func (t *tableCopy) applyChange(change feed.Change) {
 	}
 }
 
+// lostCursor was refused. record precedes it, and is empty for the cursor of an export.
+type lostCursor struct {
+	position feed.Position
+	record   string
+}
+
 // feedConsumer has one request in flight at a time.
 type feedConsumer struct {
 	*simulation
@@ -67,7 +73,8 @@ type feedConsumer struct {
 	// current is nil while the consumer needs an export. laterExport is nil, or ahead of current.
 	current, laterExport *tableCopy
 	// records holds the text of each record that current includes, by leaf index.
-	records map[uint64]string
+	records     map[uint64]string
+	lostCursors []lostCursor
 	// caughtUpTime is when the last request was sent that found the end of the feed.
 	caughtUpTime time.Duration
 }
@@ -204,6 +211,7 @@ func (c *feedConsumer) readChanges() {
 		page, remainingCount := response.GetFeed(), request.GetFeed().GetRead().MaxRecordCount
 		if response.Code == wire.Code_CODE_CURSOR_LOST {
 			c.counts[counterCursorLost]++
+			c.lostCursors = append(c.lostCursors, lostCursor{c.current.position, c.records[c.current.position.LeafIndex-1]})
 			c.discardCopy(response.Message)
 			return
 		}
@@ -275,6 +283,14 @@ func (c *feedConsumer) verifyCopy() {
 	c.require(rowCount == len(c.current.rows), "feed: the copy of partition %d has %d rows, expected %d",
 		c.partition, len(c.current.rows), rowCount)
 	c.verifyRecords(status.TreeSize)
+	// By now the new history has usually grown beyond them.
+	for _, lost := range c.lostCursors {
+		c.waitUntil("the refusal of a lost cursor", func() bool {
+			code := c.waitForResponse(drawElement(c.random, c.machines...), c.createRead(lost.position, 0, 1)).Code
+			c.require(code != wire.Code_CODE_OK, "feed: partition %d continues from the lost %+v", c.partition, lost.position)
+			return code == wire.Code_CODE_CURSOR_LOST
+		})
+	}
 }
 
 // verifyRecords reads the feed again from its start, and compares it with the audit tree and with the first reading.
@@ -298,6 +314,8 @@ func (c *feedConsumer) verifyRecords(treeSize uint64) {
 				record.LeafIndex, c.partition)
 			delete(unreadRecords, record.LeafIndex)
 			position = record.GetPosition()
+			c.require(!slices.Contains(c.lostCursors, lostCursor{position, fmt.Sprint(*record)}),
+				"feed: partition %d has refused %+v, which is in its history", c.partition, position)
 		}
 	}
 	c.require(len(unreadRecords) == 0, "feed: %d records of partition %d precede its start", len(unreadRecords), c.partition)
