@@ -85,9 +85,13 @@ func TestArchiveReturnsTheBlocksOfSmallAndLargeEntries(t *testing.T) {
 func TestArchivedFeedOmitsWhatAColdStartHasDiscarded(t *testing.T) {
 	lost := newPartitionWithFeed(t)
 	lost.runCommands(5)
+	firstMark := lost.writeSegment()
+	lost.runCommands(5)
 	kept := lost.clonePartition()
 	lost.runCommands(7)
+	// This segment overlaps the kept history's second, and precedes it in a listing.
 	lost.writeSegment()
+	kept.applyMark(firstMark)
 	kept.archiveBacklog(0)
 	kept.beginEpoch(2)
 	kept.runCommands(20)
