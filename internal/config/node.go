@@ -17,6 +17,9 @@ const NodeFormatVersion = 1
 // MinLogBytes is the least Node.LogBytes.
 const MinLogBytes = 2 << 20
 
+// MaxCacheScale is the greatest Node.CacheScale.
+const MaxCacheScale = 32
+
 // MinClusterSecretBytes is the least length of Node.ClusterSecret.
 const MinClusterSecretBytes = 32
 
@@ -57,6 +60,9 @@ type Node struct {
 	// RowFaultDirectory holds files that make a replica corrupt its rows. It is empty
 	// by default; set it only in fault tests (journal/divergence.md).
 	RowFaultDirectory string `json:"row_fault_directory,omitempty"`
+	// CacheScale multiplies the read cache, the key filters and the block cache; 0 selects 1, which keeps a node within
+	// 2 GiB. Raise it when the rows in use outgrow the cache: see journal/large-state.md.
+	CacheScale int `json:"cache_scale,omitempty"`
 	// LogBytes is the size above which the node's Raft log is compacted; 0 selects 512 MiB.
 	LogBytes int     `json:"log_bytes,omitempty"`
 	Cluster  Cluster `json:"cluster"`
@@ -127,6 +133,9 @@ func (n *Node) Validate() error {
 	if _, found := n.Cluster.GetPeer(n.ID); !found {
 		return fmt.Errorf("id %d is not in cluster.nodes", n.ID)
 	}
+	if n.CacheScale < 0 || n.CacheScale > MaxCacheScale {
+		return fmt.Errorf("cache_scale is %d, expected 1 to %d", n.CacheScale, MaxCacheScale)
+	}
 	if n.LogBytes != 0 && n.LogBytes < MinLogBytes {
 		return fmt.Errorf("log_bytes is %d, expected 0 or at least %d", n.LogBytes, MinLogBytes)
 	}
@@ -161,3 +170,6 @@ func (p Peer) GetAddress() string {
 	}
 	return parsed.Host
 }
+
+// GetCacheScale returns CacheScale, or its default.
+func (n *Node) GetCacheScale() int { return max(n.CacheScale, 1) }

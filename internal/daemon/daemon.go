@@ -73,7 +73,9 @@ func Run(ctx context.Context, options Options) error {
 		defer stopWatching()
 		go certificates.Watch(watchContext, logger)
 	}
-	disk, err := osdisk.Open(nodeConfig.DataDirectory, osdisk.Options{Logger: logger})
+	disk, err := osdisk.Open(nodeConfig.DataDirectory, osdisk.Options{
+		Logger: logger, BlockCacheBytes: int64(nodeConfig.GetCacheScale()) * osdisk.DefaultBlockCacheBytes,
+	})
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,8 @@ func (i *instance) run(ctx context.Context) (err error) {
 	i.runtime = systemloop.New()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{
-		Limits: storage.Limits{LogBytes: i.config.LogBytes}, Disk: i.disk, Runtime: i.runtime, Logger: i.logger,
+		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),
+		Disk:   i.disk, Runtime: i.runtime, Logger: i.logger,
 		OnFault: i.reportFault, RestartMarker: i.restartMarker,
 	}); err != nil {
 		i.runtime.Stop()

@@ -15,12 +15,14 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// DefaultBlockCacheBytes is the default of Options.BlockCacheBytes.
+const DefaultBlockCacheBytes = 128 << 20
+
 const (
-	defaultBlockCacheBytes = 128 << 20
-	defaultMemTableBytes   = 16 << 20
-	bloomBitsPerKey        = 10
-	maxMemTableCount       = 3
-	maxCompactionCount     = 3
+	defaultMemTableBytes = 16 << 20
+	bloomBitsPerKey      = 10
+	maxMemTableCount     = 3
+	maxCompactionCount   = 3
 	// compactionSublevels is the depth of level 0 at which its compaction starts.
 	compactionSublevels = 9
 )
@@ -32,7 +34,7 @@ func newPebbleOptions(settings Options, faults *faultReporter, pacer *compaction
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Pebble charges its memtables, and one that it recycles, to the block cache.
-		CacheSize:                   cmp.Or(settings.BlockCacheBytes, defaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
+		CacheSize:                   cmp.Or(settings.BlockCacheBytes, DefaultBlockCacheBytes) + (maxMemTableCount+1)*int64(memTableBytes),
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTableCount,
 		L0CompactionThreshold:       2 * compactionSublevels,
