@@ -6,6 +6,7 @@ package core
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/execution"
@@ -86,6 +87,19 @@ func (t *ModuleTable) linkActiveVersions(root *moduleVersion) *linkage {
 		t.activeLinkages[root] = linked
 	}
 	return linked
+}
+
+// joinActiveCodeHashes concatenates the active code hashes of module and of the modules that it can call.
+func (t *ModuleTable) joinActiveCodeHashes(module string) []byte {
+	calleeCodeHashes := t.linkActiveVersions(t.getActiveVersion(module)).getCalleeCodeHashes()
+	return append(slices.Clip(t.active[module].GetCodeHash()), calleeCodeHashes...)
+}
+
+// listModuleAndCallers returns the active module and those that can call it, also indirectly, in order of name.
+func (t *ModuleTable) listModuleAndCallers(module string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.active)), func(name string) bool {
+		return name != module && t.linkActiveVersions(t.getActiveVersion(name)).findVersion(module) == nil
+	})
 }
 
 // linkPinnedVersions returns the versions of an attempt. The first result is nil unless all of them are staged.

@@ -121,7 +121,9 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 		return Result{}
 	}
 	module := version.Manifest.Module
-	expediteRetries(m.metadata, module)
+	for _, affected := range m.modules.listModuleAndCallers(module) {
+		expediteRetries(m.metadata, affected)
+	}
 	m.ledger.appendLeaf(&leafInput{
 		kind:     audit.KindActivation,
 		codeHash: activation.CodeHash,

@@ -201,7 +201,7 @@ func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.O
 		}
 	}
 	// A deployment during the attempt ends the decider's throttle.
-	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.active[module].GetCodeHash()) {
+	if module := send.Command.Module; bytes.Equal(send.ActiveCodeHash, q.modules.joinActiveCodeHashes(module)) {
 		adoptThrottle(q.metadata, getBudgetKey(module, send), outcome.ThrottleNanos)
 	}
 	q.settleSend(send, result)

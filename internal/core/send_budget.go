@@ -114,7 +114,7 @@ func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity 
 	key := getBudgetKey(c.command.Module, c.send)
 	if isThrottled(m.metadata, key) {
 		outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
-		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.active[key.module].GetCodeHash()) {
+		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.joinActiveCodeHashes(key.module)) {
 			outcome.ThrottleNanos = findThrottle(m.metadata.Sends, key).EndUnixNanos - m.metadata.LogUnixNanos
 		}
 		return outcome

@@ -132,7 +132,7 @@ func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
 	}
 	resolved.send = &corepb.Send{
 		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
-		ActiveCodeHash: m.modules.active[send.Command.Module].GetCodeHash(),
+		ActiveCodeHash: m.modules.joinActiveCodeHashes(send.Command.Module),
 	}
 	send.ActiveCodeHash = nil
 	if attempt := send.ThrottledAttempt; attempt != nil {

@@ -46,7 +46,7 @@ func (q *SendQueue) scheduleRetry(send *corepb.Send, cause *wire.Rejection) {
 	recordFailure(send, cause.Code, cause.Message, q.metadata.LogUnixNanos)
 	delay := min(int64(minRetryDelayNanos)<<min(send.Failure.TryCount-1, 16), maxRetryDelayNanos)
 	// A deployment during the attempt did not find this send in the queue.
-	active := q.modules.active[getReceiverModule(send)].GetCodeHash()
+	active := q.modules.joinActiveCodeHashes(getReceiverModule(send))
 	if len(send.ActiveCodeHash) > 0 && !slices.Equal(send.ActiveCodeHash, active) {
 		delay = minConflictDelayNanos
 	}

@@ -1220,7 +1220,7 @@ type Send struct {
 	IntentKey []byte `protobuf:"bytes,11,opt,name=intent_key,json=intentKey,proto3" json:"intent_key,omitempty"`
 	// What a throttled attempt had discovered. The next try continues from it.
 	ThrottledAttempt *Attempt `protobuf:"bytes,12,opt,name=throttled_attempt,json=throttledAttempt,proto3" json:"throttled_attempt,omitempty"`
-	// The receiver's active version when the current try began.
+	// The active versions of the receiver and its callees, concatenated, when the current try began.
 	ActiveCodeHash []byte `protobuf:"bytes,13,opt,name=active_code_hash,json=activeCodeHash,proto3" json:"active_code_hash,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
