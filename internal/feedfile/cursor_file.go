@@ -23,8 +23,11 @@ type cursorFile struct {
 	// Cursors is indexed by partition.
 	Cursors map[int]string `json:"cursors"`
 	// The first OutputBytes of the file OutputPath hold the records before Cursors.
+	// OutputPath is relative to this file's directory, so that the two can be moved or copied together.
 	OutputPath  string `json:"output_path,omitempty"`
 	OutputBytes int64  `json:"output_bytes,omitempty"`
+	// OwnerPath is the absolute path that this file had when it last opened OutputPath. A copy has another.
+	OwnerPath string `json:"owner_path,omitempty"`
 
 	path string
 	// lock is a second file, because each save replaces the first.
@@ -71,26 +74,53 @@ func (f *cursorFile) openOutput(path string) (err error) {
 	if path, err = filepath.Abs(path); err != nil {
 		return err
 	}
-	if ownPath, _ := filepath.Abs(f.path); ownPath == path {
+	ownPath, err := filepath.Abs(f.path)
+	if err != nil {
+		return err
+	}
+	if ownPath == path {
 		return fmt.Errorf("the output and the cursor file are both %s", path)
 	}
-	var previousBytes int64
-	if info, err := os.Stat(f.OutputPath); err == nil {
-		previousBytes = info.Size()
-	}
-	if previousBytes > f.OutputBytes {
-		if err := os.Truncate(f.OutputPath, f.OutputBytes); err != nil {
+	if f.OutputPath != "" {
+		if err := f.truncatePreviousOutput(ownPath, path); err != nil {
 			return err
 		}
-	} else if previousBytes < f.OutputBytes && path == f.OutputPath {
-		return fmt.Errorf("%s has %d bytes, but %s records %d; name another output to continue without them",
-			path, previousBytes, f.path, f.OutputBytes)
 	}
 	if f.output, err = os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, fileMode); err != nil {
 		return err
 	}
-	f.OutputPath = path
+	f.OwnerPath = ownPath
+	if f.OutputPath, err = filepath.Rel(filepath.Dir(ownPath), path); err != nil {
+		return err
+	}
 	return config.SyncDirectory(filepath.Dir(path))
+}
+
+// truncatePreviousOutput fails unless nextPath is then empty, or ends with the last record before Cursors.
+func (f *cursorFile) truncatePreviousOutput(ownPath, nextPath string) error {
+	previousPath := filepath.Join(filepath.Dir(ownPath), f.OutputPath)
+	previous, previousBytes := statFile(previousPath)
+	next, nextBytes := statFile(nextPath)
+	switch isSame := previousPath == nextPath || os.SameFile(previous, next); {
+	case !isSame && nextBytes > 0:
+		return fmt.Errorf("%s has %d bytes, but output_path in %s names %s; expected that file or an empty one",
+			nextPath, nextBytes, f.path, previousPath)
+	case isSame && previousBytes < f.OutputBytes:
+		return fmt.Errorf("%s has %d bytes, but %s records %d; name another output to continue without them",
+			nextPath, previousBytes, f.path, f.OutputBytes)
+	case previousBytes > f.OutputBytes && (isSame || ownPath == f.OwnerPath):
+		return os.Truncate(previousPath, f.OutputBytes)
+	}
+	return nil
+}
+
+// statFile returns nil and 0 if path is inaccessible.
+func statFile(path string) (info fs.FileInfo, byteCount int64) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, 0
+	}
+	return info, info.Size()
 }
 
 // saveCursors requires that the output ends with the last record before Cursors.
