@@ -224,6 +224,7 @@ func TestFeedRefusesBadInputAndOtherRoles(t *testing.T) {
 		{token, "0/feed?from=end&after=" + cursor, 400, `"after" is unknown`},
 		{token, "1/feed?cursor=" + cursor, 400, "belongs to partition 0"},
 		{token, "0/feed?from=start&limit=10001", 400, "parameter limit"},
+		{token, "0/feed?from=start&table=provider/provider;member/claims", 400, "query string is malformed"},
 		{token, "0/feed?from=start&table=provider", 400, "ENTITY_TYPE/TABLE"},
 		{token, "0/feed?from=start&table=provider/ledger", 404, "no module has the table"},
 		{token, "2/feed?from=start", 404, "partition 2"},

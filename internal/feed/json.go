@@ -32,6 +32,8 @@ type Converter struct {
 	Partition uint32
 	// GetVersion returns the manifest of a code hash.
 	GetVersion func(codeHash []byte) (*schema.Module, error)
+	// ListLaterVersions, unless it is nil, returns the versions of a module that were first deployed after version.
+	ListLaterVersions func(version *schema.Module) []*schema.Module
 	// Modules, unless it is empty, lists the modules whose data the consumer may see.
 	Modules []string
 	// Tables, unless it is empty, selects the changes of these tables, and the records that have one.
@@ -40,6 +42,8 @@ type Converter struct {
 	// versions are those of the current record, which begins at recordOffset of the output.
 	versions     []*schema.Module
 	recordOffset int
+	// rowFields caches getRowFields.
+	rowFields map[*wire.Table][]*wire.Field
 }
 
 func (c *Converter) isVisible(version *schema.Module) bool {
@@ -298,5 +302,5 @@ func (c *Converter) appendChange(output []byte, change Change) ([]byte, error) {
 	if change.IsDeleted {
 		return append(appendName(output, "is_deleted"), "true}"...), nil
 	}
-	return append(c.appendValue(output, "row", table.Row, change.Row), '}'), nil
+	return append(c.appendValue(output, "row", c.getRowFields(owner, entityType, table), change.Row), '}'), nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -50,9 +51,13 @@ func (s *Server) limitFeedRequests(serve endpoint) endpoint {
 	}
 }
 
-// checkNames fails for an unknown or repeated query parameter, since a misspelled cursor must not read as none.
+// checkNames fails for a malformed, unknown or repeated query parameter, since such a filter must not read as none.
 func (p *parameters) checkNames(names ...string) {
-	for name, values := range p.request.URL.Query() {
+	query, err := url.ParseQuery(p.request.URL.RawQuery)
+	if err != nil {
+		p.fail("the query string is malformed: %v", err)
+	}
+	for name, values := range query {
 		if !slices.Contains(names, name) {
 			p.fail("parameter %.32q is unknown, expected one of %v", name, names)
 		} else if len(values) > 1 && name != "table" {
@@ -124,7 +129,10 @@ func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error))
 	if err := f.ctx.Err(); err != nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}
-	page, err := format(&feed.Converter{Partition: f.partition, GetVersion: getVersion, Modules: getCredential(f.ctx).Modules})
+	page, err := format(&feed.Converter{
+		Partition: f.partition, GetVersion: getVersion, ListLaterVersions: modules.ListLaterVersions,
+		Modules: getCredential(f.ctx).Modules,
+	})
 	if err != nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
 	}
