@@ -135,7 +135,7 @@ func (c *ChangeLog) recordChanges(outcome *corepb.Outcome) {
 	}
 	for _, send := range outcome.GetSends() {
 		if len(send.TimerRowKey) == 0 {
-			encoder.AddSend(send.Command)
+			encoder.AddSend(send.SenderModule, send.Command)
 		}
 	}
 }

@@ -36,7 +36,7 @@ const (
 	tagPut          = 7  // row key, row
 	tagDelete       = 8  // row key
 	tagEffect       = 9  // effect, entity, key
-	tagSend         = 10 // command ID, module, handler
+	tagSend         = 10 // sending module, command ID, module, handler
 	tagSetTimer     = 11 // row key, due time, command ID, module, handler
 	tagCancelTimer  = 12 // row key
 	tagReference    = 13 // version of the reference tables
@@ -174,9 +174,9 @@ func appendCommand(buffer []byte, command *wire.Command) []byte {
 	return appendField(appendField(appendField(buffer, command.GetId()), command.GetModule()), command.GetHandler())
 }
 
-// AddSend adds a sent command.
-func (e *Encoder) AddSend(command *wire.Command) {
-	e.block = appendCommand(append(e.block, tagSend), command)
+// AddSend adds a command that senderModule, which may be a callee, has sent.
+func (e *Encoder) AddSend(senderModule string, command *wire.Command) {
+	e.block = appendCommand(appendField(append(e.block, tagSend), senderModule), command)
 }
 
 // AddTimer adds a timer that was set.

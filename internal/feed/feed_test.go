@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -62,7 +63,7 @@ func encodeSampleBlock() []byte {
 	e.AddPut([]byte("account:A:1\x00rows\x00k\x00\""), encodeText("secret"))
 	e.AddDelete([]byte("parcel:P\x00rows\x00\xff"))
 	e.AddEffect(intent)
-	e.AddSend(sent)
+	e.AddSend("billing", sent)
 	e.AddTimer([]byte("account:A\x00!\x00expiry:k:1"), 3e9, sent)
 	e.AddCancelledTimer([]byte("account:A\x00!\x00expiry:"))
 	e.BeginRecord(audit.KindCommand, 1e9, sentID, "run", "account:A")
@@ -137,6 +138,21 @@ func TestFiltersOmitOtherDataAndAdvanceTheCursor(t *testing.T) {
 		require.Len(t, filtered.Records, 1)
 		require.Len(t, filtered.Records[0].Changes, 1)
 		require.EqualValues(t, firstLeafIndex+4, filtered.NextLeafIndex)
+	}
+}
+
+func TestSendOfACalleeBelongsToItsModule(t *testing.T) {
+	var e feed.Encoder
+	e.BeginBlock(7, 50, firstLeafIndex)
+	e.BeginRecord(audit.KindDecision, 1e9, clientID, "run", "account:A")
+	e.AddCode(oldBilling)
+	e.AddCode(shipping)
+	e.AddSend("shipping", &wire.Command{Id: sentID, Module: "customs", Handler: "inspect"})
+	block := e.FinishBlock()
+	for module, isVisible := range map[string]bool{"billing": false, "shipping": true} {
+		page, err := formatPage(feed.Converter{Modules: []string{module}}, block, firstLeafIndex, 10)
+		require.NoError(t, err)
+		require.Equal(t, isVisible, strings.Contains(string(page), "inspect"), "module %s gets %s", module, page)
 	}
 }
 

@@ -161,7 +161,7 @@ func (c *Converter) AppendRecord(output []byte, record *Record) (_ []byte, isSel
 			return nil, false, err
 		}
 	}
-	output = append(appendName(output, "changes"), '[')
+	output = append(appendName(c.appendSends(output, record.Sends), "changes"), '[')
 	for _, change := range record.Changes {
 		if !c.isSelected(change) {
 			continue
@@ -237,8 +237,7 @@ func (c *Converter) appendRun(output []byte, record *Record) ([]byte, error) {
 		name := strings.ToLower(strings.TrimPrefix(outcome.String(), "EFFECT_OUTCOME_"))
 		output = append(appendText(output, "outcome", name), '}')
 	}
-	isListed := func(Send) bool { return true }
-	return appendList(output, "sends", record.Sends, isListed, appendSend), nil
+	return output, nil
 }
 
 // appendList appends the listed items as an array of objects, or nothing if there are none.
@@ -269,6 +268,13 @@ func appendEffect(output []byte, effect Effect) []byte {
 func appendSend(output []byte, send Send) []byte {
 	output = appendText(appendCommandID(output, send.CommandID), "module", send.Module)
 	return appendText(output, "handler", send.Handler)
+}
+
+func (c *Converter) appendSends(output []byte, sends []Send) []byte {
+	isListed := func(send Send) bool {
+		return len(c.Modules) == 0 || slices.Contains(c.Modules, string(send.SenderModule))
+	}
+	return appendList(output, "sends", sends, isListed, appendSend)
 }
 
 func (c *Converter) appendEffects(output []byte, effects []Effect) []byte {

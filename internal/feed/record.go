@@ -56,7 +56,11 @@ type Change struct {
 type Effect struct{ Name, Entity, Key []byte }
 
 // Send names a command that a handler has sent.
-type Send struct{ CommandID, Module, Handler []byte }
+type Send struct {
+	CommandID, Module, Handler []byte
+	// SenderModule is empty for a timer, whose entity names its module.
+	SenderModule []byte
+}
 
 // Timer is a timer that was set or cancelled. Its Key is "name:key".
 type Timer struct {
@@ -108,7 +112,10 @@ func (r *fieldReader) readRowKey() RowKey {
 
 func (r *fieldReader) readPut() Change    { return Change{RowKey: r.readRowKey(), Row: r.readField()} }
 func (r *fieldReader) readEffect() Effect { return Effect{r.readField(), r.readField(), r.readField()} }
-func (r *fieldReader) readSend() Send     { return Send{r.readField(), r.readField(), r.readField()} }
+
+func (r *fieldReader) readSend(senderModule []byte) Send {
+	return Send{r.readField(), r.readField(), r.readField(), senderModule}
+}
 
 // blockReader decodes the records of one block after another.
 type blockReader struct {
@@ -166,9 +173,9 @@ func (r *blockReader) readElement(record *Record) {
 	case tagEffect:
 		record.Effects = append(record.Effects, r.readEffect())
 	case tagSend:
-		record.Sends = append(record.Sends, r.readSend())
+		record.Sends = append(record.Sends, r.readSend(r.readField()))
 	case tagSetTimer:
-		timer := Timer{RowKey: r.readRowKey(), DueUnixNanos: r.readSignedNumber(), Send: r.readSend()}
+		timer := Timer{RowKey: r.readRowKey(), DueUnixNanos: r.readSignedNumber(), Send: r.readSend(nil)}
 		record.Timers = append(record.Timers, timer)
 	case tagCancelTimer:
 		record.Timers = append(record.Timers, Timer{RowKey: r.readRowKey(), IsCancelled: true})
