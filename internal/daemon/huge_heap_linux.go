@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"runtime"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -21,7 +22,7 @@ const (
 // In a virtual machine the first fault on a huge page can take 9 ms. So one goroutine
 // takes these faults ahead of the allocator, until ctx ends.
 func startHugeHeap(ctx context.Context) {
-	reserve := make([]byte, hugeHeapBytes)
+	reserve := allocateUninitialized(hugeHeapBytes)
 	if unix.Madvise(reserve, unix.MADV_HUGEPAGE) != nil {
 		return // The kernel has no transparent huge pages.
 	}
@@ -40,4 +41,13 @@ func startHugeHeap(ctx context.Context) {
 		runtime.GC()
 		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes + garbageBytes*5/4) })
 	}()
+}
+
+// allocateUninitialized touches only the first of size bytes. make would clear them all, and so make
+// them resident, whenever the allocation begins in a page that the process has used before.
+func allocateUninitialized(size int) []byte {
+	var builder strings.Builder
+	builder.Grow(size)
+	builder.WriteByte(0)
+	return unsafe.Slice(unsafe.StringData(builder.String()), size)
 }
