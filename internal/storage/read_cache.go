@@ -15,6 +15,8 @@ const (
 	maxCacheChunkBytes = cachedRowAlignment << cacheOffsetBits
 	// minRowsPerCacheChunk bounds the size of a cached row, which must fit 16 bits.
 	minRowsPerCacheChunk = 5
+	// A cache is compacted while 1/compactionDivisor of the budget is garbage, and frees that share of each chunk.
+	compactionDivisor = 8
 )
 
 // cacheBudget is shared by the caches of a node. A chunk expires once all of them together
@@ -23,6 +25,13 @@ type cacheBudget struct {
 	limitBytes int64
 	// allocatedBytes counts all chunks ever allocated, and indexBytes the present indexes.
 	allocatedBytes, indexBytes atomic.Int64
+	// garbageBytes is the space in the present chunks that rows have left because their values grew.
+	garbageBytes atomic.Int64
+}
+
+// hasSpareBytes reports whether the rows would fit the limit with a margin, if they were compacted.
+func (b *cacheBudget) hasSpareBytes() bool {
+	return b.garbageBytes.Load() >= b.limitBytes/compactionDivisor
 }
 
 func (b *cacheBudget) getChunkBytes() int { return int(min(b.limitBytes/4, maxCacheChunkBytes)) }
@@ -35,6 +44,7 @@ type cacheChunk struct {
 	rows []byte
 	// allocatedBytes is that of the budget just after this chunk's allocation.
 	allocatedBytes int64
+	garbageBytes   int
 }
 
 // cachedRow is: its tag (4), the version of its key's class (4), its size (2), the key's length (2), the
@@ -78,13 +88,18 @@ type readCache struct {
 	firstChunkNumber uint64
 	// reportedIndexBytes is this cache's part of budget.indexBytes.
 	reportedIndexBytes int
+	// unreportedGarbageBytes has yet to be added to budget.garbageBytes.
+	unreportedGarbageBytes int
 	// A row with an older version of its class may have been covered by a DeleteRange.
 	classVersions [256]uint32
 }
 
+func (c *readCache) getChunk(slot cacheSlot) *cacheChunk {
+	return &c.chunks[(uint64(slot)>>cacheOffsetBits-c.firstChunkNumber)%(1<<(cacheAddressBits-cacheOffsetBits))]
+}
+
 func (c *readCache) getRow(slot cacheSlot) cachedRow {
-	chunkIndex := (uint64(slot)>>cacheOffsetBits - c.firstChunkNumber) % (1 << (cacheAddressBits - cacheOffsetBits))
-	return c.chunks[chunkIndex].rows[slot%(1<<cacheOffsetBits)*cachedRowAlignment:]
+	return c.getChunk(slot).rows[slot%(1<<cacheOffsetBits)*cachedRowAlignment:]
 }
 
 func (c *readCache) makeSlot(tag uint32, chunkIndex, offset int) cacheSlot {
@@ -145,6 +160,8 @@ func (c *readCache) writeRow(key []byte, hash uint64, value []byte, shouldAdmit 
 		return
 	case row != nil:
 		c.index.removeSlot(slot)
+		c.getChunk(slot).garbageBytes += row.getSize()
+		c.unreportedGarbageBytes += row.getSize()
 	case !shouldAdmit:
 		return
 	}
@@ -162,9 +179,10 @@ func (c *readCache) writeRow(key []byte, hash uint64, value []byte, shouldAdmit 
 func (c *readCache) addRow(tag uint32, size int) cachedRow {
 	last, chunkBytes := len(c.chunks)-1, c.budget.getChunkBytes()
 	if last < 0 || len(c.chunks[last].rows)+size > chunkBytes {
-		c.chunks = append(c.chunks, cacheChunk{make([]byte, 0, chunkBytes), c.budget.allocatedBytes.Add(int64(chunkBytes))})
+		allocatedBytes := c.budget.allocatedBytes.Add(int64(chunkBytes))
+		c.chunks = append(c.chunks, cacheChunk{rows: make([]byte, 0, chunkBytes), allocatedBytes: allocatedBytes})
 		last++
-		c.reportIndexBytes()
+		c.reportSizes()
 	}
 	chunk := &c.chunks[last]
 	offset := len(chunk.rows)
@@ -189,9 +207,15 @@ func (c *readCache) evictExpiredChunks() {
 	}
 }
 
-// evictOldestChunk keeps at most half of the chunk's bytes, so that eviction always frees memory.
+// evictOldestChunk keeps only part of the chunk's bytes, so that eviction always frees memory.
+// While the budget has spare bytes, it also keeps rows that were not read again.
 func (c *readCache) evictOldestChunk() {
 	rows := cachedRow(c.chunks[0].rows)
+	maxKeptBytes, isCompacting := cap(rows)/2, c.budget.hasSpareBytes()
+	if isCompacting {
+		maxKeptBytes = cap(rows) - cap(rows)/compactionDivisor
+	}
+	c.unreportedGarbageBytes -= c.chunks[0].garbageBytes
 	c.chunks[0], c.chunks = cacheChunk{}, c.chunks[1:]
 	c.firstChunkNumber++
 	for offset := 0; offset < len(rows); offset += rows[offset:].getSize() {
@@ -200,21 +224,26 @@ func (c *readCache) evictOldestChunk() {
 	keptBytes := 0
 	for offset := 0; offset < len(rows); offset += rows[offset:].getSize() {
 		row := rows[offset:]
-		if c.index.removeSlot(c.makeSlot(row.getTag(), -1, offset)) && row[isReferencedOffset] != 0 && keptBytes+row.getSize() <= cap(rows)/2 {
+		isLive := c.index.removeSlot(c.makeSlot(row.getTag(), -1, offset))
+		if isLive && (isCompacting || row[isReferencedOffset] != 0) && keptBytes+row.getSize() <= maxKeptBytes {
 			row[isReferencedOffset] = 0
 			keptBytes += copy(c.addRow(row.getTag(), row.getSize()), row)
 		}
 	}
-	c.reportIndexBytes()
+	c.reportSizes()
 }
 
-func (c *readCache) reportIndexBytes() {
+func (c *readCache) reportSizes() {
 	indexBytes := c.index.bucketCount * cacheLineBytes
 	c.budget.indexBytes.Add(int64(indexBytes - c.reportedIndexBytes))
-	c.reportedIndexBytes = indexBytes
+	c.budget.garbageBytes.Add(int64(c.unreportedGarbageBytes))
+	c.reportedIndexBytes, c.unreportedGarbageBytes = indexBytes, 0
 }
 
 func (c *readCache) dropRows() {
+	for _, chunk := range c.chunks {
+		c.unreportedGarbageBytes -= chunk.garbageBytes
+	}
 	c.index, c.chunks = cacheIndex{}, nil
-	c.reportIndexBytes()
+	c.reportSizes()
 }
