@@ -61,7 +61,7 @@ func (l Limits) applyDefaults() Limits {
 		NodeDirtyBytes:  cmp.Or(l.NodeDirtyBytes, 160<<20),
 		DirtyInterval:   cmp.Or(l.DirtyInterval, 4*time.Second),
 		FlushInterval:   cmp.Or(l.FlushInterval, 5*time.Second),
-		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 448<<20),
+		ReadCacheBytes:  cmp.Or(l.ReadCacheBytes, 576<<20),
 		MinFilterBytes:  cmp.Or(l.MinFilterBytes, 512<<10),
 		FilterLoadRows:  cmp.Or(l.FilterLoadRows, 16<<10),
 		FilterBytes:     cmp.Or(l.FilterBytes, 160<<20),
