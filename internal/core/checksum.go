@@ -41,7 +41,8 @@ type checksumStore struct {
 	// uncheckedKeys collects the keys of the values read without a checksum, while isCollecting is set.
 	uncheckedKeys [][]byte
 	isCollecting  bool
-	buffer        []byte
+
+	scratch *scratchSlot
 }
 
 // needsChecksum excludes the ledger, which the audit root covers, and the metadata,
@@ -54,12 +55,20 @@ func computeChecksum(key, value []byte) uint32 {
 
 func (s *checksumStore) Set(key, value []byte) {
 	if s.isEnabled && needsChecksum(key) {
-		s.buffer = append(resetBuffer(s.buffer), checksumMarker)
-		s.buffer = binary.LittleEndian.AppendUint32(s.buffer, computeChecksum(key, value))
-		s.buffer = append(s.buffer, value...)
-		value = s.buffer
+		value = s.scratch.addChecksum(key, value)
 	}
 	s.Store.Set(key, value)
+}
+
+// addChecksum returns the stored form of value, which is valid until the next call. It joins key and
+// value, since one CRC of both costs less than two. The header then overwrites the bytes before value.
+func (s *scratch) addChecksum(key, value []byte) []byte {
+	joined := append(resetBuffer(s.checksumBuffer), make([]byte, checksumHeaderBytes)...)
+	joined = append(append(joined, key...), value...)
+	checksum, stored := crc32.Checksum(joined[checksumHeaderBytes:], castagnoliTable), joined[len(key):]
+	s.checksumBuffer, stored[0] = joined, checksumMarker
+	binary.LittleEndian.PutUint32(stored[1:], checksum)
+	return stored
 }
 
 func (s *checksumStore) Get(key []byte) []byte { return s.verifyValue(key, s.Store.Get(key)) }

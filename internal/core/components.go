@@ -15,7 +15,8 @@ import (
 func newMachine(config Config) *Machine {
 	m := &Machine{partition: config.Partition, metadata: &corepb.Metadata{Archive: &wire.ArchiveState{}}}
 	m.scratch = scratchSlot{&scratch{}}
-	m.store = recordStore{Store: &m.store.checksums, checksums: checksumStore{Store: config.Store}, scratch: &m.scratch}
+	m.store = recordStore{Store: &m.store.checksums, scratch: &m.scratch}
+	m.store.checksums = checksumStore{Store: config.Store, scratch: &m.scratch}
 	m.locator = locator{partition: config.Partition, placement: config.Placement}
 	m.entry = entryState{scratch: &m.scratch}
 	m.lineage = Lineage{partition: config.Partition, store: &m.store, entry: &m.entry}

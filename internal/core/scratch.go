@@ -16,6 +16,7 @@ type scratch struct {
 	localReads                            localReads
 	share                                 corepb.Outcome
 	keyBuffer, valueBuffer, messageBuffer []byte
+	checksumBuffer                        []byte
 	codeHashes                            []audit.Hash
 	changeEncoder                         feed.Encoder
 	// recordsByKey holds the dedup records of the current entry.
