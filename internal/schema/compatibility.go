@@ -77,7 +77,7 @@ func (m *Module) checkEarlierVersion(earlier *wire.Manifest, isActive bool) erro
 	}
 	for _, entityType := range earlier.GetEntityTypes() {
 		for _, table := range entityType.Tables {
-			if err := checkFields(table.Row, m.tables[entityType.Name][table.Name].GetRow(), false); err != nil {
+			if err := checkFields(table.Row, m.GetTables(entityType.Name)[table.Name].GetRow(), false); err != nil {
 				return fmt.Errorf("table %s of entity type %s: %w", table.Name, entityType.Name, err)
 			}
 		}

@@ -35,13 +35,13 @@ var namePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_.-]*$`)
 type Module struct {
 	Manifest *wire.Manifest
 
-	handlers map[string]*Handler
-	effects  map[string]*wire.Effect
+	handlers NameIndex[Handler]
+	effects  NameIndex[wire.Effect]
 	targets  map[string]*Target
 	// importIndexes is indexed by "module/handler".
 	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
-	tables map[string]map[string]*wire.Table
+	tables NameIndex[NameIndex[wire.Table]]
 	// referenceEntities has the entity, "type:id", of each reference table.
 	referenceEntities []string
 }
@@ -54,12 +54,7 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 	if err := validateName(manifest.GetModule()); err != nil {
 		return nil, fmt.Errorf("module: %w", err)
 	}
-	module := &Module{
-		Manifest: manifest,
-		handlers: map[string]*Handler{},
-		effects:  map[string]*wire.Effect{},
-		tables:   map[string]map[string]*wire.Table{},
-	}
+	module := &Module{Manifest: manifest}
 	for _, entityType := range manifest.EntityTypes {
 		if err := module.addEntityType(entityType); err != nil {
 			return nil, fmt.Errorf("entity type %.64q: %w", entityType.GetName(), err)
@@ -85,22 +80,32 @@ func Compile(manifest *wire.Manifest) (*Module, error) {
 }
 
 // GetHandler returns the named handler, or nil.
-func (m *Module) GetHandler(name string) *Handler { return m.handlers[name] }
+func (m *Module) GetHandler(name string) *Handler { return m.handlers.GetValue(name) }
 
 // GetEffect returns the named effect, or nil.
-func (m *Module) GetEffect(name string) *wire.Effect { return m.effects[name] }
+func (m *Module) GetEffect(name string) *wire.Effect { return m.effects.GetValue(name) }
+
+// GetTableIndex returns the tables of entityType, or nil.
+func (m *Module) GetTableIndex(entityType string) *NameIndex[wire.Table] {
+	return m.tables.GetValue(entityType)
+}
 
 // GetTables returns the tables of entityType by name, for reading.
-func (m *Module) GetTables(entityType string) map[string]*wire.Table { return m.tables[entityType] }
+func (m *Module) GetTables(entityType string) map[string]*wire.Table {
+	if tables := m.GetTableIndex(entityType); tables != nil {
+		return tables.byName
+	}
+	return nil
+}
 
 // HasEntityType reports whether the module declares entityType.
-func (m *Module) HasEntityType(entityType string) bool { return m.tables[entityType] != nil }
+func (m *Module) HasEntityType(entityType string) bool { return m.tables.GetValue(entityType) != nil }
 
 func (m *Module) addEntityType(entityType *wire.EntityType) error {
-	if err := validateNewName(m.tables, entityType.GetName()); err != nil {
+	if err := validateNewName(&m.tables, entityType.GetName()); err != nil {
 		return err
 	}
-	tables := map[string]*wire.Table{}
+	tables := &NameIndex[wire.Table]{}
 	for _, table := range entityType.Tables {
 		err := validateNewName(tables, table.GetName())
 		if err == nil {
@@ -109,14 +114,14 @@ func (m *Module) addEntityType(entityType *wire.EntityType) error {
 		if err != nil {
 			return fmt.Errorf("table %.64q: %w", table.GetName(), err)
 		}
-		tables[table.Name] = table
+		tables.addValue(table.Name, table)
 	}
-	m.tables[entityType.Name] = tables
+	m.tables.addValue(entityType.Name, tables)
 	return nil
 }
 
 func (m *Module) addHandler(index int, declaration *wire.Handler) error {
-	if err := validateNewName(m.handlers, declaration.GetName()); err != nil {
+	if err := validateNewName(&m.handlers, declaration.GetName()); err != nil {
 		return err
 	}
 	request, err := compileStruct(declaration.Request, 1)
@@ -137,12 +142,12 @@ func (m *Module) addHandler(index int, declaration *wire.Handler) error {
 	default:
 		return fmt.Errorf("kind %d is unknown", declaration.Kind)
 	}
-	m.handlers[declaration.Name] = handler
+	m.handlers.addValue(declaration.Name, handler)
 	return nil
 }
 
 func (m *Module) addEffect(effect *wire.Effect) error {
-	if err := validateNewName(m.effects, effect.GetName()); err != nil {
+	if err := validateNewName(&m.effects, effect.GetName()); err != nil {
 		return err
 	}
 	if err := validateName(effect.Gateway); err != nil {
@@ -151,15 +156,15 @@ func (m *Module) addEffect(effect *wire.Effect) error {
 	if _, err := compileStruct(effect.Payload, 1); err != nil {
 		return fmt.Errorf("payload: %w", err)
 	}
-	if callback := m.handlers[effect.Callback]; effect.Callback != "" &&
+	if callback := m.handlers.GetValue(effect.Callback); effect.Callback != "" &&
 		(callback == nil || callback.Kind != wire.HandlerKind_HANDLER_KIND_CALLBACK) {
 		return fmt.Errorf("callback %.64q is not a callback handler", effect.Callback)
 	}
-	if handler := m.handlers[effect.LostPaymentHandler]; effect.LostPaymentHandler != "" &&
+	if handler := m.handlers.GetValue(effect.LostPaymentHandler); effect.LostPaymentHandler != "" &&
 		(handler == nil || !handler.HiddenFromClients || len(handler.Entities) != 1) {
 		return fmt.Errorf("lost-payment handler %.64q is not a hidden command with one entity", effect.LostPaymentHandler)
 	}
-	m.effects[effect.Name] = effect
+	m.effects.addValue(effect.Name, effect)
 	return nil
 }
 
@@ -170,8 +175,8 @@ func validateName(name string) error {
 	return nil
 }
 
-func validateNewName[V any](declared map[string]V, name string) error {
-	if _, found := declared[name]; found {
+func validateNewName[V any](declared *NameIndex[V], name string) error {
+	if declared.GetValue(name) != nil {
 		return errors.New("name is declared twice")
 	}
 	return validateName(name)

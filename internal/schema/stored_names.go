@@ -159,7 +159,7 @@ func (m *Module) checkRowAddresses(earlier *wire.Manifest) error {
 	}
 	for _, entityType := range earlier.GetEntityTypes() {
 		for _, table := range entityType.Tables {
-			if kind := m.tables[entityType.Name][table.Name].GetKind(); kind != 0 && table.Kind != 0 && kind != table.Kind {
+			if kind := m.GetTables(entityType.Name)[table.Name].GetKind(); kind != 0 && table.Kind != 0 && kind != table.Kind {
 				return fmt.Errorf("table %s of entity type %s: changes between a record and a table, which hides its rows",
 					table.Name, entityType.Name)
 			}
