@@ -14,6 +14,7 @@ import (
 	"weak"
 
 	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/nivara-health/quorate/internal/kv"
 )
@@ -21,57 +22,79 @@ import (
 const (
 	// maxIndexedBytes bounds the rows of one index, and so the time to build it. A larger table has none.
 	maxIndexedBytes = 2 << 20
-	// An indexed row is the length of its key in 2 bytes and of its value in 4, the key and the value.
-	indexedRowHeaderBytes = 6
+	// meanBucketBytes keeps most buckets of small rows within one cache line.
+	meanBucketBytes = 32
 )
 
-// referenceIndex is an immutable hash table of one version of one reference table.
+// referenceIndex is an immutable hash table of one version of one reference table. The rows of a bucket are
+// adjacent, and bucketOffsets is small enough to stay in the CPU's cache, so a look-up has about one cache miss.
 type referenceIndex struct {
+	// A row is its key and its value, each after its length as a varint.
 	rows []byte
-	// slots holds 1 plus an offset in rows, or 0. Its length is a power of 2, and under half of it is used.
-	slots []uint32
+	// Bucket i is rows[bucketOffsets[i]:bucketOffsets[i+1]].
+	bucketOffsets []uint32
 }
 
 // buildReferenceIndex returns nil if the rows under prefix exceed maxIndexedBytes.
 func buildReferenceIndex(store kv.Store, prefix []byte) *referenceIndex {
 	var rows []byte
-	var offsets []uint32
+	rowCount := 0
 	store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		offsets, key = append(offsets, uint32(len(rows))), key[len(prefix):]
-		rows = binary.LittleEndian.AppendUint16(rows, uint16(len(key)))
-		rows = binary.LittleEndian.AppendUint32(rows, uint32(len(value)))
-		rows = append(append(rows, key...), value...)
+		rows = protowire.AppendBytes(protowire.AppendBytes(rows, key[len(prefix):]), value)
+		rowCount++
 		return len(rows) <= maxIndexedBytes
 	})
 	if len(rows) > maxIndexedBytes {
 		return nil
 	}
-	index := &referenceIndex{rows: rows, slots: make([]uint32, 2<<bits.Len(uint(len(offsets))))}
-	for _, offset := range offsets {
-		key, _ := index.readRow(offset)
-		slot, _ := index.findSlot(key)
-		*slot = offset + 1
-	}
+	bucketCount := 1 + min(len(rows)/meanBucketBytes, 2*rowCount)
+	index := &referenceIndex{rows: make([]byte, len(rows)), bucketOffsets: make([]uint32, bucketCount+1)}
+	index.sortByBucket(rows)
 	return index
 }
 
-func (x *referenceIndex) readRow(offset uint32) (key, value []byte) {
-	row := x.rows[offset:]
-	keyEnd := indexedRowHeaderBytes + uint32(binary.LittleEndian.Uint16(row))
-	valueEnd := keyEnd + binary.LittleEndian.Uint32(row[2:])
-	return row[indexedRowHeaderBytes:keyEnd], row[keyEnd:valueEnd:valueEnd]
-}
-
-// findSlot returns the slot and the stored value of key, or an empty slot for it and nil.
-func (x *referenceIndex) findSlot(key []byte) (slot *uint32, value []byte) {
-	for hash := xxhash.Sum64(key); ; hash++ {
-		if slot = &x.slots[hash&uint64(len(x.slots)-1)]; *slot == 0 {
-			return slot, nil
-		}
-		if candidate, value := x.readRow(*slot - 1); bytes.Equal(candidate, key) {
-			return slot, value
+// sortByBucket is a counting sort of rows into x.rows. Each offset moves from the end of its bucket to the start.
+func (x *referenceIndex) sortByBucket(rows []byte) {
+	visitRows := func(visit func(offset *uint32, row []byte)) {
+		for unvisited := rows; len(unvisited) > 0; {
+			key, _, remaining := cutIndexedRow(unvisited)
+			visit(&x.bucketOffsets[x.getBucketIndex(key)], unvisited[:len(unvisited)-len(remaining)])
+			unvisited = remaining
 		}
 	}
+	visitRows(func(offset *uint32, row []byte) { *offset += uint32(len(row)) })
+	for index := 1; index < len(x.bucketOffsets); index++ {
+		x.bucketOffsets[index] += x.bucketOffsets[index-1]
+	}
+	visitRows(func(offset *uint32, row []byte) {
+		*offset -= uint32(len(row))
+		copy(x.rows[*offset:], row)
+	})
+}
+
+func (x *referenceIndex) getBucketIndex(key []byte) uint64 {
+	index, _ := bits.Mul64(xxhash.Sum64(key), uint64(len(x.bucketOffsets)-1))
+	return index
+}
+
+func cutIndexedRow(rows []byte) (key, value, remaining []byte) {
+	length, offset := binary.Uvarint(rows)
+	key, rows = rows[offset:][:length], rows[offset:][length:]
+	length, offset = binary.Uvarint(rows)
+	return key, rows[offset:][:length:length], rows[offset:][length:]
+}
+
+// getValue returns the stored value of key, or nil.
+func (x *referenceIndex) getValue(key []byte) []byte {
+	index := x.getBucketIndex(key)
+	for bucket := x.rows[x.bucketOffsets[index]:x.bucketOffsets[index+1]]; len(bucket) > 0; {
+		candidate, value, remaining := cutIndexedRow(bucket)
+		if bytes.Equal(candidate, key) {
+			return value
+		}
+		bucket = remaining
+	}
+	return nil
 }
 
 // sharedIndexes lists the indexes that any Machine of the process uses.
@@ -86,7 +109,8 @@ func shareIndex(built *referenceIndex) *referenceIndex {
 	defer sharedIndexes.mutex.Unlock()
 	for _, pointer := range slices.Backward(sharedIndexes.pointers) {
 		shared := pointer.Value()
-		if shared != nil && bytes.Equal(shared.rows, built.rows) && slices.Equal(shared.slots, built.slots) {
+		if shared != nil && bytes.Equal(shared.rows, built.rows) &&
+			slices.Equal(shared.bucketOffsets, built.bucketOffsets) {
 			return shared
 		}
 	}
@@ -136,7 +160,7 @@ func (c *referenceIndexCache) getValue(key []byte) (value []byte, isIndexed bool
 		table = c.addTable(key)
 	}
 	if table.index != nil {
-		_, value = table.index.findSlot(key[len(table.prefix):])
+		value = table.index.getValue(key[len(table.prefix):])
 	}
 	return value, table.index != nil
 }

@@ -29,7 +29,7 @@ const (
 // touchedEntity is an entity that the handler has accessed.
 type touchedEntity struct {
 	name   string
-	tables map[string]*wire.Table
+	tables *schema.NameIndex[wire.Table]
 	local  bool
 	// owner is the version that has accessed the entity. It admits no other.
 	owner *moduleVersion
@@ -117,14 +117,14 @@ func (w *workspace) resolveEntity(name []byte) (entity touchedEntity, err error)
 		}
 		// The declared entities include those of other modules.
 		entityType, _ := placement.ParseEntity(access.Entity)
-		if tables := w.call.version.GetTables(entityType); tables != nil {
+		if tables := w.call.version.GetTableIndex(entityType); tables != nil {
 			isLocal := w.call.isAllLocal || w.runner.locator.isLocal(access.Entity)
 			return touchedEntity{name: access.Entity, tables: tables, local: isLocal}, nil
 		}
 	}
 	entity.name = string(name)
 	entityType, id := placement.ParseEntity(entity.name)
-	entity.tables, entity.local = w.call.version.GetTables(entityType), w.runner.locator.isLocal(entity.name)
+	entity.tables, entity.local = w.call.version.GetTableIndex(entityType), w.runner.locator.isLocal(entity.name)
 	if err := placement.ValidateEntityID(id); err != nil {
 		return entity, ruleError(err.Error())
 	}
@@ -170,7 +170,7 @@ func (w *workspace) openRow(entityName, table, key []byte) (touchedEntity, error
 	switch {
 	case err != nil:
 		return entity, err
-	case entity.tables[string(table)] == nil:
+	case entity.tables.GetValue(string(table)) == nil:
 		entityType, _ := placement.ParseEntity(entity.name)
 		return entity, newRuleError("table is not in the manifest of entity type %s", entityType)
 	case len(key) > maxRowKeyBytes:
@@ -186,7 +186,13 @@ func (w *workspace) Get(entityName, table, key []byte) ([]byte, bool, error) {
 	if err != nil {
 		return nil, false, err
 	}
-	stored, err := w.readKey(entity, w.isDeclared(entity.name, table, key))
+	var stored []byte
+	if entity.isReferenceCopy { // It has no buffered writes, and needs no declaration.
+		stored = w.readLocalRow(entity)
+		err = w.countReadBytes(len(w.key) + len(stored))
+	} else {
+		stored, err = w.readKey(entity, w.isDeclared(entity.name, table, key))
+	}
 	if err != nil || len(stored) == 0 {
 		return nil, false, err
 	}
