@@ -26,7 +26,8 @@ var (
 
 // ChannelTable holds this partition's end of each channel, and the positions that the channels have delivered.
 type ChannelTable struct {
-	byPeer map[group.ID]*corepb.Channel
+	// byPeer is indexed by partition, up to the last one with a channel.
+	byPeer []*corepb.Channel
 	// mismatchedPeers is not empty once the partition has halted.
 	mismatchedPeers []group.ID
 	comparison      comparisonSummary
@@ -44,9 +45,8 @@ type ChannelTable struct {
 }
 
 func (t *ChannelTable) loadChannels() {
-	t.byPeer = map[group.ID]*corepb.Channel{}
 	for _, channel := range readAll[corepb.Channel](t.store, channelPrefix) {
-		t.byPeer[group.ID(channel.Peer)] = channel
+		t.addChannel(channel)
 		if channel.Mismatch {
 			t.mismatchedPeers = append(t.mismatchedPeers, group.ID(channel.Peer))
 		}
@@ -55,15 +55,28 @@ func (t *ChannelTable) loadChannels() {
 }
 
 // GetChannel returns the channel with peer, for reading, or nil if it has never been used.
-func (t *ChannelTable) GetChannel(peer group.ID) *corepb.Channel { return t.byPeer[peer] }
+func (t *ChannelTable) GetChannel(peer group.ID) *corepb.Channel {
+	if int(peer) >= len(t.byPeer) {
+		return nil
+	}
+	return t.byPeer[peer]
+}
+
+func (t *ChannelTable) addChannel(channel *corepb.Channel) {
+	peer := group.ID(channel.Peer)
+	for len(t.byPeer) <= int(peer) {
+		t.byPeer = append(t.byPeer, nil)
+	}
+	t.byPeer[peer] = channel
+}
 
 // changeChannel returns the channel with peer, which is stored at the end of the entry.
 func (t *ChannelTable) changeChannel(peer group.ID) *corepb.Channel {
-	channel := t.byPeer[peer]
+	channel := t.GetChannel(peer)
 	if channel == nil {
 		// The sent cursor keeps the stored record from being empty.
 		channel = &corepb.Channel{Peer: uint32(peer), Sent: &corepb.ChannelCursor{}}
-		t.byPeer[peer] = channel
+		t.addChannel(channel)
 	}
 	if changed := &t.entry.applied.ChangedChannels; !slices.Contains(*changed, peer) {
 		*changed = append(*changed, peer)
@@ -74,7 +87,7 @@ func (t *ChannelTable) changeChannel(peer group.ID) *corepb.Channel {
 // storeChannels stores the channels that the current entry has changed.
 func (t *ChannelTable) storeChannels() {
 	for _, peer := range t.entry.applied.ChangedChannels {
-		t.store.writeRecord(t.scratch.buildChannelKey(peer), t.byPeer[peer])
+		t.store.writeRecord(t.scratch.buildChannelKey(peer), t.GetChannel(peer))
 	}
 }
 
@@ -123,7 +136,7 @@ func (t *ChannelTable) readMessage(peer group.ID, sequence uint64) *corepb.Store
 
 // readSentCursor requires that sequence is between the acknowledged and the sent cursor.
 func (t *ChannelTable) readSentCursor(peer group.ID, sequence uint64) *corepb.ChannelCursor {
-	channel := t.byPeer[peer]
+	channel := t.GetChannel(peer)
 	if sequence == channel.GetAcknowledged().GetSequence() {
 		return channel.GetAcknowledged()
 	}
@@ -139,7 +152,7 @@ func (t *ChannelTable) BuildEarlierBatch(
 	summary *Summary, channel ChannelSummary, afterSequence, lastSequence uint64, maxBytes int,
 ) *corepb.ChannelBatch {
 	peer, sent := channel.Peer, channel.SentSequence
-	acknowledged := t.byPeer[peer].GetAcknowledged().GetSequence()
+	acknowledged := t.GetChannel(peer).GetAcknowledged().GetSequence()
 	sequence := max(min(afterSequence, sent), acknowledged)
 	batch := &corepb.ChannelBatch{
 		Sender:               uint32(t.partition),
@@ -169,7 +182,7 @@ func (t *ChannelTable) BuildEarlierBatch(
 // but it can never be ahead of, or differ from, the state at its index in the log.
 func (t *ChannelTable) IsMismatch(batch *corepb.ChannelBatch) bool {
 	peer := group.ID(batch.Sender)
-	channel := t.byPeer[peer]
+	channel := t.GetChannel(peer)
 	received := channel.GetReceived()
 	if batch.Mismatch || batch.AcknowledgedSequence > received.GetSequence() {
 		return true

@@ -35,7 +35,7 @@ type comparisonSummary struct {
 
 // GetComparisonStage returns StageConfirmed unless the current epoch began with a cold start.
 func (t *ChannelTable) GetComparisonStage(peer group.ID) ComparisonStage {
-	switch channel := t.byPeer[peer]; {
+	switch channel := t.GetChannel(peer); {
 	case len(t.lineage.epochs) == 0 || t.lineage.epochs[len(t.lineage.epochs)-1].Genesis || peer == t.partition:
 		return StageConfirmed
 	case channel.GetConfirmedEpoch() == t.lineage.GetEpoch():

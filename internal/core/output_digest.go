@@ -25,7 +25,7 @@ func (m *Machine) advanceOutputDigest() {
 		input = appendResult(binary.AppendUvarint(input, completion.Attempt), &completion.Result)
 	}
 	for _, peer := range applied.ChangedChannels {
-		input = append(input, m.channels.byPeer[peer].GetSent().GetHash()...)
+		input = append(input, m.channels.GetChannel(peer).GetSent().GetHash()...)
 	}
 	m.scratch.keyBuffer, m.metadata.OutputDigest = input, xxhash.Sum64(input)
 }

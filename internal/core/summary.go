@@ -70,7 +70,7 @@ type ChannelSummary struct {
 
 // SummarizeChannel describes the channel with peer after the last entry.
 func (t *ChannelTable) SummarizeChannel(peer group.ID) ChannelSummary {
-	channel := t.byPeer[peer]
+	channel := t.GetChannel(peer)
 	return ChannelSummary{
 		Peer: peer, SentSequence: channel.GetSent().GetSequence(), Received: channel.GetReceived(),
 		PeerEpoch: channel.GetPeerEpoch(), Mismatch: channel.GetMismatch(), Stage: t.GetComparisonStage(peer),
