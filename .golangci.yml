@@ -36,6 +36,7 @@ linters:
             - github.com/nivara-health/quorate/internal/group$
             - github.com/nivara-health/quorate/internal/kv$
             - github.com/nivara-health/quorate/internal/placement$
+            - github.com/nivara-health/quorate/internal/prefetch$
             - github.com/nivara-health/quorate/internal/probe$
             - github.com/nivara-health/quorate/internal/schema$
             - github.com/nivara-health/quorate/internal/session$

@@ -12,6 +12,7 @@ import (
 	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/prefetch"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -82,6 +83,9 @@ func (t *Tree) GetSize() uint64 { return t.frontier.size }
 
 // GetRoot returns the root as of the last Commit.
 func (t *Tree) GetRoot() []byte { return t.root }
+
+// PrefetchFrontier starts to load the hashes that Append and Commit read.
+func (t *Tree) PrefetchFrontier() { prefetch.LoadSlice(t.frontier.hashes) }
 
 // Append adds leaf and returns its index and hash.
 func (t *Tree) Append(leaf *Leaf) (uint64, Hash) {

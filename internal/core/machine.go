@@ -117,6 +117,7 @@ func (m *Machine) Err() error { return m.store.Err() }
 
 // Apply applies the next entry. An error is a fault of the host.
 func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
+	m.prefetchState()
 	m.entry.index = entry.Index
 	applied := &m.entry.applied
 	m.dedup.discardRecords()

@@ -5,3 +5,18 @@ import "unsafe"
 
 // LoadLine starts to load the cache line at pointer, without waiting for it.
 func LoadLine[T any](pointer *T) { loadLine(unsafe.Pointer(pointer)) }
+
+// LoadValue starts to load the value at pointer, which must not be nil.
+func LoadValue[T any](pointer *T) { loadLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer)) }
+
+// LoadSlice starts to load the elements of values.
+func LoadSlice[T any](values []T) {
+	loadLines(unsafe.Pointer(unsafe.SliceData(values)), uintptr(len(values))*unsafe.Sizeof(values[0]))
+}
+
+func loadLines(pointer unsafe.Pointer, byteCount uintptr) {
+	const lineBytes = 64
+	for offset := uintptr(0); offset < byteCount; offset += lineBytes {
+		loadLine(unsafe.Add(pointer, offset))
+	}
+}
