@@ -23,6 +23,7 @@ func (v *verifier) verifyAttemptNumbers(payload []byte) {
 	for _, encoded := range peerMessage.ChannelBatch.GetMessages() {
 		message := &corepb.ChannelMessage{}
 		v.require(message.UnmarshalVTUnsafe(encoded) == nil, "a partition sent a malformed channel message")
+		v.calls.verifyPinnedVersions(peerMessage.ChannelBatch.Sender, message)
 		if attempt := message.GetPrepare(); attempt != nil && attempt.Route[0] == peerMessage.ChannelBatch.Sender {
 			key, command := attemptKey{attempt.Route[0], attempt.Number}, wire.Marshal(attempt.Command)
 			earlier, isUsed := v.attemptCommands[key]

@@ -3,10 +3,13 @@ package sim
 // The modules of internal/testmodules/calls run beside the claims, and are deployed and rolled back one by one.
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/callload"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -32,10 +35,13 @@ type callWorkload struct {
 	receipts []*wire.Receipt
 	// codeHashes lists the versions whose deployment has been acknowledged, the initial ones first.
 	codeHashes [][]byte
+	// pinnedCodeHashes concatenates the callees' code hashes with which each attempt has left its home.
+	pinnedCodeHashes map[attemptKey][]byte
+	refunds          []*refund
 }
 
 // startOrders follows the upgrade. Protocol 1 must refuse a caller.
-func (c *callWorkload) startOrders() {
+func (c *callWorkload) startOrders(seed uint64) {
 	if c.keepsOldestProtocol {
 		deployment := c.createDeploymentOf(c.module.examples[callload.ModuleNames[1]])
 		c.waitForSuccess(c.createDeploymentOf(c.module.examples[callload.ModuleNames[0]]))
@@ -47,6 +53,9 @@ func (c *callWorkload) startOrders() {
 		c.codeHashes = append(c.codeHashes, c.waitForSuccess(c.createDeploymentOf(c.module.examples[name])).CodeHash)
 	}
 	c.scheduleOperation()
+	if hasRefunds(seed) {
+		c.scheduleRefund()
+	}
 }
 
 func (c *callWorkload) scheduleOperation() {
@@ -118,6 +127,7 @@ func (c *callWorkload) verifyOrders() {
 		return c.decodeAnswer(request, c.waitForSuccess(c.encodeRequest(request))), nil
 	})
 	c.require(err == nil, "calls: %v", err)
+	c.verifyRefunds()
 	for _, receipt := range c.receipts[max(len(c.receipts)-maxProvedOrderCount, 0):] {
 		c.verifyCallees(c.verifier.fetchProof(receipt.Partition, receipt.LeafIndex, receipt.TreeSize))
 	}
@@ -137,4 +147,21 @@ func (c *callWorkload) verifyCallees(proof *wire.Proof) {
 	}
 	err = callload.CheckCallees(modules)
 	c.require(err == nil, "P6: %v", err)
+}
+
+// verifyPinnedVersions requires that a decider runs only versions that the attempt's home has selected.
+func (c *callWorkload) verifyPinnedVersions(sender uint32, message *corepb.ChannelMessage) {
+	// After a rollback of disks, two attempts can have one number.
+	if c.nemesis.rollback.restoreTime != 0 {
+		return
+	}
+	if attempt := message.GetPrepare(); attempt != nil && attempt.Route[0] == sender {
+		c.pinnedCodeHashes[attemptKey{sender, attempt.Number}] = bytes.Clone(attempt.CalleeCodeHashes)
+	}
+	outcome := message.GetOutcome()
+	for codeHash := range slices.Chunk(outcome.GetCalleeCodeHashes(), len(execution.CodeHash{})) {
+		c.require(bytes.Contains(c.pinnedCodeHashes[attemptKey{outcome.Home, outcome.Number}], codeHash),
+			"calls: attempt %d of partition %d ran version %.6x, which its home has not selected",
+			outcome.Number, outcome.Home, codeHash)
+	}
 }

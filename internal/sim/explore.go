@@ -31,7 +31,7 @@ func ListCounterNames() []string {
 		faultCounterPrefix + string(ModeRollback), faultCounterPrefix + string(ModeUnevenRollback),
 	}
 	names = append(append(names, restoreCounterNames...), feedCounterNames...)
-	names = append(names, counterCalleeReplaced)
+	names = append(names, counterCalleeReplaced, counterRefundPaid)
 	names = append(names, counterReferenceRaise, counterReferenceRetried)
 	names = append(names, counterLostTransfer, counterLostOverridden, counterEntryTruncated, counterReservationUnreleased)
 	for _, f := range faults {

@@ -107,7 +107,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	}
 	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}
 	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
-	s.calls = &callWorkload{simulation: s}
+	s.calls = &callWorkload{simulation: s, pinnedCodeHashes: map[attemptKey][]byte{}}
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference = &referenceWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
@@ -131,7 +131,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 		s.reference.startReferenceLoad()
 	}
 	if hasModuleCalls(seed) {
-		s.calls.startOrders()
+		s.calls.startOrders(seed)
 	}
 	if isFeedSeed(seed) {
 		s.startFeedConsumers()

@@ -30,6 +30,7 @@ const (
 	minFeedSeedCount    = 10
 	referenceSeedCount  = 8
 	callSeedCount       = 8
+	refundSeedCount     = 2
 )
 
 func TestSimulator(t *testing.T) {
@@ -55,6 +56,7 @@ func TestSimulator(t *testing.T) {
 		for index := range uint64(referenceSeedCount) {
 			runSeeds(firstReferenceSeed+index*referenceSeedInterval, 1)
 		}
+		runSeeds(firstRefundSeed, refundSeedCount)
 		runSeeds(firstCallSeed, callSeedCount)
 		for seed := uint64(firstCallSeed + callSeedCount); seed < firstCallSeed+maxSeedCount && !t.Failed() &&
 			counts[counterCalleeReplaced] == 0; seed++ {

@@ -113,7 +113,7 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 	rollback := v.nemesis.rollback
 	restoreUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-rollback.restoreTime)
 	for _, call := range v.gateway.Log.Calls {
-		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil {
+		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil {
 			continue
 		}
 		var body struct {

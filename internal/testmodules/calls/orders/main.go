@@ -9,6 +9,7 @@ import (
 var (
 	orders         = calls.NewTotals("purchase")
 	chargeWallet   = sdk.NewImport[calls.Charge, sdk.Empty]("wallets", "charge")
+	emitRefund     = sdk.NewImport[calls.Charge, sdk.Empty]("books", "refund")
 	getWalletTotal = sdk.NewImport[calls.TotalRequest, calls.Total]("wallets", "get_total")
 	getBookTotal   = sdk.NewImport[calls.TotalRequest, calls.Total]("books", "get_total")
 )
@@ -30,6 +31,14 @@ func placeOrder(ctx *sdk.Context, order calls.Order) (result sdk.Empty, err erro
 		err = sdk.Reject("cancelled", "the order asks for a rejection")
 	}
 	return result, err
+}
+
+// refundOrder makes books emit two intents, of which a panic discards the first. It does not declare
+// the call, so the intent travels from the decider to the book's partition.
+func refundOrder(ctx *sdk.Context, order calls.Order) (sdk.Empty, error) {
+	orders.AddCents(ctx, order.OrderID, order.AmountCents)
+	_, _ = emitRefund.Call(ctx, calls.Charge{BookID: order.BookID, AmountCents: 1, Fault: calls.FaultBookPanic})
+	return emitRefund.Call(ctx, order.Charge)
 }
 
 // getImbalance returns the wallets' totals less those of the books, which is 0 unless a transaction is partly visible.
@@ -64,10 +73,11 @@ func init() {
 	}
 	sdk.Register(&sdk.Module{
 		Name: "orders", EntityTypes: []*sdk.EntityType{orders.EntityType},
-		Imports: []sdk.AnyImport{chargeWallet, getWalletTotal, getBookTotal},
+		Imports: []sdk.AnyImport{chargeWallet, emitRefund, getWalletTotal, getBookTotal},
 		Handlers: []sdk.Handler{
 			orders.NewQuery(),
 			sdk.Command("place_order", placeOrder, orders.Declare("{order_id}"), chargeWallet.Declare("wallet_id", "book_id")),
+			sdk.Command("refund_order", refundOrder, orders.Declare("{order_id}")),
 			sdk.Query("get_imbalance", getImbalance, orders.Declare("{id}"), allTotals...),
 		},
 	})
