@@ -232,3 +232,33 @@ After a pause and the removal of the field, the rollback succeeded. The changelo
 | The narrower condition above is now the test's. | None | It is stricter. |
 | Seeds that stay on protocol 1 do not record a local read of the partition whose replica is being corrupted. | 700181, 704605, 707825 | Protocol 1 has no checksums. `10794c2` skipped these reads in every seed; the exemption was removed with the checksums, before seeds of protocol 1 existed. |
 | Before a halt, a partition that has kept its epoch may serve. Its reads must contain every acknowledged claim, those that the rollback discarded elsewhere too. | 704614 | The check assumed that every partition cold-starts after a rollback. Here two of partition 0's three replicas had intact disks and resumed by their markers. It answered three strong reads with all 21 acknowledged claims, and halted 0.2 s later. A partition that never stopped does the same while another loses its disks, at `10794c2` too. Partitions with a cold start must still show nothing. |
+
+## Independent review of the three changes of `224ac84`
+
+All runs used that commit, with switches for the old conditions and the planted faults. The four named seeds fail under the old checks, and pass under the new ones.
+Without a planted fault, none of the seeds below fails.
+
+| Change | Was the test wrong? | Is the replacement as strict? |
+|---|---|---|
+| The exempt groups | Yes: too lenient | Stricter. It only adds a condition to the exemption. |
+| Reads beside a corrupt replica | Yes: protocol 1 has no checksums | **Less strict, as it must be.** The condition equals `10794c2`'s, and now needs protocol 1 too. It drops that partition's local reads on healthy replicas as well, from the corruption until a client timeout after the rebuild. |
+| Service before a halt | Yes: a partition with an intact majority has lost nothing | Equal for a partition with a cold start. For another, reads have a new lower bound. Its commands have only the general checks. |
+
+| Planted fault | Seeds, from 800000 | Failures, new check | Old check |
+|---|---|---|---|
+| Beside an old disk, half of the machines lose power and start 3.5 s late | 24 with `restart_of_all` alone | 7 | 0 |
+| A follower answers strong reads | 16 of protocol 1 with `divergence` alone | 14 | Not run |
+| Checksum errors are ignored | 24 of protocol 2 with `divergence` alone | 2 | Not run |
+| A partition answers reads before its peers confirm its cold start | 60 of `uneven_rollback` or `restore` | 16, of which 3 in this check | The same seeds |
+| A restart marker is accepted with an old disk, so the epoch is kept | Those 60 | 42, all in other checks | The same seeds |
+
+The last row is the fault that the new condition could have hidden. All three changes stand.
+
+## The checker's fault `deploy`
+
+Since `743974c` it ends with one more deployment, of a module of `internal/testmodules/calls`. The test was not wrong; this extends it, and **no assertion is weaker**.
+The earlier steps and their random draws are unchanged, an error of the new step fails the run, and no check exempts the time of this fault. This verdict rests on
+reading and on passing runs; no fault was planted.
+
+It does change the timing. Background faults run one at a time, so a longer `deploy` leaves fewer gateway faults in a given duration; each still runs at least once.
+The checker now also enables the feed, so only `--no-feed` checks a default cluster.

@@ -72,3 +72,4 @@ Of the remaining 8 µs a claim, a profile gives 2.5 to guest code, 0.7 to restor
 
 The simulator and the checker have no callee whose intent commits. `TestThreeModulesSettleClaimsWhileOneIsRedeployed` covers that on real processes,
 with a killed leader, against the claims model and the gateway's log.
+The [review](module-features-review.md#two-gaps-of-the-simulator-closed) has since closed both gaps of the simulator.
