@@ -38,7 +38,7 @@ func requireExpiredRetry(t *testing.T, history *checker.History) {
 	}), "no retry of an acknowledged command got too_old")
 }
 
-// TestFaultCatalogue runs quorate check's faults that docs/internals/testing.md lists by these names.
+// TestFaultCatalogue runs quorate check with each of these sets of faults.
 func TestFaultCatalogue(t *testing.T) {
 	registerSources()
 	for _, scenario := range []struct {

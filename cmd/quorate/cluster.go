@@ -25,7 +25,7 @@ type clusterCommand struct {
 	Activate        clusterActivateCommand        `cmd:"" help:"Let a drained node receive replicas again."`
 	Remove          clusterRemoveCommand          `cmd:"" help:"Drain nodes, running or dead, and then refuse them for good."`
 	Certificates    clusterCertificatesCommand    `cmd:"" help:"Issue new TLS certificates for the nodes."`
-	Restart         clusterRestartCommand         `cmd:"" help:"Restart the nodes one at a time, with the binary that is installed."`
+	Restart         clusterRestartCommand         `cmd:"" help:"Restart the nodes in turn, with the binary that is installed."`
 	FinalizeUpgrade clusterFinalizeUpgradeCommand `cmd:"" help:"Move to the newest protocol version that every node implements."`
 	Actions         clusterActionsCommand         `cmd:"" help:"List the operator actions."`
 	Recover         clusterRecoverCommand         `cmd:"" help:"Recover a group from a bare majority of its replicas."`

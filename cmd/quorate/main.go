@@ -37,7 +37,7 @@ type commandLine struct {
 	Query       queryCommand       `cmd:"" help:"Run one query, or a JSON Lines file of them."`
 	Module      moduleCommand      `cmd:"" help:"Build, deploy and list modules."`
 	Effects     effectsCommand     `cmd:"" help:"Inspect and operate the outbox."`
-	Sends       sendsCommand       `cmd:"" help:"Discard blocked sends."`
+	Sends       sendsCommand       `cmd:"" help:"List and discard failed and blocked sends."`
 	Feed        feedCommand        `cmd:"" help:"Read committed results and row changes, and export tables."`
 	Token       tokenCommand       `cmd:"" help:"Create, list, rotate and revoke bearer tokens."`
 	Backup      backupCommand      `cmd:"" help:"Back up a cluster, and restore it on new nodes."`

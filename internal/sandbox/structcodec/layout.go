@@ -84,7 +84,10 @@ type Layout struct {
 	depth               int
 }
 
-// ParseLayout parses the descriptor that docs/internals/sandbox.md specifies.
+// ParseLayout parses descriptor, a sequence of little-endian 32-bit words: the struct's size; the offset of its unknown
+// fields, or 2^32 - 1; then for each field in ascending order its number, its kind in the manifest, its offset, the
+// size of one value, the address of its pool (0 unless it is a list) and its nested struct. A pool is three 64-bit
+// words: the address of an array of zero elements, the count of unused ones, and the count that decode_struct required.
 // getLayout returns an earlier layout, or nil.
 func ParseLayout(descriptor []byte, getLayout func(index uint32) *Layout) (*Layout, error) {
 	if len(descriptor)%descriptorFieldBytes != descriptorHeaderBytes {

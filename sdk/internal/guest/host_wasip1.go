@@ -21,16 +21,25 @@ func (Host) Delete(entity, table, key string) { hostDelete(entity, table, key) }
 // Log writes a diagnostic message.
 func (Host) Log(message string) { hostLog(message) }
 
-// A string parameter is passed as a (pointer, length) pair.
+// A string parameter is passed as a (pointer, length) pair. An entity is "type:id".
+// A reference table is the table "_rows" of the entity "NAME:reference".
 
+// hostReadInput writes the time in Unix nanoseconds (8 bytes, little-endian), the seed (32), the command ID (16)
+// and the request. From protocol 2, a module with reference tables gets one more byte: 1 if all are empty, else 2.
+//
 //go:wasmimport quorate read_input
 //go:noescape
 func hostReadInput(destination unsafe.Pointer)
 
+// hostScan copies the rows with keys in [start, end) to buffer if they fit, and returns their length.
+// Each row is a key length and a value length (4 bytes each, little-endian), the key and the value.
+//
 //go:wasmimport quorate scan
 //go:noescape
 func hostScan(entity, table, start, end string, limit uint32, buffer string) int32
 
+// hostReadPending writes the last answer that did not fit its buffer.
+//
 //go:wasmimport quorate read_pending
 //go:noescape
 func hostReadPending(destination unsafe.Pointer)
@@ -43,6 +52,8 @@ func hostDelete(entity, table, key string)
 //go:noescape
 func hostLog(message string)
 
+// hostFinish ends an invocation. Status 0: data is the result. Status 1: a rejection with code and the message data.
+//
 //go:wasmimport quorate finish
 //go:noescape
 func hostFinish(status uint32, code, data string)

@@ -26,6 +26,10 @@ func (c *Call) CallImport(imported *Import, request, result unsafe.Pointer) *Rej
 	return nil
 }
 
+// hostCallStruct runs the import "module/handler" that names the request's struct. It returns four times the answer's
+// length, and copies the answer to buffer if it fits. It adds 1 if decode_struct then completes, or 2 for a rejection:
+// the code's length in one byte, the code and the message.
+//
 //go:wasmimport quorate call_struct
 //go:noescape
 func hostCallStruct(

@@ -11,6 +11,8 @@ func (Host) SetTimer(entity, key, target, request string, delayNanos int64) {
 // CancelTimer reports whether the timer was pending.
 func (Host) CancelTimer(entity, key string) bool { return hostCancelTimer(entity, key) != 0 }
 
+// hostSend sends a command to target, which is "module/handler".
+//
 //go:wasmimport quorate send
 //go:noescape
 func hostSend(target, request string)
@@ -19,6 +21,8 @@ func hostSend(target, request string)
 //go:noescape
 func hostSetTimer(entity, key, target, request string, delayNanos int64)
 
+// hostCancelTimer removes a timer, and returns 1 if it was pending.
+//
 //go:wasmimport quorate cancel_timer
 //go:noescape
 func hostCancelTimer(entity, key string) uint32

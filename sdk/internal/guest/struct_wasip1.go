@@ -95,10 +95,16 @@ func encodeStruct(buffer []byte, plan *codec.Plan, value unsafe.Pointer) string 
 	return asString(buffer[:length])
 }
 
+// hostDefineStruct returns the index of a struct type, during initialization only. entityPrefix ("type:") and name
+// are those of the table or effect that uses the struct, or empty. structcodec.ParseLayout specifies descriptor.
+//
 //go:wasmimport quorate define_struct
 //go:noescape
 func hostDefineStruct(entityPrefix, name, descriptor string) uint32
 
+// hostGetStruct returns -1 if the row is absent, else twice its length.
+// It copies the row to buffer if it fits, and adds 1 if decode_struct then completes.
+//
 //go:wasmimport quorate get_struct
 //go:noescape
 func hostGetStruct(structIndex uint32, id, key string, row unsafe.Pointer, buffer string) int32
@@ -115,10 +121,15 @@ func hostEmitStruct(structIndex uint32, id, businessKey string, payload unsafe.P
 //go:noescape
 func hostFinishStruct(structIndex uint32, result unsafe.Pointer)
 
+// hostEncodeStruct returns the length of the encoded value, and copies it to buffer if it fits.
+//
 //go:wasmimport quorate encode_struct
 //go:noescape
 func hostEncodeStruct(structIndex uint32, value unsafe.Pointer, buffer string) uint32
 
+// hostDecodeStruct fills a zero struct, whose strings then alias data. It returns 0 if the struct is complete,
+// 1 if a list's pool is too small, or 2 if data has unknown fields or is malformed; the SDK then decodes it itself.
+//
 //go:wasmimport quorate decode_struct
 //go:noescape
 func hostDecodeStruct(structIndex uint32, value unsafe.Pointer, data string) uint32
