@@ -24,10 +24,10 @@ func (c *clusterNodesCommand) Run(ctx context.Context) error {
 		if c.JSON {
 			return printJSON(list)
 		}
-		nodes := newTable("NODE", "URL", "ZONE", "STATE", "REPLICAS", "LIVENESS", "LEADERS")
+		nodes := newTable("NODE", "URL", "ZONE", "STATE", "REPLICAS", "LEADERS", "LIVENESS")
 		for _, node := range list.Nodes {
 			nodes.addRow(node.ID, node.URL, node.Zone, node.State, node.ReplicaCount,
-				cmp.Or(node.Liveness, client.LivenessUnknown), node.LeaderCount)
+				node.LeaderCount, cmp.Or(node.Liveness, client.LivenessUnknown))
 		}
 		err = nodes.Flush()
 		for _, node := range list.Nodes {
