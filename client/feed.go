@@ -66,7 +66,7 @@ type ChangePage struct {
 	IsCaughtUp bool `json:"is_caught_up"`
 }
 
-// ChangeRecord is what one audit leaf has committed on its partition. docs/reference/feed.md describes the fields.
+// ChangeRecord is what one audit leaf has committed on its partition. docs/reference/feed.md describes the kinds.
 type ChangeRecord struct {
 	Partition int    `json:"partition"`
 	LeafIndex uint64 `json:"leaf_index"`

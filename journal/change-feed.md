@@ -67,3 +67,22 @@ The conversion's profile is flat: a third is `schema.AppendJSON`, and 8% the che
 | Executed records are served before their release | 9 of 10 simulator seeds |
 | A cursor of a discarded epoch is accepted | 1 of 10 seeds at first, because a lost cursor is usually beyond the tree too. The simulator now presents it again at the end: 4 seeds. |
 | A segment is read beyond the point where the next epoch took over | None of 10 seeds, nor the first version of the unit test, whose listing put the shorter segment first. The unit test now finds it. |
+
+## Measured cost of the final design
+
+Disabled, the feed adds no bytes or allocations to a command. Enabled, each replica writes 590 more bytes for a claim and its payout, the nodes used 3 to 10% more CPU,
+and the archive grows by half.
+
+One consumer of one partition on five nodes, from `go test ./e2e -run '^$' -bench Feed -benchtime 1x`, in three runs. The 32-core machine was shared and
+overloaded (load average 40 to 200), which lowers rates and raises CPU times. A claim and its payout are two small records.
+
+| Records or rows a second | HTTP | Go client | Command line | CPU for each, on all nodes |
+|---|---|---|---|---|
+| Small (1.6 KB of JSON), recent | 32,000-61,000 | 19,000-34,000 | 11,000-20,000 | 23-45 µs |
+| Small, archived | 25,000-47,000 | 15,000-37,000 | 6,000-19,000 | 24-62 µs |
+| Export of `member/claims` | | 74,000-178,000 | 17,000-105,000 | 5-18 µs |
+| Large (96 KB), recent | 290-640 | 260-520 | 180-360 | 2.6-3.5 ms |
+| Large, archived | 340-510 | 320-440 | 180-320 | 2.7-3.7 ms |
+| Export of large rows | | 390-680 | 270-370 | 2.0-2.9 ms |
+
+The archive was a directory. The TypeScript client read 12,000 to 20,000 small records a second, in a separate run. A node converts one page at a time, for all its consumers.

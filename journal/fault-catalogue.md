@@ -79,3 +79,43 @@ At commit `e88bf14`, on a shared 32-core VM under other load:
 Simulator seed 203029 at `455800f` executed a claim on a partition that had not yet compared its channels after a cold start. The
 leader refuses queued requests just before it proposes, but the idle tick proposed its entry for dedup collection by another path,
 and took a request that had arrived in the task before. Every proposal now refuses first.
+
+## Each fault and its tests
+
+A lower-case name under "Real processes" is a fault of `quorate check --faults`.
+
+| # | Fault | Must hold | Real processes | Simulator | Scripted case |
+|---|---|---|---|---|---|
+| 1 | A node is killed during apply or a flush | Rows, dedup, outbox and root move together | `kill`, `kill-all` | `kill`, `power_loss` | `TestUnfinishedEntryNeverReachesDisk` |
+| 2 | A leader is paused, and resumes with reads pending | No stale strong read | `pause` | `pause` | `TestPausedLeaderConfirmsNoStaleRead` |
+| 3 | All nodes lose power | No receipt is lost; service resumes | `power-loss` | `power_loss_of_all` | `TestPowerLossOfAllMachinesBeginsNewEpoch` |
+| 4 | A minority's files are damaged | Detected and rebuilt | `corrupt`, `kill-all-damaged` | `corruption_at_rest`, `corruption_at_run_time` | `TestDamageToEachRealFileIsDetected` |
+| 5 | An old or empty disk reaches only lagging peers | No vote or answer | `rollback-lagging`, `rollback`, `wipe` | `old_disk_with_lagging_peers`, `wipe` | `TestOldOrEmptyDiskWithLaggingPeersElectsNobody` |
+| 6 | A leader dies before its reply; retries go to several nodes | One run, one receipt | `kill` | `kill` | `TestCommandIsResentWhenLeaderFallsSilent` |
+| 7 | Retries after dedup expiry, with stepped clocks | `too_old`, never a second run | `clock`, `clock-all` with `--dedup-retention 4s` | `clock_step`; every seed expires IDs | `TestClockJumpDoesNotExpireIDs` |
+| 8 | Leaders change during transactions | All or nothing; no lock is left | `kill`, `pause`, `partition` | `kill`, `shutdown`, `pause` | `TestTransactionsUnderLeaderChanges` |
+| 9 | Transaction messages are delayed, repeated or reordered | They change nothing | `partition`, `one-way`: stalled links deliver late | `message_reordered`, `message_duplicated` | `TestOldBatchesChangeNothingInALaterAttempt` |
+| 10 | A decider loses its majority | Other keys are served; locks are bounded | `TestDeciderWithoutMajorityStrandsOnlyWhatWasInFlight`; latency is a [benchmark](../docs/performance.md#scenarios) | `partition`, `kill` | `TestStalledDeciderStrandsBoundedLocks` |
+| 11 | One-way and partial partitions; a slow, stuck or full disk | Leadership moves; a minority refuses | `one-way`, `partition`, `slow-disk`, `stuck-disk`, `stuck-state`, `full-disk` | `one_way_partition`, `partial_partition`, `slow_disk`, `stuck_disk`, `full_disk`, `stalled_apply_loop` | `TestLeadershipMovesAndSettles`, `TestTransactionsContinueWhenTwoLeadersCannotReachEachOther` |
+| 12 | A snapshot is interrupted; the state is older than the log | No partial state, no gap | `snapshot`, `rollback-state` | `power_loss_during_recovery` | `TestInterruptedSnapshotLeavesNoPartialState`, `TestStateBehindLogIsCorrupt` |
+| 13 | A position and its root are read during commits | They match | `roots`, in every run of `quorate check` | Each receipt's root against its proof | |
+| 14 | The gateway drops replies, caches a 500, returns 409 or 429, or forgets keys while a former leader is paused | Paid once; never failed while unknown | `gateway-drop`, `gateway-errors`, `gateway-limit`, `gateway-down`, `gateway-forget` | `gateway_*` with `pause`; every seed expires keys | `TestPausedFormerLeaderPaysNothingAgain` |
+| 15 | A handler is nondeterministic, loops, exhausts memory, or opens a file | Equal results; the node stays up | `TestNondeterministicHandlersUnderLoad` | `nondeterministic_handler` | `TestReusedInstancesMatchFreshOnes` |
+| 16 | One clock, or all, is days ahead | Log time and the floor are unharmed | `clock`, `clock-all` | `clock_step`, `clock_step_of_all`, `wrong_clock_at_boot` | `TestCommonClockStepStampsNothingUntilCorrected` |
+| 17 | All disks, or one partition's, are replaced by old copies | No second run or payment; no half transaction | `TestRollbackOfAllNodesToOneMoment`, `TestRollbackOfAllNodesToDifferentMoments`, `TestRollbackOfOnePartitionWhileItsPeerIsPaused` | Modes `rollback` and `uneven_rollback` | `TestHomeDoesNotServeIfTheNextPartitionLostTheAttemptToo` |
+| 18 | A backup is restored after its outbox was paid; claims are retried, and resubmitted after the gateway forgot the keys | No second run or payment; the loss is reported | `restore`; `TestBackupAndRestore`, on a directory and on S3; `TestSendsAndTimersSurviveARestoreAndReplay` | Mode `restore`, without resubmissions | `TestSealRefusesAnExportThatCannotBeTrusted` |
+| 19 | A retry crosses a deployment; a leader dies during one | Same receipt, same effect key, equal roots | `TestDeploymentAndRollbackWhileALeaderDies`; `deploy` with `kill`, `pause`, `kill-all` | `deployment`; every seed has sends and timers | `TestActiveVersionDecidesOnRequestsFromAStaleCatalog` |
+| 20 | An admin operation is repeated after a lost reply | It runs once | `TestAdminOperationsRunOnceAfterALostReply`, `TestNodeChangesUpgradeAndResolutionRunOnceAfterALostReply` | `deployment`, `backup_reply_lost` | `TestRepeatedOperationRunsOnce` |
+| 21 | One replica's state differs, the leader's too | It is [found](../docs/internals/divergence.md), named with the log index, and rebuilt; it gives no receipt and pays nobody | `TestDivergedReplicasAreRebuiltAndProofsFollowReceipts` | `divergence` | `TestDivergedLeaderGivesNoReceiptAndPaysNobody`, `TestScrubFindsStateThatNoCommandReads`, `TestSnapshotOfADivergedLeaderIsNeverReleased`, `TestBackupOfACorruptRowFailsAndRebuildsItsReplica` |
+| 22 | Restarts during a rejoin or a cold start; competing cold starts | No receipt is lost; service resumes | `restart-rejoin`, `restart-cold-start` | `power_loss_during_recovery`, `cold_start_without_node` | `TestCompetingProposersBeginOneEpoch`, `TestHealthyGroupIsNeverFrozen` |
+| 24 | The gateway's credential or URL changes after a lost reply; it answers 200 with a page or a refusal | Paid once; not settled unless it said so | `TestPayoutIsNotRepeatedAfter*`, `TestOnlyAnswersThatSaySoAreSettled` | `gateway_credential_change`, `gateway_unclear_answer` | `TestIntentSentUnderAnotherCredentialNeedsReview`, `TestOnlyAnAnswerThatStatesTheOutcomeSettles` |
+| 25 | A restore or old disks lose a payment whose key is never emitted again | No second payment; the operator sees it. Old disks need a `list_url`. | `TestRestoreDoesNotRepeatALostTransfer`, `TestOldDataDirectoriesDoNotRepeatALostTransfer` | The nightly module, in the restore and rollback modes |
+| 26 | A send's receiver panics, and is then corrected | The send runs once | `TestSendsToAPanickingReceiverRunOnceAfterARollback` | Faulty versions of `statements` | `TestFailedSendRunsOnceAfterARollback` |
+| 27 | A handler repeats a scan over deleted rows; one module floods commands, queries, sends or callbacks | It ends alike on every replica; other modules are served, and delayed only by the few [admitted runs](../docs/internals/sandbox.md#a-modules-share) | `TestRepeatedScanOfDeletedRowsEndsAlikeOnEveryReplica`, `TestLoopingRequestsLeaveOtherModulesTheirLatency`, `TestLoopingAndMultiplyingSendsLeaveOtherModulesServed` | Commands with long runs; sends that exhaust their fuel | `TestRepeatedScansPassDeletedRowsOnce`, `TestEntryOfLoopingCommandsRunsOneOfThem`, `TestLoopingSendsRunOneAtATimeAndDelayNoOtherModule`, `TestLoopingCallbacksRunOneAtATime` |
+| 28 | Two replicas need snapshots and a third is dead | Service resumes unaided | `TestTwoLaggingNodesCatchUpWhileAThirdIsDead` | `dead_voter_with_lagging_peers` | `TestSnapshotWithADeadVoterNeedsTwoEqualDigests` |
+| 29 | Processes restart while two nodes are down, or all at once, also with an old disk or a stale marker | Service resumes without `too_old`; an old disk never votes | `restart-processes`, `TestRestartsWithinOneBootKeepTheVotes` | `restart_of_bare_majority`, `restart_of_all`, `kill_with_marker` | `TestReplicaWithoutProofOfItsDiskDoesNotVote`, `TestRestartRecordNeedsTheSameHistory` |
+| 30 | Some payouts always fail | The others are not delayed ([limits](../docs/concepts/effects.md#failures)) | `TestFailingPayoutsDelayNoOther` | `gateway_failing_intents` | `TestFailingIntentsDelayNoOtherAndReachReview` |
+| 31 | An executed entry is truncated, with channel messages, reservations, reads and tokens in flight | Nothing computed from it has left | `truncate` | `truncation`, `pause_before_acknowledgements` | `TestTruncatedEntryLeavesNoTrace`, `TestReadsReturnNoUncommittedWrite`, `TestChannelBatchCarriesNoUncommittedCursor` |
+
+`TestThirtyNodes` (long) runs 30 processes in three zones with TLS, under load. It kills, replaces, adds and removes nodes and a whole zone, requires five
+replicas of every group after each step, and checks every receipt, ledger and payout.

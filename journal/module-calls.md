@@ -73,3 +73,21 @@ Of the remaining 8 µs a claim, a profile gives 2.5 to guest code, 0.7 to restor
 The simulator and the checker have no callee whose intent commits. `TestThreeModulesSettleClaimsWhileOneIsRedeployed` covers that on real processes,
 with a killed leader, against the claims model and the gateway's log.
 The [review](module-features-review.md#two-gaps-of-the-simulator-closed) has since closed both gaps of the simulator.
+
+## Measured cost of the final design
+
+The figures are thread CPU time on each replica, measured on a busy AMD EPYC.
+
+| One call that returns its argument | Three runs |
+|---|---|
+| 32 bytes | 1.8 to 2.1 µs |
+| 4 KiB | 5.7 to 6.1 µs |
+| 256 KiB | 190 to 270 µs |
+| A list of 1,000 integers | 120 to 160 µs |
+
+Applying a claim and its payout costs the three modules 1.27 times the CPU of the linked module (median of seven runs, 1.19 to 1.34), with as many rows written.
+
+```sh
+go test ./internal/sandbox -run '^$' -bench 'Call$' -benchtime 1500x
+go test ./internal/bench -run '^$' -bench ThreeModules -benchtime 1x
+```

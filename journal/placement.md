@@ -38,8 +38,8 @@ Balancing would undo the hand-made placements of some benchmarks and tests, henc
 ## Gossip
 
 A broadcast by each new leader needs a connection to every node, or 299 TLS handshakes at the moment of a failover. Routing
-through the control group would put it on the data path. Relaying over a fixed ring needs neither; docs/operating/cluster.md has the
-figures. Relayed claims first carried an age, on paper, but each hop loses its transit time and a paused node loses much more. They
+through the control group would put it on the data path. Relaying over a fixed ring needs neither.
+Relayed claims first carried an age, on paper, but each hop loses its transit time and a paused node loses much more. They
 carry the leader's heartbeat count instead.
 
 ## Side effects

@@ -69,3 +69,23 @@ workload: 3,321 changes, 315 of them answered to a retry, and 1,105 activations 
 | The receipt waits for every activation | 3 | `TestReferenceUpdateWaitsForEveryPartitionAndBlocksNoCommand` |
 
 The simulator's updates are too small to fill the window of 4 MiB; a unit test and the benchmark cover it.
+
+## Measured cost of the final design
+
+Thread CPU time of the apply loop, on an AMD EPYC that was busy with other work; ranges over three runs of
+`go test ./internal/bench -run none -benchtime 1x -bench Reference`.
+
+| A claim with its payout on one replica; 5.4 look-ups, uniform over the table | µs | Against the first row, in the same run |
+|---|---|---|
+| Compiled fees, no table loaded | 37 to 38 | |
+| 30 rows | 39 to 40 | +4 to 6% |
+| 20,000 rows | 40 to 43 | +7 to 11% |
+
+| One `set_fees`, on one replica of every partition together | CPU time | Longest entry | Written to the state | Growth of the heap, with write buffers |
+|---|---|---|---|---|
+| 30 rows, 8 partitions | 1 to 2 ms | 0.7 ms | 36 KB | 2 MB |
+| 30 rows, 64 partitions | 8 to 9 ms | 1.2 ms | 0.3 MB | 11 MB |
+| 20,000 rows, 8 partitions | 0.12 to 0.22 s | 55 ms | 15 MB | 27 MB |
+| 20,000 rows, 64 partitions | 1.1 to 1.5 s | 73 ms | 110 MB | 90 to 145 MB |
+
+By its layout, the index of 20,000 fees takes another 0.3 MB on each node.

@@ -55,3 +55,33 @@ back unevenly, and no fault aims at that window. A later check of the invariant 
 
 My first version of the sync bug ran the waiters before the log's synced position had advanced. No cluster ever started,
 which showed nothing about durability, so I replaced it.
+
+## Faults and checks under protocol 2
+
+| Area | Faults |
+|---|---|
+| Process | Kill and shutdown, with or without the restart marker; restarts of a bare majority or of all nodes; a kill while two nodes lag; pause; stalled loop, an apply loop for up to 4 s; a cold start without one running node; power loss of one node, during its recovery, or of all nodes right after a receipt |
+| Log | In every seed, a leader's executed entries cannot commit while it gets claims, reads, channel messages, reservations and stage requests, and are then truncated or committed by its successor; a deposed leader resumes with a read and old acknowledgements |
+| Disk | Wipe; old copy, also with only lagging peers in reach; flipped bit; truncation; slow; stuck; full |
+| State | Corrupt rows on one replica, the leader too, also while a follower needs a snapshot, a replica moves, or a node is paused, slow or cut off; handlers that use globals, time or randomness, loop, or exhaust memory |
+| Processors | Another program loads each machine in turn, so that gateway calls are delegated, and leaders and replicas move by load |
+| Placement | In some seeds with spare nodes: balancing; a drain; a node that returns after its replacement, also with an old disk or into a cold start; power loss of all nodes between two sets of voters |
+| Network | Loss; reordering and delay of up to 3 s; duplication, except of forwarded requests and responses; full, one-way and partial partitions |
+| Clock | Steps of 1 s to 3 days on one node or all; a wrong clock at boot |
+| Gateway | Outage; dropped replies; latency; rate limit; cached 500s; delayed calls; a new credential on each node in turn; status 200 with a page or a refusal; keys that always fail; results proposed twice |
+| Archive | Outage, in which a failed write may still take effect; writes that complete up to 4 s late; an empty mount point, also between a writer's check and its write |
+| Load | Bursts; deployments, each sent twice |
+
+| Promise | Check |
+|---|---|
+| P1 | Every claim with a receipt was executed. |
+| P2 | A claim has one receipt and one leaf. One that a rollback discarded entirely does not run again. |
+| P3 | Every gateway call belongs to an executed claim, has that claim's only key, and pays at most once. Callbacks match the gateway's log. |
+| P4 | The final state equals the model's. No read sees part of a claim. An attempt number names one command. Partitions that halt after a rollback have served nothing since. |
+| P5 | A read includes what was acknowledged or read before it, by any client or by its session, and nothing that was not executed. |
+| P6 | Every receipt has a valid proof and names deployed code; every 16th proof is also verified up to the trust root. No replica diverges unless it was corrupted; then no process ends, every query is checked, and its rows end equal to another's. All replicas have the same root, and so has a replay of the archive. No deleted leaf is missing from it. |
+| P7 | A running node answers within 2 s. A claim whose attempts were all refused was not executed. |
+| Release | As it leaves, no receipt, token, status, root, stage answer, channel batch or archive segment, and no intent or reservation that an executor sees, goes beyond the committed rows. A read of one family matches the log at its token. |
+| Sends | Each statement equals its account, money is conserved, no hold is left or expired early, and the count of sent commands that ran is exact. |
+| Calls | Each wallet and book equals the sum of the committed orders, no query sees part of an order, and proofs name both callees. A decider runs the versions that the home has selected. A callee's intent is paid at most once, and has one callback. |
+| Liveness | Within 3 simulated minutes of the repairs, no lock or intent is left and new claims succeed. |
