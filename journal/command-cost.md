@@ -142,3 +142,6 @@ The apply loop before these changes, with 64 partitions (`perf record -e cpu-clo
 
 Most stages are bound by cache misses. The largest single item is the store: its reads, writes and prefetches are about 30%. About 3% of the
 callbacks read their claim from Pebble, presumably because it was flushed before the result arrived; such reads are 2 to 5% of the time.
+
+The digester's own padding (`20fb166`) was removed again, so the second pass's total gain is about 1.3 points smaller. It read each digest
+from the marshalled state of `crypto/sha256`, whose layout is not documented. Half a percent of a node's CPU time does not justify that in the audit path.

@@ -145,8 +145,6 @@ func parseFixedFields(encoded []byte) *Leaf {
 // Digester hashes sequences of length-prefixed fields. It reuses one buffer.
 type Digester struct {
 	buffer []byte
-	// hash is nil until the first Sum.
-	hash blockHash
 }
 
 // AddBytes adds one field.
@@ -165,4 +163,11 @@ func (d *Digester) AddString(field string) *Digester {
 func (d *Digester) AddUint64(field uint64) *Digester {
 	d.buffer = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(d.buffer, 8), field)
 	return d
+}
+
+// Sum returns the digest of the fields added since the last Sum.
+func (d *Digester) Sum() Hash {
+	sum := sha256.Sum256(d.buffer)
+	d.buffer = d.buffer[:0]
+	return sum
 }
