@@ -3,6 +3,7 @@ package partition
 // This file connects a leader to package flow.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,7 @@ func (l *leader) admit(r *request) {
 		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
+	l.waitStartTime = cmp.Or(l.waitStartTime, r.arrival)
 	l.requests.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
 }
@@ -68,19 +70,6 @@ func (l *leader) redirectQueued() {
 	for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
 		l.requests.redirect(r)
 	}
-}
-
-// waitForSlot reports whether the leader must wait for the pacer, and then schedules its next proposal.
-func (l *leader) waitForSlot() bool {
-	delay := l.config.Pacer.GetDelay(l.lastStampUnixNanos, l.loop.GetUnixNanos())
-	if delay > 0 && !l.isWaitingForSlot {
-		l.isWaitingForSlot = true
-		l.loop.PostAfter(delay, func() {
-			l.isWaitingForSlot = false
-			l.triggerPropose()
-		})
-	}
-	return delay > 0
 }
 
 func (l *leader) hasGateway(name string) bool {

@@ -34,9 +34,11 @@ type leader struct {
 	lastStampTime time.Duration
 	// lastStampUnixNanos is the wall-clock time of the last proposal that emptied the queues.
 	lastStampUnixNanos int64
-	isWaitingForSlot   bool
-	triggerPropose     func()
-	selection          followerSelection
+	// waitStartTime is the monotonic time since which an item has waited for an entry, or 0.
+	waitStartTime    time.Duration
+	isWaitingForSlot bool
+	triggerPropose   func()
+	selection        followerSelection
 
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
@@ -147,7 +149,9 @@ func (l *leader) proposeEntries() {
 		// Batch requests never open the wider window, in which they would delay the others.
 		normalCount, queuedCount := l.requests.flow.CountQueued()
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
-		if hasItems && !l.status.HandingOver && (!flow.HasWindow(len(l.proposals), len(l.internalItems)+normalCount) || l.waitForSlot()) {
+		itemCount := len(l.internalItems) + normalCount
+		if hasItems && !l.status.HandingOver &&
+			(!flow.HasWindow(len(l.proposals), itemCount) || l.waitForSlot(itemCount)) {
 			return
 		}
 		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
@@ -197,7 +201,7 @@ func (l *leader) proposeEntry() bool {
 		byteCount += r.byteCount
 	}
 	if _, queuedCount := l.requests.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {
-		l.lastStampUnixNanos = unixNanos
+		l.lastStampUnixNanos, l.waitStartTime = unixNanos, 0
 	}
 	l.deferral.recordEntry(len(proposed.requests) > 0, now)
 	proposed.data = wire.Marshal(entry)

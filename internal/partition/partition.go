@@ -91,6 +91,8 @@ type Partition struct {
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime time.Duration
+	// isSharingSlots is true while the node hosts minSharingReplicas.
+	isSharingSlots bool
 
 	requests requestTable
 	// proposals are the entries that this replica has proposed and not yet answered.

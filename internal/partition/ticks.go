@@ -85,6 +85,7 @@ func (p *Partition) runBusyTick() {
 }
 
 func (p *Partition) runIdleTick() {
+	p.updateSlotSharing()
 	if p.machine == nil {
 		return
 	}

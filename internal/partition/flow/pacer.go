@@ -18,7 +18,7 @@ const (
 // Pacer limits how often the leaders of a busy node propose. An entry costs a
 // replica as much as several commands, so each leader proposes at most once in
 // a slot of the wall clock. Slots are aligned, so all groups share their writes
-// and syncs. An idle partition never waits, nor does any on a lightly loaded node.
+// and syncs. No partition waits on a lightly loaded node.
 //
 // One Pacer serves all the partitions of a node, and is safe for concurrent use.
 type Pacer struct {
