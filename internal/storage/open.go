@@ -79,7 +79,6 @@ func (s *Store) load() error {
 		Disk:            s.options.Disk,
 		WriteLoop:       s.writeLoop,
 		FileLoop:        s.fileLoop,
-		AppendLoop:      s.options.Runtime.NewSharedLoop("log-append"),
 		MinSegmentBytes: s.limits.MinSegmentBytes,
 		MaxSegmentBytes: s.limits.MaxSegmentBytes,
 		OnFault:         s.reportFault,

@@ -31,9 +31,6 @@ type Config struct {
 	Disk disk.Disk
 	// WriteLoop writes and syncs frames. FileLoop creates and removes segments.
 	WriteLoop, FileLoop loop.Loop
-	// AppendLoop, if not nil, takes turns with the callers of Append. An idle WAL
-	// begins its frame from there, so that one sync covers a whole pass over them.
-	AppendLoop loop.Loop
 	// Segments grow from MinSegmentBytes to MaxSegmentBytes.
 	MinSegmentBytes, MaxSegmentBytes int
 	// RunInline, if not nil, is loop.Runtime.RunInline. It surrounds the calls of a frame's onSynced.
@@ -121,7 +118,7 @@ func (w *WAL) Append(size int, encode func(record []byte), onSynced func()) uint
 func (w *WAL) getOpenFrame() *pendingFrame {
 	current := w.segments[len(w.segments)-1]
 	if count := len(w.pending); count == 0 {
-		w.scheduleFirstFrame()
+		w.config.WriteLoop.Post(w.writeFrame)
 	} else if last := w.pending[count-1]; !last.isWriting && !last.endsSegment {
 		return last
 	}
@@ -136,14 +133,6 @@ func (w *WAL) getOpenFrame() *pendingFrame {
 	w.end += frameHeaderBytes
 	w.pending = append(w.pending, f)
 	return f
-}
-
-func (w *WAL) scheduleFirstFrame() {
-	if w.config.AppendLoop == nil {
-		w.config.WriteLoop.Post(w.writeFrame)
-	} else {
-		w.config.AppendLoop.Post(func() { w.config.WriteLoop.Post(w.writeFrame) })
-	}
 }
 
 func (w *WAL) writeFrame() {
