@@ -23,7 +23,7 @@ import (
 const (
 	// maxQueueDelay is the wait after which a loop gets another worker. It is checked
 	// whenever a loop becomes ready or begins a turn, and at least every delayCheckInterval.
-	maxQueueDelay      = time.Millisecond
+	maxQueueDelay      = 400 * time.Microsecond
 	delayCheckInterval = 10 * time.Millisecond
 )
 
