@@ -12,7 +12,7 @@ import (
 
 // minSharingReplicas is the number of replicas on a node from which they wait for each other.
 // A node with fewer has little to share, so its leader makes a slot's first proposal at once.
-const minSharingReplicas = 4
+const minSharingReplicas = 32
 
 // updateSlotSharing runs at each idle tick, because counting the replicas costs too much for each proposal.
 func (p *Partition) updateSlotSharing() {
