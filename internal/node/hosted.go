@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/nivara-health/quorate/internal/backup/export"
@@ -40,12 +41,17 @@ func FormatGroupID(id group.ID) string {
 // createGroup returns a replica that has not started. isFounder bootstraps it.
 func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	name := FormatGroupID(entry.id)
-	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), n.config.Runtime.NewPooledLoop("apply-"+name)
+	newApplyLoop, runInline := n.config.Runtime.NewLoop, n.config.Runtime.RunInline
+	if n.countAssignedPartitions() >= partition.MinSharingReplicas {
+		newApplyLoop, runInline = n.config.Runtime.NewPooledLoop, nil
+	}
+	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), newApplyLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.id, raftLoop, applyLoop)
 	hosted := &hostedGroup{entry: entry, replica: replica.New(replica.Config{
 		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id), Target: entry.getTarget(), Create: isFounder,
 		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
+		RunInline:  runInline,
 		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
 		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
@@ -130,6 +136,16 @@ func (n *Node) countPartitionReplicas() (replicaCount int) {
 		}
 	}
 	return replicaCount
+}
+
+// countAssignedPartitions also counts the replicas that have not been created yet.
+func (n *Node) countAssignedPartitions() (partitionCount int) {
+	for _, entry := range n.directory.getPartitions() {
+		if slices.Contains(entry.getTarget(), n.config.ID) {
+			partitionCount++
+		}
+	}
+	return partitionCount
 }
 
 // findHosted returns nil if this node has no replica of the group.

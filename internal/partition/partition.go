@@ -91,7 +91,7 @@ type Partition struct {
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime time.Duration
-	// isSharingSlots is true while the node hosts minSharingReplicas.
+	// isSharingSlots is true while the node hosts MinSharingReplicas.
 	isSharingSlots bool
 
 	requests requestTable

@@ -10,13 +10,13 @@ import (
 	"github.com/nivara-health/quorate/internal/partition/flow"
 )
 
-// minSharingReplicas is the number of replicas on a node from which they wait for each other.
-// A node with fewer has little to share, so its leader makes a slot's first proposal at once.
-const minSharingReplicas = 32
+// MinSharingReplicas is the number of replicas on a node from which they share slots and workers.
+// Fewer have large entries, so waiting for each other costs them latency and saves little.
+const MinSharingReplicas = 32
 
 // updateSlotSharing runs at each idle tick, because counting the replicas costs too much for each proposal.
 func (p *Partition) updateSlotSharing() {
-	p.isSharingSlots = p.config.CountReplicas != nil && p.config.CountReplicas() >= minSharingReplicas
+	p.isSharingSlots = p.config.CountReplicas != nil && p.config.CountReplicas() >= MinSharingReplicas
 }
 
 // waitForSlot reports whether the leader must wait for the pacer, and then schedules its next proposal.

@@ -23,7 +23,7 @@ func newPacedCluster(t *testing.T, replicaCount int) (*testCluster, *testGroup) 
 }
 
 func TestCommandsWaitForTheSlotOnlyBesideOtherReplicas(t *testing.T) {
-	for replicaCount, expectedWait := range map[int]time.Duration{1: 0, minSharingReplicas: testSlot * 3 / 4} {
+	for replicaCount, expectedWait := range map[int]time.Duration{1: 0, MinSharingReplicas: testSlot * 3 / 4} {
 		c, g := newPacedCluster(t, replicaCount)
 		startTime, call := c.GetElapsed(), c.start(c.newCommand("add:a/1:n:1", "a/1"))
 		c.RunUntil(time.Second, func() bool { return len(g.uncommitted) > 0 })
@@ -33,7 +33,7 @@ func TestCommandsWaitForTheSlotOnlyBesideOtherReplicas(t *testing.T) {
 }
 
 func TestFullEntryDoesNotWaitForTheSlot(t *testing.T) {
-	c, g := newPacedCluster(t, minSharingReplicas)
+	c, g := newPacedCluster(t, MinSharingReplicas)
 	for range flow.MaxEntryItems {
 		c.start(c.newCommand("add:a/1:n:1", "a/1"))
 	}

@@ -38,13 +38,13 @@ func (a *applier) initialize(r *Replica) {
 	a.queueReads = loop.NewTrigger(r.config.ApplyLoop, func() {
 		reads := a.reads
 		a.reads = nil
-		r.tasks.post(func() { r.enqueueReads(reads) })
+		r.tasks.postInline(func() { r.enqueueReads(reads) })
 	})
 }
 
 // Propose implements group.Replica.
 func (r *Replica) Propose(term uint64, data []byte) {
-	r.tasks.post(func() {
+	r.tasks.postInline(func() {
 		if m := r.member; m != nil && m.leadership != nil && m.term == term {
 			m.leadership.proposals = append(m.leadership.proposals, &raftpb.Entry{Data: data})
 			r.queueReady()

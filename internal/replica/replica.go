@@ -51,6 +51,8 @@ type Config struct {
 	// RaftLoop and ApplyLoop are the loops that Log and State were opened with.
 	RaftLoop  loop.Loop
 	ApplyLoop loop.Loop
+	// RunInline is loop.Runtime.RunInline if RaftLoop is shared and ApplyLoop is not pooled, and otherwise nil.
+	RunInline func(post func())
 	// SnapshotLoop reads and writes the replica's snapshots, which would delay commits on RaftLoop.
 	SnapshotLoop loop.Loop
 	// DigestLoop hashes states. The replicas of a node share it, so that hashing takes at most one core.
@@ -153,7 +155,7 @@ func New(config Config) *Replica {
 		config.ReadTrustedClock = func() (int64, bool) { return config.RaftLoop.GetUnixNanos(), true }
 	}
 	r := &Replica{config: config, logger: config.Logger.With("group", config.Group)}
-	r.tasks = guardedLoop{loop: config.RaftLoop, onLogFault: r.fail}
+	r.tasks = guardedLoop{loop: config.RaftLoop, runInline: config.RunInline, onLogFault: r.fail}
 	r.snapshotConfig = snapshot.Config{
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,

@@ -100,7 +100,7 @@ func (r *Replica) executeAppended(m *member) {
 	r.config.ApplyLoop.Post(func() {
 		digest, isExecuted := r.applier.executeEntries(entries)
 		if isExecuted && isFollower && s.storeDigest(postedIndex, digest) {
-			r.tasks.post(func() { r.sendLateDigest(m, s) })
+			r.tasks.postInline(func() { r.sendLateDigest(m, s) })
 		}
 	})
 }
