@@ -10,6 +10,8 @@
 Whole tables and sections were cut, after reading the help text or the code that states them. Sentences were not compressed. The manual keeps what a module's
 author, an operator or an auditor acts on, and the reasons for the design.
 
+That leaves 34,400 words by `wc -w`. Without table bars and other tokens that have no letter or digit, it is 32,000, from 47,200.
+
 The formats of leaves, notes and the archive stay, since an auditor reads them without this code. So do the gateway protocol, the node config and the
 upgrade steps, since the package has no sources. Moving the examples' pages out of `docs/` would have lowered the count and saved no reader a word.
 
