@@ -15,3 +15,12 @@ needed the snapshots, so four running nodes committed nothing until `--accept-da
 
 The 5 s are not tuned. They exceed the 2 s after which a report counts as late, and run while the snapshot is read and sent. A replica
 that is hashing or lagging answers each request, and so is never silent. Backups can wait, and still need a majority.
+
+## A dissent that outlived its replica
+
+Seed 802385 at `94aa0f0`, one of 6,000, stopped a partition for good. Two replicas needed snapshots, and a third had diverged and dissented in their
+comparisons. The output digests then outvoted it, so it left the group to be rebuilt. Its admission could not commit without the receivers, and its old
+digest still counted it as a working witness, so the leader looked for no remedy.
+
+Forgetting the dissent would be wrong, because a correct replica also leaves the group when its machine reboots. The dissent therefore stands, and the
+dissenter counts as a restarted node whose admission cannot commit. The existing remedy, a cold start, ended the outage after 6.5 s.

@@ -74,3 +74,15 @@ func TestBackupIsNotConfirmedWithoutSilentVoters(t *testing.T) {
 	c.waitUntil("the comparison", func() bool { return isDone })
 	require.ErrorContains(t, result, "no majority")
 }
+
+func TestDissentOfAnOutvotedReplicaDoesNotBlockSnapshots(t *testing.T) {
+	c, _, _ := startLaggingCluster(t, 5, 2)
+	c.machines[1].corruptState()
+	c.healNetwork()
+	c.RunFor(2 * time.Second)
+	c.machines[1].requestRebuild()
+	c.waitUntilHealthy()
+	for _, m := range c.machines {
+		require.False(t, m.hasCorruptState())
+	}
+}

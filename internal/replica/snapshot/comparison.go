@@ -84,6 +84,8 @@ type digestReport struct {
 	// raftID sent the report, which arrived at tick.
 	raftID uint64
 	tick   int
+	// laterRaftID sent the node's last report after its digest, or is 0.
+	laterRaftID uint64
 }
 
 func (d digestReport) agreesWith(other digestReport) bool {
@@ -213,7 +215,10 @@ func (r *Comparer) HandleReport(from uint64, message *replicapb.DigestReport) {
 		r.sendDigestReport(c, node, network.LaneUrgent, false)
 	}
 	// A digest stays valid after its sender has restarted or forgotten it.
-	if c.reports[node].status != statusHashed {
+	if earlier := c.reports[node]; earlier.status == statusHashed {
+		earlier.laterRaftID = from
+		c.reports[node] = earlier
+	} else {
 		c.reports[node] = digestReport{
 			status: message.Status, digest: message.Digest, raftID: from, tick: r.config.Host.GetTickCount(),
 		}

@@ -57,6 +57,10 @@ func (s *Sender) findRemedy(configuration *replicapb.Configuration, c *compariso
 	for _, node := range s.config.Host.GetVoters() {
 		switch report, isRecent := s.comparer.getReport(c, node); {
 		case !isRecent || s.needsSnapshot(node):
+		case report.differsFrom(c.own) && report.laterRaftID != 0 && report.laterRaftID != report.raftID &&
+			!membership.HasRaftID(configuration, report.laterRaftID):
+			// It has left the group since its dissent, as an outvoted replica does, and is rebuilt only after its admission.
+			restartedNode = node
 		case node == s.config.NodeID, report.status == statusHashed,
 			report.status == statusPending && membership.HasRaftID(configuration, report.raftID):
 			witnessCount++
