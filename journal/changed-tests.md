@@ -262,3 +262,10 @@ reading and on passing runs; no fault was planted.
 
 It does change the timing. Background faults run one at a time, so a longer `deploy` leaves fewer gateway faults in a given duration; each still runs at least once.
 The checker now also enables the feed, so only `--no-feed` checks a default cluster.
+
+## Reads of a partition that kept its epoch, again
+
+Seed 804639 at `94aa0f0` has the shape of 704614. Two of partition 2's three replicas resumed with intact disks, and it answered one read 0.16 s before
+it halted. The provider's total included claims whose home had lost them, and the upper bound of a read counted only claims with a leaf at their home.
+`224ac84` had corrected the lower bound alone. In an execution that halts, such a read now gets both bounds of a read before the rollback, and is also
+compared with all earlier reads. Reads of partitions with a cold start are judged as before.

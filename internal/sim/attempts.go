@@ -36,30 +36,27 @@ func (v *verifier) verifyAttemptNumbers(payload []byte) {
 	}
 }
 
-// verifyNoServiceBeforeHalt requires that partitions which disagree after the rollback showed nothing of their state.
-// One whose majority resumed with intact disks has lost nothing, and serves until it learns of the disagreement.
-func (v *verifier) verifyNoServiceBeforeHalt() {
-	rollback := v.nemesis.rollback
-	hadColdStart := func(name string) bool {
+// hasKeptEpoch reports whether the partitions of m's family and, if includesAll, of m and its provider, had no cold start after
+// the rollback. Their majorities resumed with intact disks, so they have lost nothing and serve until they learn of a disagreement.
+func (v *verifier) hasKeptEpoch(m member, includesAll bool) bool {
+	names := []string{m.getFamilyID()}
+	if includesAll {
+		names = append(names, m.getID(), m.getProviderID())
+	}
+	return !slices.ContainsFunc(names, func(name string) bool {
 		partition := v.cluster.Placement.NamedGroups[name]
-		return v.getPartitionStatus(int(partition)).Epoch != rollback.epochs[partition]
-	}
-	touchesColdStart := func(m member) bool {
-		return slices.ContainsFunc([]string{m.getID(), m.getFamilyID(), m.getProviderID()}, hadColdStart)
-	}
+		return v.getPartitionStatus(int(partition)).Epoch != v.nemesis.rollback.epochs[partition]
+	})
+}
+
+// verifyNoServiceBeforeHalt requires that partitions which had a cold start after the rollback showed nothing of their state.
+func (v *verifier) verifyNoServiceBeforeHalt() {
+	restoreTime := v.nemesis.rollback.restoreTime
 	for _, r := range v.workload.reads {
-		if r.startTime <= rollback.restoreTime {
-			continue
-		}
-		v.require(!hadColdStart(r.member.getFamilyID()) && (!r.isSummary || !touchesColdStart(r.member)),
-			"P4: a read succeeded between the rollback and the halt")
-		expected := computeSummary(r.member, v.workload.claims, func(c *claim) bool {
-			return c.receipt != nil && c.firstReceiptTime < r.startTime && (!r.isSessionRead || slices.Contains(r.sessionClaims, c))
-		})
-		v.require(r.isAtMost(expected, r.summary), "P5: a partition that kept its epoch returned %+v, expected at least %+v", r.summary, expected)
+		v.require(r.startTime <= restoreTime || v.hasKeptEpoch(r.member, r.isSummary), "P4: a read succeeded between the rollback and the halt")
 	}
 	for _, c := range v.workload.claims {
-		v.require(c.startTime <= rollback.restoreTime || !c.isExecuted || !touchesColdStart(c.member),
+		v.require(c.startTime <= restoreTime || !c.isExecuted || v.hasKeptEpoch(c.member, true),
 			"P4: a claim was executed between the rollback and the halt")
 	}
 }

@@ -51,7 +51,7 @@ func (v *verifier) verifyPromises() {
 		v.verifyClaim(c, isHalted)
 	}
 	for _, r := range v.workload.reads {
-		v.verifyRead(r)
+		v.verifyRead(r, isHalted)
 		v.release.verifyReadPosition(r)
 	}
 	if isHalted {
@@ -166,9 +166,10 @@ func (v *verifier) verifyClaim(c *claim, isHalted bool) {
 }
 
 // verifyRead bounds r by the claims that it must include and by those that it may include.
-func (v *verifier) verifyRead(r *read) {
+func (v *verifier) verifyRead(r *read, isHalted bool) {
 	restoreTime, claims := v.nemesis.rollback.restoreTime, v.workload.claims
-	isBeforeRollback := r.endTime <= restoreTime
+	// The rollback has not reached partitions that kept their epoch: they must still show what the others have lost.
+	isBeforeRollback := r.endTime <= restoreTime || isHalted && v.hasKeptEpoch(r.member, r.isSummary)
 	upperBound := computeSummary(r.member, claims, func(c *claim) bool {
 		return c.startTime <= r.endTime && (c.isExecuted || isBeforeRollback && c.unrefusedCount > 0)
 	})
