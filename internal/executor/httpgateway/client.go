@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,14 +17,10 @@ import (
 	"github.com/nivara-health/quorate/internal/executor"
 )
 
-// idleTimeout closes an unused connection. It is below the keep-alive timeout of
-// common servers, because a call on a closed connection has an unknown outcome.
-const idleTimeout = 4 * time.Second
-
 // reloadPeriod is the interval between readings of a gateway's files.
 const reloadPeriod = time.Second
 
-// Client is a pool of connections, as large as the count of concurrent calls.
+// Client is a pool of connections, at most as large as the count of concurrent calls.
 type Client struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -143,51 +138,7 @@ func (c *Client) assignJob(next job) error {
 	case next.call.IsLookup:
 		target = current.lookupEndpoint
 	}
-	if lastIndex := len(target.idle) - 1; lastIndex >= 0 {
-		target.idle[lastIndex].jobs <- next
-		target.idle = target.idle[:lastIndex]
-		return nil
-	}
-	w := &worker{client: c, endpoint: target, jobs: make(chan job, 1)}
-	w.jobs <- next
-	c.running.Go(w.runJobs)
+	target.waiting = append(target.waiting, next)
+	c.dispatchJobs(target)
 	return nil
-}
-
-// runJobs serves calls until the worker has been idle for idleTimeout or the client closes.
-func (w *worker) runJobs() {
-	defer w.closeConnection()
-	// A context of its own keeps the workers from contending for one channel's lock.
-	ctx, cancel := context.WithCancel(w.client.ctx)
-	defer cancel()
-	timer := time.NewTimer(idleTimeout)
-	defer timer.Stop()
-	for {
-		select {
-		case next := <-w.jobs:
-			reply := w.makeCall(ctx, &next)
-			w.client.mutex.Lock()
-			w.endpoint.idle = append(w.endpoint.idle, w)
-			w.client.mutex.Unlock()
-			next.done(reply)
-			timer.Reset(idleTimeout)
-			continue
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-		if w.leavePool() {
-			return
-		}
-	}
-}
-
-// leavePool returns false if the worker has already been assigned a job.
-func (w *worker) leavePool() bool {
-	w.client.mutex.Lock()
-	defer w.client.mutex.Unlock()
-	index := slices.Index(w.endpoint.idle, w)
-	if index >= 0 {
-		w.endpoint.idle = slices.Delete(w.endpoint.idle, index, index+1)
-	}
-	return index >= 0
 }

@@ -31,8 +31,12 @@ type endpoint struct {
 	target, lookupTarget string
 	// commonHeaders ends the request line and holds the headers of every call.
 	commonHeaders string
-	// idle is a stack, so that surplus connections time out. Client.mutex guards it.
+
+	// Client.mutex guards the remaining fields. idle is a stack, so that surplus connections time out.
 	idle []*worker
+	// waiting is oldest first. It is empty unless idle is empty and newWorkerCount is maxNewWorkers.
+	waiting        []job
+	newWorkerCount int
 }
 
 // parseEndpoint takes headers as lines that each end in CRLF.
@@ -93,6 +97,8 @@ type worker struct {
 	client   *Client
 	endpoint *endpoint
 	jobs     chan job
+	// isNew means that the worker counts in endpoint.newWorkerCount.
+	isNew bool
 
 	connection net.Conn
 	// stopAbort unregisters the function that closes connection when the client closes.
@@ -103,14 +109,23 @@ type worker struct {
 	lineBuffer    []byte
 }
 
-func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
-	if strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return executor.Reply{NotSent: true, Err: errors.New("idempotency key has a character outside visible ASCII")}
+// prepareCall leaves w with a connection, unless next must not be sent.
+func (w *worker) prepareCall(ctx context.Context, next *job) error {
+	defer w.finishFirstDial()
+	switch {
+	case strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }):
+		return errors.New("idempotency key has a character outside visible ASCII")
+	case w.connection == nil:
+		return w.openConnection(ctx, next.deadline)
+	case time.Now().After(next.deadline):
+		return errors.New("the call's timeout expired while it waited for a connection")
 	}
-	if w.connection == nil {
-		if err := w.openConnection(ctx, next.deadline); err != nil {
-			return executor.Reply{NotSent: true, Err: err}
-		}
+	return nil
+}
+
+func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
+	if err := w.prepareCall(ctx, next); err != nil {
+		return executor.Reply{NotSent: true, Err: err}
 	}
 	w.request = w.endpoint.appendRequest(w.request[:0], &next.call)
 	// A write after the deadline fails, so a call that a pause has delayed is not transmitted.
