@@ -55,7 +55,8 @@ type call struct {
 // start requires a slot, which the call releases.
 func (c *call) start(ctx context.Context, timeout time.Duration) {
 	c.mutex.Lock()
-	c.timeout = time.AfterFunc(timeout, func() { c.cancel(context.DeadlineExceeded) })
+	margin := min(timeout/4, maxAnswerMargin)
+	c.timeout = time.AfterFunc(timeout-margin, func() { c.enterAnswerMargin(margin) })
 	if ctx.Done() != nil {
 		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })
 	}
@@ -96,7 +97,7 @@ func (c *call) routeAttempt() {
 func (c *call) markSent() *wire.Request {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isFinished {
+	if c.isFinished || c.renewal.hasEndedEarly {
 		return nil
 	}
 	c.isSent = true
@@ -145,6 +146,9 @@ func (c *call) failAttempt(failure *Error) {
 	c.history.attemptCount++
 	c.history.recordFailure(failure)
 	history := c.history
+	if cause == nil && failure.Code.IsRetryable() && c.mustEndEarly() {
+		cause = context.DeadlineExceeded
+	}
 	isLast := (c.client.config.DisableRetries || !failure.Code.IsRetryable() || cause != nil) && c.markFinished()
 	shouldRetry := !c.isFinished
 	c.mutex.Unlock()

@@ -5,6 +5,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 	commandIDLead = 500 * time.Millisecond
 	// minCommandIDLead is the lead below which an ID is renewed.
 	minCommandIDLead = 250 * time.Millisecond
+	// maxAnswerMargin is the time within which a node answers. See enterAnswerMargin.
+	maxAnswerMargin = 2 * time.Second
 )
 
 // renewal is the state of a call whose ID the client may replace. The call's mutex guards it.
@@ -27,6 +30,29 @@ type renewal struct {
 	isStoring bool
 	// deferredCause is the cancellation that arrived while isStoring.
 	deferredCause error
+	// isInMargin is set by enterAnswerMargin, and hasEndedEarly if that ends the call.
+	isInMargin, hasEndedEarly bool
+}
+
+// enterAnswerMargin runs at margin before the timeout. A command that provably never ran gets no further retry: a timeout
+// during one would make its outcome unknown, and its ID could then not be renewed.
+func (c *call) enterAnswerMargin(margin time.Duration) {
+	expire := func() { c.cancel(context.DeadlineExceeded) }
+	c.mutex.Lock()
+	c.renewal.isInMargin = true
+	endsNow := !c.isSent && c.mustEndEarly()
+	if c.renewal.hasEndedEarly = endsNow; !c.isFinished {
+		c.timeout = time.AfterFunc(margin, expire)
+	}
+	c.mutex.Unlock()
+	if endsNow {
+		expire()
+	}
+}
+
+// mustEndEarly requires the mutex.
+func (c *call) mustEndEarly() bool {
+	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted
 }
 
 // renewStaleID replaces the ID if that is safe and due. It returns false if the attempt must wait for store.

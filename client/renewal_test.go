@@ -143,3 +143,14 @@ func TestRequestsThatAStoppingNodeDidNotReadAreRefused(t *testing.T) {
 	require.Equal(t, client.CodeUnavailable, client.GetCode(err), err)
 	require.Equal(t, 1, cluster.GetExecutionCount())
 }
+
+func TestTimeoutInterruptsNoRetryOfARefusedCommand(t *testing.T) {
+	t.Parallel()
+	cluster := servertest.StartCluster(t, 1)
+	cluster.Nodes[0].Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
+		time.AfterFunc(time.Second, func() { respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE}) })
+	})
+	_, err := newClient(t, cluster, client.Config{RequestTimeout: 8 * time.Second}).Submit(t.Context(), sampleCommand)
+	require.Equal(t, client.CodeUnavailable, client.GetCode(err))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
