@@ -306,7 +306,9 @@ func (c *feedConsumer) verifyRecords(treeSize uint64) {
 				_, _, err = converter.AppendRecord([]byte{'['}, record)
 			}
 			if err == nil {
-				err = compareWithLeaf(record, c.verifier.fetchProof(uint32(c.partition), record.LeafIndex, treeSize).GetLeaf())
+				// The last page may hold records that were committed after treeSize was read.
+				proof := c.verifier.fetchProof(uint32(c.partition), record.LeafIndex, max(treeSize, record.LeafIndex+1))
+				err = compareWithLeaf(record, proof.GetLeaf())
 			}
 			c.require(err == nil, "feed: partition %d after %+v: %v", c.partition, position, err)
 			earlier, wasRead := unreadRecords[record.LeafIndex]
