@@ -269,3 +269,21 @@ Seed 804639 at `94aa0f0` has the shape of 704614. Two of partition 2's three rep
 it halted. The provider's total included claims whose home had lost them, and the upper bound of a read counted only claims with a leaf at their home.
 `224ac84` had corrected the lower bound alone. In an execution that halts, such a read now gets both bounds of a read before the rollback, and is also
 compared with all earlier reads. Reads of partitions with a cold start are judged as before.
+
+A second reader, a model that wrote none of the product, agrees that the check was wrong, and `941d42f` stands. At `94aa0f0` the seed fails with the old check and passes with the new one.
+The upper bound of these reads is **less strict, as it must be**: it counts every claim with an unrefused attempt. The lower bound is the same expression, moved into `verifyRead`, and the comparison with earlier reads is stricter.
+
+| Planted fault | Result |
+|---|---|
+| In that seed, those reads show 1,000 more claims of the provider; one more; only the acknowledged claims that survived | Each fails the new check. |
+| A partition answers reads before its peers confirm its cold start; 150 seeds from 804600 at `941d42f` | The same 7 seeds fail with both checks. |
+
+At `941d42f` the seed has another execution, which passes both checks, so it is no regression test.
+
+## The proof of a feed record beyond the final tree size
+
+Seed 904839 failed with `leaf has 0 bytes`. The simulator read the tree size 266, the partition then committed an activation as leaf 266, and the last page of the feed held its record.
+The check asked for that leaf's proof in the tree of size 266, which has none. Since `e90463e` it asks for a tree that contains the leaf.
+
+The same second reader agrees that the check was wrong, and **no assertion is weaker**. The seed fails with the old check and passes with the new one. Earlier records use the same tree size as before, and a
+later one is still compared with its leaf: given the preceding leaf instead, the seed fails.

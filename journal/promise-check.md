@@ -181,3 +181,187 @@ The limits in [docs/concepts/guarantees.md](../docs/concepts/guarantees.md) appl
 - the Go client's backlog, which the checker's `DisableRetries` turns off, and the TypeScript client;
 - a state comparison that finds a difference, a state larger than its memory budget, and `audit replay`;
 - the speed of refusals under overload, a rollback of a majority, and the performance figures.
+
+## Unfinished independent check at `384fba7`
+
+An earlier checker, a third model that wrote none of the product, made this check of protocol 2 and wrote this section. It was interrupted
+before it gave a verdict. Its figures and diagnoses have not been verified since.
+
+| Promise | What had changed since `10794c2` | Exercised by |
+|---|---|---|
+| P1, P2: a receipt survives; a retry returns it or `too_old` | Execution on append; restart markers; paced streams | Kills, power loss, old disks; every command is sent again |
+| P3: one payout, only for a committed command | Bulk calls; breakers; reservations from released state | The stub's log, with dropped replies and payouts that always fail |
+| P4: all or nothing | Channel batches from released state | Both halves of claims, under `truncate`, pauses and cuts |
+| P5: strong reads are linearizable; session reads never go backwards | Reads beside uncommitted entries; value checksums | Reads at every node; corrupted rows |
+| P6: proofs, and equal roots | Snapshots with a silent voter | Sampled proofs, and each replica's root |
+| P7: a refused attempt never runs; a minority answers within 2 s | Admission | Overload; partitions |
+| A restart within one boot gives no `too_old` (row 29) | New | The recorder's counts of epochs and `too_old` |
+| Two lagging replicas catch up while a third is dead (row 28) | New | The recorder's receipts in each 5 s |
+| Failing payouts delay no other (row 30) | New | The recorder's delay from receipt to payment |
+| A rolling upgrade and its rollback keep P1 to P7 | New | Both recorders, on the released binary's cluster |
+
+`quorate check` accepts any `too_old` for a command without a receipt, and has no fault for rows 28 and 30, corrupted rows or an upgrade.
+A separate HTTP recorder, which shares no code with it, covered those. Each of its pairs of member and provider gets 20 claims whose amounts
+are distinct powers of two, so that a read names its claims. It abandons half of the failed attempts, so a truncated claim stays absent, and a
+read or a payout that showed it is found. With strong reads sent as session reads, it reported 13 stale reads in 4 s.
+
+### One machine
+
+`quorate check`, on 8 cores of its own unless noted. Rates are offered rates.
+
+| Commit | Seed | Rate | Faults | Count | Acknowledged | Strong reads | Gateway calls | Result |
+|---|---|---|---|---|---|---|---|---|
+| `384fba7` | 90101 | 4,000/s | All | 48 | 1,003,315 | 114,319 | 941,044 | All 14 checks passed |
+| `384fba7` | 90102 | 4,000/s | All | 50 | 884,054 | 103,343 | 820,617 | All 14 passed |
+| `384fba7` | 90104 | 6,000/s | `truncate`, cuts, pauses, kills, `restart-processes`, `deploy`, the gateway's | 53 | 1,036,292 | 77,076 | 948,811 | All 13 passed |
+| `384fba7` | 90106 | 4,000/s | `restart-processes`, snapshots, old and damaged disks, the gateway's | 78 | 666,286 | 74,665 | 643,791 | All 12 passed |
+| `384fba7` | 90122 | 20,000/s | `truncate`, cuts, pauses, kills; 1.1 million attempts were `overloaded` | 40 | 945,757 | 19,224 | 742,827 | All 12 passed |
+| `384fba7` | 90123 | 2,000/s | Restarts, power loss, clock steps, `truncate`; dedup retention of 8 s | 141 | 233,082 | 88,739 | 206,716 | All 12 passed |
+| `384fba7` | 90124 | 3,000/s | `truncate` (664 rollbacks), cuts, pauses and the gateway's, of at most 0.7 s | 720 | 865,712 | 125,302 | 951,835 | All 12 passed |
+| `384fba7` | 90126 | 1,500/s | Only `restart-processes`, 44 with an old disk; no `too_old` | 101 | 419,682 | 104,225 | 391,830 | 11 passed; no `minority` |
+| `0c18630` | 90132 | 600/s | All, on a shared machine | 41 | 61,603 | 17,698 | 53,694 | All 14 passed |
+
+Even seeds use bulk calls.
+
+### Five machines
+
+Five 8-core machines ran two clusters at once, with TLS. A sixth ran `quorate check --cluster`, the recorder, the stub, and an object store in memory.
+
+- **Bulk:** 16 partitions, a log of 16 MiB, bulk calls, 2% of replies dropped, and status 500 for every payout of a tenth of the recorder's providers.
+  Process faults: five pauses; corrupted rows in every partition of `n1`, then of `n5`; a restart of a third process while two were down; two
+  restarts of all five, one with an old disk; two nodes down for 30 s, which returned as a third was killed.
+- **Upgrade:** 8 partitions, created by `10794c2`. Two kills and a pause with mixed binaries, a rolling upgrade, a rollback, a second upgrade,
+  `finalize-upgrade`, a pause, the new `claims` module, a rolling restart, and a kill of all five.
+- **Machine faults**, on both: a partition of two against three, a one-way cut, a pause, a power loss of one machine, and one of all five. Only the
+  upgraded cluster's markers were then deleted, as a reboot would.
+
+| Commit | Cluster, faults | Seed | Rate | Acknowledged: checker, recorder | Strong reads: checker, recorder | Checker | Recorder |
+|---|---|---|---|---|---|---|---|
+| `384fba7` | Bulk, process | 90112 | 5,000/s | 975,664; 82,122 | 84,297; 109,457 | `roots` named the 32 corrupted replicas | Passed |
+| `384fba7` | Upgrade | 90111 | 2,500/s | 543,057; 96,165 | 96,269; 136,151 | Six checks failed; see below | Passed |
+| `384fba7` | Bulk, machine | 90114 | 9,000/s | 1,169,516; 49,873 | 61,846; 76,671 | Passed | Passed |
+| `384fba7` | Upgraded, machine | 90113 | 1,500/s | 254,193; 66,690 | 64,024; 91,112 | Passed | Passed |
+
+At `384fba7`:
+
+- The process faults and the upgrade began no epoch, and the recorder got no `too_old`.
+- With two nodes lagging and a third dead, service resumed unaided in about 10 s, and the leaders logged snapshots without the silent replica.
+- Beside the failing payouts of 431 providers, the others were paid within 11 ms of their receipt at the median of each 10 s. The 99th
+  percentile was 37 to 545 ms, highest around restarts.
+- Minorities answered all 3,341 writes within 2 s and without a receipt, and refused all 3,836 strong reads.
+
+### What failed
+
+- **Seed 90111 used the wrong checker.** It was that of `10794c2`, whose model has the released module's rules, and the run then deployed the new module.
+  That module rejects future service dates, and caps `TEST` at 10,000,000 cents. In the history, the rejected claims are dated 2027-01-10 or later, and the only
+  register writes with another amount than expected are 1,214 answers for the greatest bit: 5,000,000 instead of 8,388,608, all with the new code hash. That
+  breaks the bit sets.
+- **Seed 90112** is the checker's report of each rebuilt replica: 16 on each of the two nodes whose rows were corrupted.
+- **A diverged replica logs advice to restore.** Three of `n1`'s corrupted replicas logged `partition halted ... restore all partitions to one moment`,
+  within 30 ms before they were outvoted and rebuilt. No partition halted. Not fixed.
+- **Seed 90114 had an outage of about 20 s.** Two nodes still needed snapshots after the partition when a third lost power and returned without data, so partitions
+  cold-started. That node's data was the test's own copy, which it had never synced.
+
+### Not checked
+
+The limits in [docs/internals/testing.md](../docs/internals/testing.md#what-it-does-not-cover) apply. This check also left out a real reboot, a marker older than 2 minutes,
+64 partitions, placement changes, archive faults, `audit replay`, changes of the gateway's credentials (rows 24 and 25), rows 15, 17, 20, 26 and 27, the TypeScript client, and the Go
+client's own retries and renewal of IDs. The recorder verifies inclusion paths but not signatures, which the checker does.
+
+## Independent check at `941d42f` and `e90463e`
+
+A fourth model that wrote none of the product made this check. `e90463e` adds a bound on new gateway connections and a change to the Go client's retries.
+No run gave a wrong answer, lost an acknowledged command or paid twice. Two upgrade runs failed through [mistakes of this check](#what-failed-1), and two runs have no verdict.
+
+| Promise | What was new | Exercised by |
+|---|---|---|
+| P1, P2: a receipt survives, and a retry returns it | Election rules; apply loops on shared workers; halved key filters | Kills, cuts, power loss; repeated commands; 64 partitions; the reduced build |
+| P3: one payout, only for a committed command | A callee's intent; delegated gateway calls | Kills and 13 s pauses of delegates and of delegating nodes, while the stub forgets keys after 10 s |
+| P4, and a call commits with its caller or not at all | Calls | The three claims modules, with claims that are rejected after `charge_member` has written |
+| P5: strong and session reads | Reads on followers; placement by load | Reads of both halves at random nodes; busy loops on a changing quarter of the machines |
+| P6: proofs and equal roots; a proof names the callees | Leaf sections | Sampled proofs and roots, across deployments of each module |
+| P7: a refused attempt never runs; a minority answers within 2 s | | Reads, payouts and the feed against refused commands; the checker's `minority` |
+| A run sees one reference version, with every acknowledged change | New | `set_fees` throughout, of 5 or 5,002 rows |
+| The feed has each committed change once and in order; an export matches it | New | A consumer that changes node with each page; a second reading; exports under load |
+| Sends run once; nothing repeats after a restore; service resumes unaided | | The checker's `sends`, `restore` and `recovery` |
+| An upgrade from `10794c2`, and its rollback, keep the promises | | Both tools, with faults while the binaries are mixed |
+
+### The recorder
+
+A Python program outside the repository, which shares no code with the product, records every HTTP attempt and checks the history afterwards. Each pair of member
+and provider gets 20 claims whose amounts are distinct powers of two, so that a read names its claims. It abandons a claim after 40% of the failed attempts. Each `set_fees` writes its
+sequence number into two fees, and other claims bill both, so that a result names the version of each row. The stub answers after 40 ms and drops 1% of its replies; there is no `bulk_url`.
+
+It can fail. With every read sent as a session read without a token, it reported 47 stale strong reads and 8 session reads that went backwards, in a run of 8 s. It also
+detected each of 14 edits of a history: a second or missing payment, half a claim, lost claims, another receipt, a refused command that ran, a stale or mixed fee, a gap or
+repeat in the feed, a missing exported row, and a wrong path, callee list or root. The missing row was at first not detected, because exports at the end of the feed were skipped; that was corrected before the runs below.
+
+### The checker, on one machine
+
+Eight cores of a shared machine; rates are offered rates. With 8 partitions, the checker reaches neither shared workers nor the filters' budget. The **reduced build** therefore has
+`MinSharingReplicas` 1, `FilterBytes` 32 KiB and `MinFilterBytes` 256, through `go build -overlay`, and prints each halving.
+
+| Commit | Seed | Rate | Faults | Count | Acknowledged | Strong reads | Feed records | Result |
+|---|---|---|---|---|---|---|---|---|
+| `fcb14be` | 110801 | 1,500/s | All | 33 | 234,528 | 62,983 | 547,974 | All 17 checks passed |
+| `fcb14be`, reduced filters | 110802 | 2,500/s | Nine kinds; 143 halvings | 61 | 258,892 | 43,351 | 549,745 | All 14 passed |
+| `941d42f` | 941001 | 3,000/s | All | 33 | 581,857 | 83,447 | 1,317,524 | All 17 passed |
+| `941d42f`, reduced | 941002 | 3,000/s | All; 166 halvings | 37 | 502,475 | 73,295 | 1,125,061 | All 17 passed |
+| `941d42f` | 941003 | 3,000/s | Nine kinds, held for at most 0.7 s | 52 | 337,338 | 46,835 | 740,467 | All 16 passed |
+| `e90463e` | 904001 | 2,000/s | All | 37 | 305,800 | 67,606 | 708,508 | All 17 passed |
+| `e90463e`, reduced | 904002 | 2,000/s | All; dedup retention of 8 s; 145 halvings | 35 | 332,334 | 68,053 | 753,409 | All 17 passed |
+
+### The recorder, on the three modules
+
+On one machine, five nodes had one core each, and proxies stalled their links in one or both directions, between kills and pauses. The nine machines had two cores each, three zones, TLS and an S3
+archive. Every 10 s, some of their processes were killed, paused, paused repeatedly, or restarted without their markers or data, while the modules were deployed again in turn.
+
+| Commit | Machines, partitions | Further faults | Acknowledged | Strong; session reads | Payouts | Claims that name a fee version | Feed records | Result |
+|---|---|---|---|---|---|---|---|---|
+| `fcb14be` | 1, 8 | | 37,991 | 25,843; 23,435 | 32,480 | 8,284 | 104,612 | Passed |
+| `af7b0fd` | 1, 64 | | 20,233 | 13,697; 12,384 | 17,421 | 4,502 | 70,276 | Passed |
+| Earlier; not recorded | 9, 16 | A partition, a one-way cut, power loss of all | 109,702 | 74,579; 67,680 | 94,083 | 23,881 | 316,373 | Passed |
+| `941d42f` | 1, 8 | | 60,403 | 41,420; 37,417 | 52,047 | 13,534 | 163,885 | Passed |
+| `941d42f` | 1, 64 | | 20,724 | 14,048; 12,874 | 17,750 | 4,640 | 71,397 | Passed |
+| `941d42f` | 9, 64 | Power loss of all, and of one | 83,948 | 57,649; 51,881 | 72,049 | 18,698 | 285,264 | Passed |
+| `e90463e` | 1, 64 | | 18,761 | 12,735; 11,481 | 16,108 | 4,200 | 64,147 | Passed |
+| `e90463e` | 9, 16 | A partition; five machines also ran the upgrade | 33,580 | 22,759; 20,698 | 28,656 | 7,496 | 98,659 | Passed |
+
+On nine machines at `941d42f`, a node had a delegate in 811 of 3,505 samples of its metrics. Four faults hit a delegate and six a delegating node, and the logs have 28 lines with `reason=load`.
+After the power loss of all, two intervals of 5 s had no receipt. `audit replay` of `e90463e` reproduced the 163,927 leaves of the run with 8 partitions at `941d42f`.
+
+### The upgrade, on five machines
+
+`10794c2` created the cluster and deployed its claims module. Two nodes were upgraded, and process faults hit the mixed cluster. A rolling upgrade, a rollback, a second upgrade, `finalize-upgrade`,
+`feed enable`, more faults and the new module followed. The recorder ran for over 5 minutes, the released checker until the deployment, and the current checker after it.
+
+| Commit | Acknowledged: released checker; current checker; recorder | Result |
+|---|---|---|
+| Shortly before `941d42f` | 118,668; 55,634; 32,753 | The current checker failed `recovery`; the others passed |
+| `941d42f` | 122,004; 55,350; 43,429 | Both checkers passed; the recorder failed its comparison of exports |
+| `e90463e`, with a partition during the first rolling upgrade | 111,470; 39,344; 17,479 | All passed |
+
+In the first and the last run, the faults and the recorder ended before the deployment, so they had no fees and no feed consumer. At `e90463e`, another 15 s of the recorder without faults
+then passed, with 390 claims that name a fee version, 7 exports and 139,157 feed records.
+
+### What failed
+
+- **`recovery`, in the first upgrade,** was this check's mistake: it removed the cluster while the checker was still repeating commands, which then got `connection refused`.
+- **All 17 exports differed from the feed in the second upgrade.** The recorder was wrong: an export has the active version's schema, and a record that of its writer, as documented. Of 5,234 compared rows, 2,152
+  differed. The released module had written each, and the only difference was the four new `claim_id_*` fields, with zero values. The recorder now allows further fields that are zero; its second verdict on that history was lost with the machine named below.
+- **The recorder's first trial** had two errors of its own. It required a session to see a provider that another session had registered, and it counted a manual `set_fees` as unsent.
+- **Two runs at `e90463e` have no verdict,** one on nine machines and one upgrade. The machine with the recorder, the stub and both histories was lost, for an unknown reason. The tables have their repetitions.
+- **Nodes logged `cannot read the archive`** 13 times in three runs on separate machines. The five lines that were read are timeouts, which the node answers with `unavailable`. Every second reading of the feed was complete.
+- **The archived feed was slow on S3.** In the last run, two readings of one partition's 31,693 records took about 104 s, or 600 records a second, without an error. The manual's figure, from a directory, is at least 25,000.
+  Seven other partitions were read by the same Python process for part of that time, and the object store was shared. The cause was not traced.
+
+### Not checked
+
+The limits in [docs/internals/testing.md](../docs/internals/testing.md#what-it-does-not-cover) apply. Capacity was not measured, and the recorder acknowledged only 55 to 400 commands a second, so delegation and placement
+were checked at a light load, beside busy loops. This check also left out:
+
+- the Go client's retries and renewal of IDs, and thus its change in `e90463e`; the TypeScript client;
+- a count of delegated calls, and whether any move by load was of a replica instead of a leader;
+- filters at their real budget; reversals, restores and clock steps with the three claims modules;
+- on separate machines: the 2 s bound of a minority, and power loss at `e90463e`;
+- signatures in the recorder, which verifies only inclusion paths; a rollback of a majority; the performance figures.
