@@ -352,7 +352,7 @@ then passed, with 390 claims that name a fee version, 7 exports and 139,157 feed
 - **The recorder's first trial** had two errors of its own. It required a session to see a provider that another session had registered, and it counted a manual `set_fees` as unsent.
 - **Two runs at `e90463e` have no verdict,** one on nine machines and one upgrade. The machine with the recorder, the stub and both histories was lost, for an unknown reason. The tables have their repetitions.
 - **Nodes logged `cannot read the archive`** 13 times in three runs on separate machines. The five lines that were read are timeouts, which the node answers with `unavailable`. Every second reading of the feed was complete.
-- **The archived feed was slow on S3.** In the last run, two readings of one partition's 31,693 records took about 104 s, or 600 records a second, without an error. The manual's figure, from a directory, is at least 25,000.
+- **The archived feed was slow on S3.** In the last run, two readings of one partition's 31,693 records took about 104 s, or 600 records a second, without an error. From a directory, the feed's benchmark had reported at least 25,000.
   Seven other partitions were read by the same Python process for part of that time, and the object store was shared. The cause was not traced.
 
 ### Not checked
