@@ -67,4 +67,79 @@ peer bulk        1  23000: 5.3/18.5 397   25300: 7.1/34.7 382   27830: 8.8/48.0 
 ```
 
 The first rate differs between the systems, so they reached a given rate with different amounts of state. In all three, the last trial was
-often slower than its rate suggests, which points to a cost that grows with the state. It was not profiled.
+often slower than its rate suggests, which points to a cost that grows with the state. [A later profile](storage-lifetimes.md#the-cost-that-grows-with-the-state) points to compaction.
+
+## Fixed rates, in trials of 60 s
+
+The method is the one above, with `--rate`, and with 40 or 80 GiB written beforehand. Each block ran in this order on a new machine of CPU family 25.
+Latencies are p50/p99 in ms. All runs passed their checks. From the second block on, a probe also synced 4 KiB five times a second.
+
+```
+                          all          single       cross        µs    refused    steal %
+10794c2 25000             21.0/91.9    20.0/57.2    57.4/131.5   438   2,427      1.1
+676382d 25000             532/43188    477/43156    1408/43287   479   1,234,146  13.1   20,994 claims/s
+peer    25000             253/951                                407              3.6    141,949 payouts behind
+676382d 25000 bulk        14.8/67.3    14.1/45.6    39.8/110.1   433   0          0.6
+peer    25000 bulk        17.1/62.2                              378              1.2
+floor   25000                          1.4/2.9      3.6/6.4                       1.1
+
+8cd2ddc 25000             10.6/46.1    10.1/31.0    27.7/75.6    442   0          0.0    with 682af5c and 2edb965
+10794c2 25000             10.6/40.9    10.2/24.5    28.7/57.6    430   0          0.0
+
+8455b1e 25000             17.3/85.1    16.4/57.2    47.9/143.6   455   0          0.1    with those and ed7ff4f
+
+10794c2 25000             22.5/152.3   21.4/134.9   61.7/196.0   443   17,326     0.9
+8082097 25000             21.8/172.3   20.2/131.7   58.2/323.3   455   1,567      0.5
+peer    25000             12.3/61.2                              411              0.0
+8082097 25000 bulk        8.2/33.0     7.9/22.8     20.8/52.2    419   0          0.0
+peer    25000 bulk        7.5/50.8                               379              0.0
+floor   25000                          1.1/1.8      3.0/4.1                       0.0
+10794c2 25000             12.3/46.7    11.8/27.6    33.2/64.5    439   0          0.0
+8082097 25000             9.8/42.8     9.4/29.0     25.8/71.9    442   0          0.0
+peer    25000             9.4/64.2                               410              0.0
+8082097 25000 bulk        7.5/30.0     7.2/20.4     18.8/46.9    407   0          0.0
+peer    25000 bulk        3244/5456                              390              4.9    22,287 claims/s
+floor   25000                          2.1/6.3      5.5/13.1                      6.2
+10794c2 25000             29.6/218.2   28.4/216.8   81.9/228.9   437   38,589     3.0
+8082097 25000             24.9/132.4   23.4/100.7   69.6/230.3   454   26         1.2
+peer    25000             42.8/245.2                             423              0.8    117,099 payouts behind
+8082097 25000 bulk        18.6/95.6    17.6/68.2    50.9/159.0   447   0          0.6
+peer    25000 bulk        20.1/127.2                             395              0.3
+floor   25000                          1.2/2.2      3.3/4.9                       0.3
+
+8082097 10000, 64 parts   6.8/25.1     6.6/14.4     18.6/35.0    904   0          0.0
+                          6.8/28.8     6.5/22.0     18.4/56.4    883   0          0.0
+                          7.6/33.4     7.3/26.1     20.7/65.6    940   0          0.1
+one provider 15000                                  20.3/41.2    619   0          0.0
+             17500                                  771/21529    677   1,396,378  0.0    14,737 claims/s
+             15000                                  21.8/55.0    639   0          0.0
+8082097 140               1.7/5.0      1.7/3.0      3.9/6.5      6467  0          0.0    10794c2 beside it: 2.2/6.4, 10,795 µs
+                          1.9/43.5     1.9/44.9     4.4/23.8     6891  0          0.2    2.5/54.5, 11,364 µs; one sync took 174 ms
+                          2.1/5.8      2.0/3.6      4.7/7.6      7487  0          0.8    2.7/7.6, 12,210 µs
+8082097 27500             17.4/111.6   16.4/84.7    46.7/214.8   420   45         0.1
+8082097 25000             9.5/43.6     9.0/29.1     24.6/70.0    436   0          0.0
+```
+
+| Target | At 8082097 | Result |
+|---|---|---|
+| A third of the peer's p99 at 25,000/s | 2.8, 0.67 and 0.54 times; only the second pair was undisturbed | Missed |
+| Twice the peer's highest rate, at 200 µs | About 25,000/s at 440 µs. The peer missed 50 ms narrowly at that rate. | Missed |
+| 500 µs with 64 partitions | 883 to 940 | Missed |
+| 0.7 cores at 140 claims/s | 0.87 to 1.01, which is 0.6 times 10794c2 | Missed |
+| 25,000/s to one provider | About 15,000/s | Missed |
+
+At 25,000/s the nodes use 10.4 to 11 of 12 cores, and 1% of steal time went with three or four times the p99. So this comparison mostly measures
+the host. No search with trials of 60 s was run for any system, and 10794c2 was not run with 64 partitions or one provider.
+
+## Pooled apply loops
+
+The run of `8455b1e` above suggested that the pool of `5068990` had raised the latency. Three builds then ran alternately, for 20 s at 25,000/s, and for
+10 s at 10,000/s with 64 partitions and 50,000 members. Cells are p50/p99 in ms, and µs a claim.
+
+| Build | 1 | 2 | 3 | 64 partitions |
+|---|---|---|---|---|
+| `fcb14be` | 17.0/81, 444 | 14.1/65, 446 | 10.2/41, 428 | 5.8/38, 961 |
+| That, with a goroutine for each apply loop | 14.5/65, 446 | 11.9/52, 449 | 9.3/39, 434 | 5.7/29, 1,041 |
+| `fcb14be` with `a2900b2`, `a360404` and `8100182` | 13.9/65, 444 | 10.1/40, 437 | 8.5/32, 421 | 6.6/27, 859 |
+
+Nearly every run was faster than the one before, whatever its build, and the order was fixed. So the first three columns do not separate the builds.

@@ -110,3 +110,34 @@ applying 28%, compaction 16%, filter reloads 8%, and collection 1%. I started it
 
 A third run (one node, 4 million members to fill the cache, 98% reversals) was meant to show the level. Other work took its cores, and it was
 stopped after six periods, at 1,420, 1,427, 1,441, 1,531, 1,504 and 1,553 MiB.
+
+## The scenarios again
+
+Memory of the largest node in each period of `dedup`, in MiB, at `676382d`:
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| One node, 25,000/s, bulk payouts, 12.05 million IDs, load average 30 to 240 | 944 | 1,153 | 1,010 | 1,181 | 1,126 | 1,223 | 1,225 | 1,258 |
+| Five nodes on 24 cores, 40,000/s offered, at most 10.5 million IDs | 1,127 | 1,232 | 1,243 | 1,244 | 1,285 | 1,253 | 1,262 | 1,272 |
+
+In the first, the live heap was 466 MiB after 3 minutes, 743 after 9, and 727 after 16. Between the last two, the read cache grew from 83 to 101 MiB and the
+filters from 155 to 177; both have budgets. The profiles show no leak.
+
+**The p99 target is still not confirmed, and neither run finished its final checks.** At 25,000/s the scenario lasts 16 minutes, and a run on the quiet machine could last 15.
+I raised the rate to fit, which was wrong: with 9% steal time the cluster answered 29,900/s, and was overloaded from the first minute (p99 265 s).
+The p99 of the first run followed the machine's other work, from 25 ms to 10 s; in its last minute it was 46 ms.
+
+### Why memory doubled in the outage scenario
+
+A rehearsal with 2,000 members had a node of 1,595 MiB, where 430 is usual. `startHugeHeap` reserved 1,280 MiB with `make`, and Go clears a whole allocation if its
+first page was used before. That depends on the start, and the scenario starts nodes 40 times or more. `682af5c` reserves the range without clearing it. I had expected the cause in the outbox.
+
+| `outage`, five nodes on 24 cores | Drain | Calls, of the limit | Memory, MiB | Longest restart |
+|---|---|---|---|---|
+| `676382d`, 6% steal time | Failed: see below | | | |
+| `8cd2ddc` with `682af5c` and `2edb965`, 0.1% | 2,181,490 payouts in 260 s, 51 kills; checks passed | 95.8% | By minute: 974, 905, 926, 913, 912, 917, 958 | 4.3 s |
+
+The [earlier run](earlier-measurements.md#outage) reached 1,620 MiB. The fix was not measured by itself. While the first run queued its payouts at 25,000/s, the p99 of each 10 s was 26 to 37 ms.
+
+**One failure is unexplained.** In the first run, after the tenth kill, the backlog stayed at 1,801,783 for two minutes, and the scenario gave up. No logs were kept. Ending the run then took
+about 30 s more, which suggests a stalled disk, but a stall in Quorate is not excluded. A run of the same commit with three nodes, on a busy machine, drained 2,088,014 payouts.

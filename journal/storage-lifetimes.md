@@ -122,3 +122,30 @@ above 100, so compaction lagged, which flatters its bytes. Less than one byte ca
 | 64 | 1 | 951 | 543 | 0.03 | 30 |
 | 1 | 3.1 | 566 | 430 | 0.04 | 28 |
 | 1 | 12 | 528 | 559 | 0.74 | 58 |
+
+## The cost that grows with the state
+
+Shares of one node's CPU profile at `676382d`, on a busy machine, where the profiler missed up to a third of the CPU time:
+
+| State | Compaction | Pebble reads |
+|---|---|---|
+| One partition, 25,000 members, closed loop | 6% | 3% |
+| 3.1 million members; early, halfway and late in 10 million operations | 16%, 15%, 6% | 12%, 13%, 16% |
+| 8 partitions at 25,000/s, minutes 5 to 16 | 20% | 0.4% to 4% |
+
+So a trial of a few seconds omits compaction, about 23 µs a claim on each replica. Snappy is 29% of it, and system calls 10%. It was not lowered.
+
+The reads had a cause that could be removed. A member's row grows with its first claims, and moves within the cache. The space that it left counted against the budget, so the cache
+evicted members while a fifth of it was garbage. Now it keeps unreferenced rows while an eighth of the budget is garbage. Three nodes side by side, each with 3.1 million members and 8 million operations:
+
+| Read cache | Members read from Pebble | Cached rows at the end, millions | Pebble reads in the profile | Peak anonymous memory, MiB |
+|---|---|---|---|---|
+| 448 MiB | 837,819 | 2.64 | 12.5% | 1,413 |
+| 448 MiB, compacted (`2edb965`) | 196,241 | 2.97 | 6.3% | 1,316 |
+| 576 MiB, compacted (`ed7ff4f`, kept) | 43,286 | 3.20 | 2.3% | 1,325 |
+
+Eviction stayed below 0.2% of the profile. 576 MiB without compaction was not run, nor were 31 million members, which took 1,781 MiB with the smaller cache.
+Of a read that remains, reading and decompressing blocks is a sixth; the rest is the iterators, filters and indexes of each table.
+
+The `state` scenario ran once on a quiet machine with the middle variant, and was stopped during its checks. Large against small: 22,786 / 32,267, 16,433 / 22,925 and 25,075 / 22,973 operations a second,
+at 256 / 159, 318 / 215 and 200 / 216 µs. **The median of 0.72 misses the target of 0.85.** It was not repeated with the larger cache.
