@@ -141,3 +141,9 @@ The [earlier run](earlier-measurements.md#outage) reached 1,620 MiB. The fix was
 
 **One failure is unexplained.** In the first run, after the tenth kill, the backlog stayed at 1,801,783 for two minutes, and the scenario gave up. No logs were kept. Ending the run then took
 about 30 s more, which suggests a stalled disk, but a stall in Quorate is not excluded. A run of the same commit with three nodes, on a busy machine, drained 2,088,014 payouts.
+
+## An eviction that never ended
+
+`TestManyKeysMatchModel` hung once, in the read cache's compaction (`2edb965`). That kept up to 7/8 of a chunk's capacity. Rows of about a sixth of a chunk fill
+less than that, so while other groups held enough garbage, every row moved to a new chunk, which expired the next one. With the default sizes it would take rows of about 44 KB,
+and would block a partition's apply loop. Compaction now keeps 7/8 of the bytes in use, so each eviction drops some.

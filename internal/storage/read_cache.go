@@ -213,7 +213,8 @@ func (c *readCache) evictOldestChunk() {
 	rows := cachedRow(c.chunks[0].rows)
 	maxKeptBytes, isCompacting := cap(rows)/2, c.budget.hasSpareBytes()
 	if isCompacting {
-		maxKeptBytes = cap(rows) - cap(rows)/compactionDivisor
+		// Large rows can leave more than that share of cap(rows) unused, and would then all be kept for ever.
+		maxKeptBytes = len(rows) - len(rows)/compactionDivisor
 	}
 	c.unreportedGarbageBytes -= c.chunks[0].garbageBytes
 	c.chunks[0], c.chunks = cacheChunk{}, c.chunks[1:]
