@@ -31,3 +31,17 @@ Placement by load made one move in the whole run, of a replica of partition 61. 
 
 **Where the design was wrong:** sharing the entry's round was meant to make strong reads cheaper. It saves their messages, but on one machine beside
 25,000 commands/s their p50 rose from 2.6 to 8 ms: the read now also waits for the slot, a sync and the followers' execution. `10794c2`'s separate round had none of these.
+
+## Five machines
+
+The p99 is 1.5 to 2.0 times that of the floor's neighbouring run within a partition, and 1.6 to 2.1 times across two; the target is 1.5. `10794c2` had 2.9 to 3.7.
+[short-path.md](short-path.md) accounts for the rest by stage. PostgreSQL ran only on one machine, and the floor has neither reads nor a hot provider.
+
+The runs with reads and with the hot provider used five other machines. The second with the hot provider had 143 refused attempts and 63 unknown outcomes, not traced.
+A first series was discarded after three trials because the script's time slots were too short; its one measured trial, of `10794c2`, had a p99 of 74 ms over all commands.
+The first trial with reads did not start, because the stub was not yet listening, and ran last instead. It was the fastest.
+
+## Simulator
+
+Seeds 800000 to 805999 at `94aa0f0` found a [deadlock](silent-voters.md) and a wrong check. Seeds 900000 to 910001 at `941d42f` found one more
+[wrong check](changed-tests.md), and no fault of the system. That seed passes with the corrected check; the others were not run again.

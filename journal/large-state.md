@@ -42,3 +42,24 @@ to the apply loops, so only the fall of row reads from 30% to 5% of the profile 
 - The filters saturate in the end at any size: 2 bytes a key, and 2.6 permanent keys a claim.
 
 The first run had a wrong `lookup_url`, so every look-up got status 404. About 13,000 intents went to review, and its check failed for those alone.
+
+## A node dies and is rebuilt: not met
+
+Two runs of ten minutes at 25,000/s with `cache_scale` 4. One node was killed, and returned with an empty disk a minute later.
+
+| Build | Claims before, millions | p99 of a minute: normal; node dead | During the rebuild | The rebuild |
+|---|---|---|---|---|
+| `8082097` | 30 | 54 to 71 ms; 105 ms | Up to 112 s, with gaps of 19 s. The checks passed. | 59 of 64 partitions after 10 minutes |
+| `503f691` | 45 | 56 to 68 ms; 80 ms | 0.3 to 1.4 s for six minutes. Then two nodes' disks were full. The checks had not finished five minutes later, when the machines were released. | 1 of 64 after 5 minutes, 3 after 9 |
+
+In the first run, a stall made every payout need a look-up, which is a single call. Each opened a connection, up to the configured `max_concurrency` of 20,000.
+The nodes ran out of ports and the stub out of descriptors, and the nodes stalled again. A cluster of 300 machines was starting at that time, which may have caused the first stall.
+`503f691` opens at most 32 new connections at once. The second run logged 4 opened breakers, where one node alone had logged 362.
+
+The second run's rebuild is **not traced**. Three things to examine first:
+
+- An upload starts again when its leader changes, and the overloaded nodes declined leadership hundreds of times.
+- An upload without an acknowledged chunk for 2 s no longer counts against the limit of one for each node, so many may have run at once.
+- Each open snapshot keeps compaction from freeing space. The disks had 10 GB free at the start, of which new claims explain about 4.
+
+So the smallest cluster that survives a rebuild at the peak is not known. It is larger than five of these machines with 64 partitions.
