@@ -365,3 +365,35 @@ were checked at a light load, beside busy loops. This check also left out:
 - filters at their real budget; reversals, restores and clock steps with the three claims modules;
 - on separate machines: the 2 s bound of a minority, and power loss at `e90463e`;
 - signatures in the recorder, which verifies only inclusion paths; a rollback of a majority; the performance figures.
+
+## Independent check at `b4fad02`
+
+A model that wrote none of the product repeated the check after the fix of the read cache's compaction (`2644467`). All five runs passed at the first attempt.
+They shared one machine of 32 cores with other tests, at sampled load averages of 29 to 100. Each had five nodes and 8 partitions.
+
+Two builds, made with `go build -overlay`, have a read cache of 1 MiB and print each evicted chunk. I expected the small cache to compact, but it never did.
+In the second build, `hasSpareBytes` therefore always returns true.
+
+| Tool | Read cache | Seed | Faults | Acknowledged | Strong reads | Feed records | Result |
+|---|---|---|---|---|---|---|---|
+| Checker, all faults, 1,500/s | Default | 402001 | 37 | 245,969 | 66,827 | 584,327 | All 17 checks passed |
+| Checker, all faults, 1,500/s | 1 MiB; 252,945 evictions, no compaction | 402002 | 37 | 208,734 | 55,305 | 492,339 | All 17 passed |
+| Checker, all faults, 1,000/s | 1 MiB; 352,794 forced compactions | 402005 | 32 | 146,731 | 39,439 | 363,510 | All 17 passed |
+| Recorder, 100 s | Default | 402003 | 26 | 32,031 | 21,845 | 87,165 | Passed |
+| Recorder, 100 s | 1 MiB; 107,999 evictions, no compaction | 402004 | 31 | 32,547 | 22,154 | 89,104 | Passed |
+
+The recorder and its three compiled modules were those of the previous check. Its runs had 27,448 and 27,964 payouts, and 6,868 and 7,187 claims that name a fee version.
+
+### Review of three fixes
+
+Reading found no way in which they break a promise. Two are incomplete, as temporary tests confirmed; neither gap is fixed.
+
+- **`2644467`, compaction.** Each eviction now frees at least one row's bytes, so the loop ends. The new test passes, and fails on the previous code.
+- **`c06fd3e`, the Go client.** The margin precedes only `RequestTimeout`, not an earlier deadline of the context. Against a node that refused each attempt after 1 s, a `RequestTimeout` of 8 s
+  ended as `unavailable`, but a context of 8 s as `outcome_unknown`. That answer is safe, but the command keeps its ID, and can still end as `too_old` after a cold start.
+- **`503f691`, gateway connections.** A call's deadline includes its time in the queue, so no call is sent late. The bound of 32 covers only a worker's first dial: one that has lost its connection stays in the pool
+  and dials outside the bound. After three bursts of 200 calls whose handshakes failed, a fourth had 196 dials in progress at once. The count of concurrent calls still bounds them. Whether this can exhaust a node's ports was not measured.
+
+### Not checked
+
+Separate machines, 64 partitions, the upgrade, the simulator, the TypeScript client and performance. No run on real processes aimed at the rows of about 44 KB that made the eviction loop endless.
