@@ -287,3 +287,8 @@ The check asked for that leaf's proof in the tree of size 266, which has none. S
 
 The same second reader agrees that the check was wrong, and **no assertion is weaker**. The seed fails with the old check and passes with the new one. Earlier records use the same tree size as before, and a
 later one is still compared with its leaf: given the preceding leaf instead, the seed fails.
+
+## Tests that moved behind the `long` tag
+
+`go test ./...` took 17 minutes on two cores, ten of them beside a hung test; the simulator's fixed seeds alone took 7.5. Those seeds and three files of `e2e`
+now need the tag, unchanged, and CI runs them. The three files no longer run with the race detector. The default tests then took 6 min 53 s on two cores.

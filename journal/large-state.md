@@ -54,7 +54,7 @@ Two runs of ten minutes at 25,000/s with `cache_scale` 4. One node was killed, a
 
 In the first run, a stall made every payout need a look-up, which is a single call. Each opened a connection, up to the configured `max_concurrency` of 20,000.
 The nodes ran out of ports and the stub out of descriptors, and the nodes stalled again. A cluster of 300 machines was starting at that time, which may have caused the first stall.
-`503f691` opens at most 32 new connections at once. The second run logged 4 opened breakers, where one node alone had logged 362.
+`503f691` grows the pool by at most 32 connections at once; it does not bound the redials of failed ones ([promise-check.md](promise-check.md)). The second run logged 4 opened breakers, where one node alone had logged 362.
 
 The second run's rebuild is **not traced**. Three things to examine first:
 
