@@ -93,11 +93,11 @@ func (c *call) routeAttempt() {
 	c.failAttempt(failure)
 }
 
-// markSent returns the message of the current attempt, or nil if the call has finished.
+// markSent returns the message of the current attempt, or nil if the call has finished or is about to.
 func (c *call) markSent() *wire.Request {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.isFinished || c.renewal.hasEndedEarly {
+	if c.isFinished || c.mustEndEarly() {
 		return nil
 	}
 	c.isSent = true

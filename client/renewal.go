@@ -30,8 +30,8 @@ type renewal struct {
 	isStoring bool
 	// deferredCause is the cancellation that arrived while isStoring.
 	deferredCause error
-	// isInMargin is set by enterAnswerMargin, and hasEndedEarly if that ends the call.
-	isInMargin, hasEndedEarly bool
+	// isInMargin is set by enterAnswerMargin.
+	isInMargin bool
 }
 
 // enterAnswerMargin runs at margin before the timeout. A command that provably never ran gets no further retry: a timeout
@@ -41,7 +41,7 @@ func (c *call) enterAnswerMargin(margin time.Duration) {
 	c.mutex.Lock()
 	c.renewal.isInMargin = true
 	endsNow := !c.isSent && c.mustEndEarly()
-	if c.renewal.hasEndedEarly = endsNow; !c.isFinished {
+	if !c.isFinished {
 		c.timeout = time.AfterFunc(margin, expire)
 	}
 	c.mutex.Unlock()
