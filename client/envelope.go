@@ -28,7 +28,9 @@ type envelopeReader struct {
 
 func (r *envelopeReader) Read(buffer []byte) (byteCount int, err error) {
 	if r.remainingPayloadBytes == 0 {
-		if byteCount, err = io.ReadAtLeast(r.ReadCloser, buffer[:min(len(buffer), envelopePrefixBytes)], envelopePrefixBytes); err != nil {
+		byteCount, err = io.ReadAtLeast(r.ReadCloser,
+			buffer[:min(len(buffer), envelopePrefixBytes)], envelopePrefixBytes)
+		if err != nil {
 			return byteCount, err
 		}
 		r.remainingPayloadBytes = int(binary.BigEndian.Uint32(buffer[1:]))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/wire"
@@ -9,23 +10,32 @@ import (
 // deposedAttemptTimeout is how long a former leader may take to forward an attempt and answer it.
 const deposedAttemptTimeout = 100 * time.Millisecond
 
+// leaderTracker applies the nodes' leader notices in the order of their terms.
+type leaderTracker struct {
+	client *Client
+	mutex  sync.Mutex
+	// notices holds the newest leader notice of each partition.
+	notices map[int]*wire.LeaderNotice
+}
+
 // handleLeaderNotices routes to newly elected leaders. Any node sends the notices,
 // so they arrive even if the former leader is paused or does not know its successor.
-func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
+func (t *leaderTracker) handleLeaderNotices(notices []*wire.LeaderNotice) {
+	c := t.client
 	if len(notices) == 0 {
 		return
 	}
 	current := c.router.topology.Load()
 	deposedPartitions := map[*node]map[int]bool{}
 	var elected []*wire.LeaderNotice
-	c.mutex.Lock()
+	t.mutex.Lock()
 	for _, notice := range notices {
 		partition := int(notice.Partition)
-		if partition >= len(current.leaders) || notice.Term <= c.notices[partition].GetTerm() {
+		if partition >= len(current.leaders) || notice.Term <= t.notices[partition].GetTerm() {
 			continue
 		}
 		// A response may have changed the route already, so the last notice also names a former leader.
-		for _, formerID := range []uint32{current.leaders[partition].Load(), c.notices[partition].GetLeaderNode()} {
+		for _, formerID := range []uint32{current.leaders[partition].Load(), t.notices[partition].GetLeaderNode()} {
 			if former := current.nodesByID[formerID]; former != nil && formerID != notice.LeaderNode {
 				if deposedPartitions[former] == nil {
 					deposedPartitions[former] = map[int]bool{}
@@ -33,10 +43,10 @@ func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
 				deposedPartitions[former][partition] = true
 			}
 		}
-		c.notices[partition], elected = notice, append(elected, notice)
+		t.notices[partition], elected = notice, append(elected, notice)
 		current.setLeader(partition, notice.LeaderNode)
 	}
-	c.mutex.Unlock()
+	t.mutex.Unlock()
 	// Without retries, a late answer is better than an unknown outcome. Without direct routing, the node forwards.
 	if c.config.DisableRetries || c.config.DisableDirectRouting {
 		return
@@ -80,7 +90,8 @@ func (t *topology) learnLeader(partition int, responder *node, response *wire.Re
 			return
 		}
 	}
-	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
+	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE ||
+		response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
 		t.setLeader(partition, response.LeaderNode)
 	}
 }

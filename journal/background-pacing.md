@@ -38,6 +38,7 @@ Half of the wake-ups are the Go runtime's monitor thread, which polls every 20 Â
 `GODEBUG=schedtrace=2000000000` keeps it from ever sleeping deeply, so it backs off to 10 ms. In one pair of concurrent runs that cut the wake-ups from
 125 to 85 a claim at 140/s, and from 8,100 to 4,200 a second at 1/s. CPU time fell by 4% and 29%, at a load average of 100. It is not
 adopted: a processor that blocks in a system call would be retaken after up to 20 ms, which may cost a node with two cores its tail.
+It was [adopted later](wake-ups.md), from four processors.
 
 ## What failed
 - Leaving trailing followers to the tick altogether. An entry whose selected followers had died then took 98 ms unless the

@@ -30,10 +30,6 @@ of 2.0 times the one before. That is 7 MB/s, against 50 on an idle machine befor
 The first version left silent peers out, since nothing reaches them. A peer is silent at the last tick before it returns, so its
 whole first window passed unthrottled.
 
-## Not built
-A node takes back the leadership of each group 2 to 4 s after that group is current, even while its other groups still catch up.
-The sender measures its own idle time, so on separate machines the receiver can still be saturated then.
-
 ## Measured on five machines, and removed for the log
 
 Five 8-core machines, 64 partitions, 25,000/s. One node was killed, and returned after 15 s. Cells are the single-partition p99 of the
@@ -54,3 +50,28 @@ A return costs at most 1.6 times the normal p99 either way, so throttling the lo
 For snapshots it does gain, and stays. With the node's disk wiped after about 15 s of that load, the worst 5 s had a single-partition p99 of
 74 and 61 ms with the throttle, and 97 and 107 ms without; the normal one was 33 to 52 ms. Two runs each, alternately. With the throttle, p99 took
 about 10 s longer to return to normal.
+
+## One floor that rises
+
+Uploads had a floor of 16 MiB/s and hashes one of 48, which suits only four senders at once. The last partition of a rebuild, or all of them
+if one node leads most, went at a quarter of the node's budget. Both now share 64 MiB/s, with one scheduled chunk for each reader. On a loaded 8-core machine that
+took 11% of the process's CPU time, or 0.55 cores. During a rebuild at 25,000 commands a second, most of the machines are under 35% idle, so the floor is the rate.
+
+Each chunk of a hash also passed through the raft loop twice, so that loop's queue could hold the rate below the floor. That was found by reading, and not measured.
+Chunks are now scheduled on the loop that reads them.
+
+The throttle used to end 262,144 entries after the snapshot, which is 45 minutes for a typical partition. The floor now rises by 64 MiB/s for each 512 MiB
+of log that the snapshot retains beyond `log_bytes`. Only a test has reached that: the [large runs](large-state.md#results) sent their largest partition in about the time that `log_bytes` lasts.
+
+## Leadership during a rebuild
+
+A node takes back the leadership of each group 2 to 4 s after that group is current, while its other groups are still being rebuilt. The senders measure only their own
+idle time, so I expected the receiver's groups to set the tail. An experiment made a node decline leadership until 2 s after its last download.
+Four rebuilds alternated in [one run](large-state.md#results); the cells are the p99 of each 30 s of a rebuild, on partitions that kept their leader, in ms.
+
+| The receiver | First rebuild | Second rebuild |
+|---|---|---|
+| Declines | 67, 91, 78, 69 | 75, 135, 72, 81, 78 |
+| Leads | 111, 76, 80, 76 | 87, 77, 62, 48, 47 |
+
+That shows no gain, so the rule was not added. It was one condition in `acceptsLeadership`, and has no commit.

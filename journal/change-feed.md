@@ -42,6 +42,7 @@ Wrong guess: that rows, which repeat their keys, would compress to a small part 
 - **Blocks have their own checksum, which enters the output digest.** Storing the preimage of the leaf's change digest would let a reader verify
   against the tree, but adds the seed, effect keys' rows, payloads and, on a decider, other partitions' rows.
 - **A cursor is an epoch, a log index and a leaf index.** A leaf index alone is valid again as soon as the new history has grown past it.
+  That was not enough: it [needs a term too](adopted-suffix.md).
 - **The leader serves.** Only it knows what is released. It needs a ReadIndex round only to report the end or to refuse a cursor; a deposed leader would get both wrong.
 - **Pages, not a stream.** A failover is a retry, each page is authorized, and nothing is held for a consumer.
 - **Local blocks outlive their segment by one mark.** Otherwise every mark would send a consumer that is a few milliseconds behind to the archive.

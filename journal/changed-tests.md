@@ -291,4 +291,104 @@ later one is still compared with its leaf: given the preceding leaf instead, the
 ## Tests that moved behind the `long` tag
 
 `go test ./...` took 17 minutes on two cores, ten of them beside a hung test; the simulator's fixed seeds alone took 7.5. Those seeds and three files of `e2e`
-now need the tag, unchanged, and CI runs them. The three files no longer run with the race detector. The default tests then took 6 min 53 s on two cores.
+now need the tag, unchanged, and CI runs them. The three files lost the race detector with that; CI has since got a step that runs them with it. The default tests then took 6 min 53 s on two cores.
+
+A second reader, a model that did not write the change, read the diff and finds it **as strict in CI**: `.ci/run` runs the same seeds, and all five tests of those files with the race detector.
+
+## Reads of the committed state
+
+Two tests asserted the mechanism that [strong-reads.md](strong-reads.md) replaced. Their author changed them.
+
+| Test | Change |
+|---|---|
+| `TestReadsReturnNoUncommittedWrite` | Its three queries must return the committed value, where they had to be redirected. `TestReadsUseNoUncommittedVersion` has the old assertion, for reads that still run on an uncommitted entry. |
+| `TestStrongReadSharesTheRoundOfALaterEntryOnly`, now `TestEntryInFlightConfirmsNoStrongRead` | The first read takes one ReadIndex round instead of none. The paused leader's half is unchanged. |
+
+A second reader, a model that wrote none of the product, finds both **as strict**: they or `TestReadsUseNoUncommittedVersion` fail under the
+[planted faults](reads-and-storage-review.md#planted-faults-in-reads-below-the-overlay). `speculation.pml` keeps both assertions on reads, and its lower bound.
+Each of its five mutations of reads still violates one; `WITHOUT_LATER_ROUND` is the paused leader of `WITHOUT_LATER_ENTRY`.
+
+## A mutex in `switchingBackend`
+
+`ReadEntries` now reads segments concurrently, so the race detector reported the call counter of the backend in `TestNoIntervalWithoutTheMountLeavesAGap`.
+It has a mutex. The writer's calls, which the test numbers, are still sequential, and no assertion has changed.
+
+## The upload limit and the throttle's floor
+
+[large-state.md](large-state.md#a-node-dies-and-is-rebuilt) replaced the limit's counter with permits. Their author adapted three tests.
+
+| Test | Change |
+|---|---|
+| `TestUploadWaitsForThoseOfOtherGroups` | It holds a permit instead of adding to the counter. The limit must be free one tick after the receiver has caught up, where it had to be free at once. |
+| `TestUploadWithoutProgressBecomesInactive` | After the same wait, an upload to another receiver must be admitted. One to the same receiver must now be refused for 30 s. |
+| `TestSnapshotOfABusyNodeIsSentAtTheFloorRate` | Only a constant's name and a signature. |
+
+The same second reader finds them **as strict**. The added tick is needed, because a permit now ends at a tick; a permit that is never released still fails the test.
+Another model agrees, after four planted faults. Both upload tests fail without the release, and without the limit. The second fails with twice the idle time, and the third with twice the rate.
+
+## Other tests that changed from `fc25118` to `c438c75`
+
+That reader also compared every other test, check and model. It agrees with the mutex in `switchingBackend`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestNodesThatShareNoGroupRestartConcurrently` | 8 nodes at once instead of 37, within 43 restart times instead of 15 | Weaker: nothing tested more nodes, or the divisor. `32394d0` restored the old limits in a test of a configured concurrency, and tests the divisor. |
+| `TestAppendListedStrings`, and half of `TestLargeReferenceIndexFindsEveryRowAndPrefetchesAnyRequest` | Deleted with the parser of requests | Weaker: the prefetch, which remains, lost its count of allocations. `32394d0` restored it. |
+| The wait behind a blocked loop, in `systemloop/pooled_test.go` | Its text is the same, but its bound, `delayCheckInterval`, rose from 10 to 25 ms | **Less strict, as the product is.** Not restored. A new test requires the exact delays. |
+| The simulator's `hasKeptEpoch` | Reads each final epoch once | As strict. |
+| The checker's payouts | Calls that pay a recorded refund have their own check | Stricter. Every other call gets the old check. |
+| Two tests of the read cache | Sum two indexes | As strict: the same bounds. |
+| The floor's test of receipts | Has reads too | As strict. |
+| Tests of dials, the answer margin, representable output and the node's cluster; renamed fields and wrapped lines | Set-up, names or layout only | As strict. |
+
+## Terms in session tokens
+
+Since [adopted-suffix.md](adopted-suffix.md), a token's index holds a term too. `TestReadsWaitForNoUncommittedEntry`, `TestSessionTokenNamesTheEntryOfItsCommand` and the
+simulator's `verifyCommittedPositions` and `verifyReadPosition` unpack the log index before the same comparison.
+
+A second reader, a model that did not write the change, finds that the tests assumed the old format, and are **as strict**. With a token's index one too high or
+one too low, both tests fail. `verifyCommittedPositions` detects the first fault, and `verifyReadPosition` the second. One input differs: a token no longer names an
+election's empty entry, so a read just after an election gets the tolerance of one entry that every other read has.
+
+## A delayed message made an even rollback uneven
+
+At `c438c75`, seed 1006173 failed with "a partition halted in mode rollback". That mode restores all disks to one moment, and so permits no halt. One node's disk had been
+stuck since before its copy, so the copy equalled the disk, and the node rightly resumed. Two appends that the simulated network had delayed by over a second then reached it from a
+process that no longer existed. Its log of partition 2 grew from index 248 to 262, which no copy held, while partition 1 stayed at the copies' moment. The cold start adopted both logs, and
+the two partitions halted, as they must when their histories differ.
+
+The check is unchanged. In that mode alone, a message of the discarded period is now dropped if its receiver has resumed in an old epoch. Rejoining nodes still get such
+messages, and so do all nodes in the uneven mode. With that change on `c438c75`, the node's log stays at 248 and the seed passes.
+
+The same second reader finds that **the test was wrong, and the product right**. In the failing run, n3 takes n2 for its leader at 6.67 s and 7.52 s, although n2
+is down from 5.70 s to 8.69 s. The new epoch begins at 263. No cold start may drop those entries, since they may have been acknowledged. The reader repeated
+the passing run, in which one message is dropped. The check is **as strict, and the faults are slightly fewer**: such a receiver loses the period's messages of every kind and
+group, not only appends. In 43 other seeds, 6 of them even rollbacks, none was dropped. The uneven mode keeps that fault, with every check that applies to a halt.
+
+## A partition that kept its epoch had a cold start later
+
+At `dedcba0`, seed 1102159 failed with "a claim was executed between the rollback and the halt". Two of partition 1's three replicas had intact disks, resumed, and
+executed one claim in their old epoch, which the check means to permit. A restart of all nodes then caused a cold start, and the check looked only at each partition's final epoch.
+It now takes the epoch from the claim's leaves or the read's token, and the final one only for a partition that they do not name. The seed passes with the same digest.
+
+A second reader, a model that did not write the change, finds that **the test was wrong, and the product right**. n1 resumed at 8.01 s and n3 at 11.63 s, claim 125 got
+its receipt at 11.64 s, and partition 1's cold start came at 13.72 s. But **the replacement was weaker**, because it trusted the token. A replica that answers from a
+restored disk before its cold start names the old epoch too.
+
+The reader tightened it. An operation's own epoch now counts only if the simulator saw a majority of the partition's replicas resume in the old epoch, and the operation
+began before it saw one in a later epoch. Otherwise the final epoch decides, as at first. A first version read `Details.Epoch`, and failed seed 1102159: that field is up to a
+tick old, and n3 ran for 12 ms. The epoch now comes from the replica's term.
+
+All three checks judged the same executions: the 45 seeds of `uneven_rollback` from 1102159 to 1102454, of which 13 halt. Each fault began at the rollback. The table counts
+the seeds that a check rejects, and in parentheses the operations.
+
+| Planted fault | Final epoch | Own epoch (`6e2ad47`) | Tightened |
+|---|---|---|---|
+| None | 1 (3), wrongly | 0 | 0 |
+| Claims are served before the comparison of channels ends | 4 (31) | 4 (31) | 4 (31) |
+| Reads are served before it ends | 12 (151) | 12 (141) | 12 (141) |
+| The same, and a session read returns its request's token | 12 (151) | 12 (105) | 12 (141) |
+| A replica serves session reads before it has caught up | 6 (14) | **0**, and no other check fails | 5 (6) |
+
+The first and last columns differ only in seed 1102159, where a majority did resume. There the check also accepts a resumed replica's reads before it has caught up, as it always
+has for a partition without a later cold start. Without a fault, that seed keeps its digest, and the fixed seeds pass.

@@ -114,3 +114,55 @@ CPU time (p50 43 and 36 ms), and the runs are too short for much compaction. At 
 | Scrub, signing, garbage collection | 12 | 26 | 9 |
 | First faults of the heap, and other | 6 | 11 | |
 | **Total** | **429** | **771** | **200** |
+
+## Measured again, at `c438c75`
+
+Five nodes on six cores of an 8-core VM, the generator and stub on two; 40,000 members, 10,000 providers, single payout calls. The sizes ran alternately, and every
+run passed its checks. The VM ran nothing else, but **its host took up to 1.3 cores**, except at 2,500/s. It is slower than the machine of the targets. `perf` sampled each run, with kernel time.
+
+| Three runs | 64 partitions | 8 | 5 |
+|---|---|---|---|
+| 5,000/s for 60 s: µs a claim | 1,013; 1,062; 1,053 | 871; 941; 932 | 883; 942; 971 |
+| p99, ms | 420; 285; 300 | 103; 85; 97 | 84; 57; 41 |
+| 2,500/s for 14 s, no steal time: µs a claim | 1,563; 1,662; 1,704 | 1,535; 1,474; 1,491 | 1,532; 1,533; 1,476 |
+| p99, ms | 15; 22; 19 | 9.3; 8.8; 8.5 | 9.2; 8.9; 8.2 |
+
+Five partitions are one Raft group for each node. Cells are mean µs a claim with 64, 8 and 5 partitions.
+
+| Cause | 5,000/s | 2,500/s | With one group and 64 state machines |
+|---|---|---|---|
+| Raft's steps, Ready and messages | 129; 77; 76 | 211; 182; 179 | As with 5 |
+| Proposal, digests, release and the loops | 74; 43; 41 | 115; 85; 81 | As with 5, at best |
+| Sockets, log and Go's scheduler | 175; 230; 241 | 537; 588; 565 | Already shared |
+| Archive, signing and scrub | 82; 40; 33 | 82; 50; 36 | Stays |
+| The overlay's merge; each entry's root and metadata | 67; 44; 41 | 63; 61; 58 | Stays |
+| Garbage collection and first faults | 54; 18; 22 | 78; 11; 68 | Mostly stays |
+| Commands, results, Pebble, gateway, client API and the rest | 461; 464; 478 | 556; 522; 526 | Stays |
+| **Total** | **1,043; 915; 932** | **1,643; 1,500; 1,514** | |
+
+**A shared group would remove 86 µs at 5,000/s: 8% of the total, and 77% of the difference to five partitions. At 2,500/s it would remove 66 µs: 4% and 51%.**
+It was to be built if it saved a fifth of what co-location costs. As a share of the difference it does, so it remains to be built, although it cannot save a fifth of the total.
+
+The target's 10,000/s did not fit on this machine. The saving grows with the rate, since few partitions then have larger entries. And at 5,000/s, only the 64 partitions
+were short of CPU time, which enlarged their entries and lowered their third row. So these figures are probably lower than those at 10,000/s would be.
+
+### Profile against the budget
+
+The same machine. Both clusters were saturated. The column of 8 partitions is one run.
+
+| Stage | 8 partitions, 10,000/s | 64 partitions, 5,000/s | Budget |
+|---|---|---|---|
+| Handler and host calls, with the guest code of callbacks | 82 | 111 | 48 |
+| Decode, plan, leaf | 50 | 77 | 18 |
+| Row reads and writes, with the overlay's merge | 50 | 89 | 22 |
+| Payout result | 50 | 60 | 18 |
+| Gateway and executor | 49 | 70 | 14 |
+| Cross-partition claims | 36 | 52 | 15 |
+| Pebble flush and compaction | 51 | 35 | 15 |
+| Client API and archive | 32 | 85 | 15 |
+| For each entry: Raft, digests, sockets, log, scheduler | 118 | 378 | 26 |
+| Scrub, signing, garbage collection | 19 | 42 | 9 |
+| First faults of the heap and the page cache, and other | 24 | 44 | |
+| **Total** | **561** | **1,043** | **200** |
+
+[What was tried](wake-ups.md#what-failed) for the rows outside the apply loop gained nothing beyond the spread.

@@ -43,7 +43,9 @@ A command that crosses partitions can still end `too_old` if the other partition
 
 `TestColdStartDuringSubmitDropsNoLineThatWasRefused` lost 1 and 2 of 30,000 lines as `too_old` in two runs. Its job times out against a minority.
 By reading: a retry that is in flight at that moment has an unknown outcome, although it is about to be refused, and keeps its ID. The Go client now
-starts no retry of a provably unexecuted command in the last quarter of its timeout, at most 2 s. The TypeScript client still does.
+starts no retry of a provably unexecuted command in the last quarter of its timeout, at most 2 s. The first version measured that from `RequestTimeout`
+alone, so an earlier deadline of the context still interrupted a retry; the margin now precedes whichever ends first. The TypeScript client has the same margin before
+`timeoutMs`. An `AbortSignal` does not tell its deadline, so it gets none.
 
 At a load average near 280 on 32 cores, that test's other case and `TestCommandsBegunDuringAColdStartRunOnce` also failed once, with `too_old`.
 That was not traced. An ID is renewed only 250 to 500 ms ahead, so a longer delay on its way would have that effect.

@@ -18,7 +18,7 @@ digest. `TestClaimTakesOneRoundTripAndFourAcrossPartitions` counts 1 and 4; with
 | Digests of uncommitted entries | Add a term to every report; keep reports for committed entries only | The second. A digest in an acknowledgement is valid only for that leader in that term, whose log is its own. Polls and the vote on divergence never see an uncommitted digest. |
 | What leaves the partition | Read the machine and gate each field; copy a summary after each entry | Copies. Channel cursors, outbox counters, payment holds and the token's position are taken after the entry and published at its release. |
 | Status | Hold it until the commit; copy all of it after each entry; open a second machine on request | The third. A held status would time out exactly when an operator needs it. |
-| Strong reads | Confirm leadership, then read, then wait for the release; read first | Read first, and attach the answer to the next proposal. An entry that was created after the read arrived cannot commit if a later leader had acknowledged a write by then. With no entry to join, the read takes a ReadIndex round. |
+| Strong reads | Confirm leadership, then read, then wait for the release; read first | Read first, and attach the answer to the next proposal. An entry that was created after the read arrived cannot commit if a later leader had acknowledged a write by then. With no entry to join, the read takes a ReadIndex round. [Since replaced](strong-reads.md). |
 
 Commit notices no longer leave by themselves: they ride on the next append, or go after 25 ms. A follower that holds a session
 read, and a leader that wants signatures, ask for them at once.

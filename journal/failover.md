@@ -99,8 +99,8 @@ A new leader contacts every other leader, and each dials back: 126 TLS handshake
 | From a handover's start until every channel has answered, median, machines | 99, 120, 93 ms | 42, 50, 53 ms |
 | Dials within 1.5 s of a killed zone's return, local | 700 | 1,443 |
 
-The last row is the price: handshakes move from the failover to the start of a process. A rolling restart of 300 nodes in 12 s outruns the 15 s in which
-a node connects to all, so some of its handovers still dial.
+The last row is the price: handshakes move from the failover to the start of a process. A node of 300 needs 15 s to connect to all,
+and [is spared leadership meanwhile](#restarted-nodes).
 
 The Go client connects to a silent leader's replicas during the timeout. A stream to every node would cost five heartbeats a second each, and a
 copy of every leader notice. It saves two round trips and a handshake; that was not measured by itself.
@@ -138,3 +138,43 @@ Instrumentation was two thirds of the CPU time of a load from the cache, so its 
 
 Tried and dropped: populating the huge pages a second later. Each fault holds the address space's lock for up to 9 ms, and `strace` showed each `mmap` of the start
 waiting for one. Ten local starts each were ready after 323 to 1,073 ms, against 271 to 739 ms: within the spread, and the faults would then hit commands.
+
+## Restarted nodes
+
+The first run of protocol 2 on 300 machines had stalls of 336 to 502 ms in a rolling restart, and four times the normal p99 when killed leaders
+returned. Its logs and its record of every operation show three causes. [cluster-runs.md](cluster-runs.md) has the run after the changes.
+
+| Evidence | Cause | Change |
+|---|---|---|
+| The 502 ms began 26 ms after a third follower of partition 0 was told to stop. The other two had restarted 4.8 and 1.9 s earlier, and the first still logged a stalled apply loop afterwards. | A node was ready at the commit index of its start. With cold caches, it needs seconds more for what was committed meanwhile. The leader counts it as current by its log, but a release needs its digest. | `/readyz` waits until the apply loop has once been within a tick of the commit index. |
+| The p50 of all commands rose from 9 to 15-17 ms. The hot leader logged about 40 lost or new connections a second, and nodes logged 23 times that their process stalled. | Each restart costs every node a standby connection in each direction, and probes for a duplicate. That load follows the restarts a second, here 25, and not their share of the cluster. | At most 8 nodes restart at once, instead of 37. |
+| The second in which a node led again, 5 s after its start, had a p99 of 104 to 345 ms. Leaders that returned after a cut, with their old process, cost half as much over 5 s. | Assumed: by then a node had dialed only a third of its peers, and went on with 40 handshakes a second while it led. | Planned handovers avoid a node until it has dialed all peers. Five nodes need 0.2 s for that. |
+
+Neither of the last two can be measured on a few machines, so their gains are known only from that run, on other machines.
+
+### On twelve machines
+
+Twelve two-core machines in three zones, two partitions, TLS, every answer checked. Cells list alternating repetitions.
+
+| Populating the huge pages; the hot leader starts 8 s after its kill, at 5,600/s | From resumption to a loaded module, ms | From the start until caught up, s |
+|---|---|---|
+| At once, as before | 1,026; 484; 281 | 5.2; 5.0; 6.6 |
+| **For a tenth of the time** | 166; 230; 174 | 3.2; 4.6; 4.9 |
+| No huge pages | 103; 135; 312 | 3.8; 4.1; 5.6 |
+
+At once, it took a whole core in the kernel for the first 2 s. A process without huge pages is slower to die: the gaps
+after its kill were 139, 219 and 175 ms, against 56 to 90 ms in six others.
+
+With the hot leader 85% busy, two rolling restarts after the changes had stalls of 66 and 62 ms. Before them, at a lower load, three had 33 to 67 ms.
+So twelve machines did not reproduce the miss.
+
+Wrong guesses:
+
+- **Cold caches would slow a returned leader.** With the leader 80% busy, a temporary build delayed its return until 15 s after its start. The worst 5 s had a
+  p99 of 83, 123 and 73 ms, against 62, 144 and 101 ms after 6 to 11 s. Both followed the host's steal time, which rose from 4% to 20%. So there is no fixed delay.
+- **A replica that is behind would be selected to confirm, or would get leadership.** Both already require an apply loop that is current.
+- **The compiler's process would cause a deployment's stall,** since it starts at normal priority. With `SCHED_IDLE` set at its start, the slowest command around the
+  staging entry took 59 to 142 ms, against 52 to 123 ms, in six deployments each. That entry has 0.8 MB, and decompressing and hashing it holds
+  the leader's apply loop for 13 to 54 ms, and a follower's for 5 to 22 ms.
+
+Not changed: a follower that returns is sent the log as fast as it acknowledges. That coincided with stalls of 73 and 79 ms.

@@ -38,12 +38,12 @@ to the apply loops, so only the fall of row reads from 30% to 5% of the profile 
 
 ## What remains
 
-- A read that reaches Pebble opens an iterator on each sublevel of level 0. Compaction is 18% of the third row.
+- Compaction is 18% of the third row.
 - The filters saturate in the end at any size: 2 bytes a key, and 2.6 permanent keys a claim.
 
 The first run had a wrong `lookup_url`, so every look-up got status 404. About 13,000 intents went to review, and its check failed for those alone.
 
-## A node dies and is rebuilt: not met
+## A node dies and is rebuilt
 
 Two runs of ten minutes at 25,000/s with `cache_scale` 4. One node was killed, and returned with an empty disk a minute later.
 
@@ -56,10 +56,79 @@ In the first run, a stall made every payout need a look-up, which is a single ca
 The nodes ran out of ports and the stub out of descriptors, and the nodes stalled again. A cluster of 300 machines was starting at that time, which may have caused the first stall.
 `503f691` grows the pool by at most 32 connections at once; it does not bound the redials of failed ones ([promise-check.md](promise-check.md)). The second run logged 4 opened breakers, where one node alone had logged 362.
 
-The second run's rebuild is **not traced**. Three things to examine first:
+### The trace
 
-- An upload starts again when its leader changes, and the overloaded nodes declined leadership hundreds of times.
-- An upload without an acknowledged chunk for 2 s no longer counts against the limit of one for each node, so many may have run at once.
-- Each open snapshot keeps compaction from freeing space. The disks had 10 GB free at the start, of which new claims explain about 4.
+`fc25118`, with a log line for each upload, hash, relocation and handover, reproduced it on 26 million claims. The p99 of a minute went from
+57 to 69 ms to 130, 314, 465 and 150 ms. No partition arrived for 80 s, and 77 of 143 uploads were abandoned before their last chunk. One node's store grew from 6.4 to 11.2 GB
+in 140 s. This smaller state did finish, in about four minutes. The chain:
 
-So the smallest cluster that survives a rebuild at the peak is not known. It is larger than five of these machines with 64 partitions.
+1. **The limit of one upload did not hold.** Raft asked it when a response was stepped, and the upload counted only when the `Ready` was processed, in a later task.
+   Heartbeats are aligned, so all groups passed in between: one node began 31 uploads within 2 ms.
+2. They shared 16 MiB/s. After 43 s each had sent about 20 MB of its 100 MB or more, and the node's log had reached its 512 MiB.
+3. **The log then relocated the retained entries** of every such group at once, each on its raft loop: 6 to 12 MB a group, with one read for each entry. The last copies took 2.2 s.
+4. The node lost those groups, by elections and by four handovers for a "slow disk". Each upload ended with its leadership.
+5. **A new leader was exempt from the limit.** It knows of no current peer until its first tick, which looked like a group that needs the receiver for its quorum. So the cycle began again.
+
+With 45 million claims, presumably almost no upload fitted between two relocations; that run has no trace. The disks were filled by Pebble, not by the log, which stayed
+under 700 MB. A Pebble snapshot covers all groups, and each of about 50 open ones kept its own version of every row that was overwritten or deleted later.
+
+Two of the three first guesses were right, as consequences. `ActiveUploadTicks` added only about one upload every 2 s. The hundreds of refusals of leadership were a false lead:
+here, nearly all came from the apply loops of the node that was catching up, which also logs them after a plain restart.
+
+The trace showed one more fault. The node with 31 uploads led half of the partitions, because it was second in every target that it did not lead, and so won every election.
+
+### Changes
+
+| Change | Test that fails without it |
+|---|---|
+| An upload takes a permit atomically, and holds it through the comparison and the receiver's catch-up. | `TestUploadHoldsItsPermitDuringTheComparisonAndTheCatchUp` |
+| A slow receiver gets no second upload for 30 s; other receivers wait 2 s, as before. | `TestUploadWithoutProgressBecomesInactive` |
+| The exemption needs a majority that has been missing for a lease. | `TestNewLeaderRespectsTheUploadLimit` |
+| Retained entries are not relocated. | `TestRetainedEntriesAreNeitherCompactedNorCopied` |
+| A former leader finishes its upload, and the new one waits for it. | `TestTransferFinishesWhileLeadersChange` |
+| Followers retain the log too. | `TestNewLeaderHasTheLogAfterAFormerLeadersSnapshot` |
+| Retention is bounded in bytes of the node's log. The earlier million entries were hours. | `TestRetainedLogIsBounded`, `TestFollowerBoundsItsOwnRetainedLog` |
+| [One floor for uploads and hashes](catch-up-throttle.md#one-floor-that-rises), which rises with the retained log | `TestRetainedLogRaisesTheFloor` |
+| A new cluster spreads each leader's successors. An existing cluster keeps its order. | `TestPartitionsOfAFailedLeaderGoToAllOtherNodes` |
+
+They were measured only together, since one run takes 20 minutes of seven machines.
+
+| Option | Why it was not built |
+|---|---|
+| No handover during an upload | A stalling leader would stay for minutes, and an election would still end the upload. |
+| The new leader resumes at the receiver's last key | Every witness would keep its snapshot open for the whole transfer. Only this would survive the sender's death. |
+| The receiver admits one sender at a time | It needs a handshake before the comparison. Four senders already finish a typical partition in 8 s. |
+| Pebble's file-only snapshots | They keep every table that compaction replaces, of all groups. |
+
+### Results
+
+All but the last change, on 34 million claims and 10 million members: the rebuild took 198 s at 25,000/s, and 70 s on the idle cluster. Each time, 65 groups needed 65 uploads. Under load, five
+were finished by a former leader. No store grew more than about 0.7 GB beyond its trend. The p99 of a minute was 162 to 198 ms during the rebuild, which began with the load, and then 144, 107 and 93 ms.
+One machine lost 22% to 39% of its time to its host throughout. The run was stopped before its checks ended.
+
+With spread successors too (`a1c810d`), one node was killed and rebuilt four times in 14 minutes, while the state grew from 17 to 36 million claims. The rebuilds took 106, 123, 145 and 161 s, and 260 uploads
+for 260 replicas. The p99 of a minute was 45 ms before the first kill, and at most 98 ms. The stub's disk filled in the last minute, so this run has no checks either.
+Two of the four had an [experiment](catch-up-throttle.md#leadership-during-a-rebuild) that gained nothing.
+
+### The smallest cluster
+
+`c438c75`, ten minutes at 25,000/s on 20 million claims and 10 million members, half of them active, with a dedup retention of 5 minutes. The hottest partition's first leader was killed after
+three minutes, and returned with an empty disk after five. One run.
+
+| Minutes | p99, ms | CPU a claim, µs | Largest node: memory; store, GiB |
+|---|---|---|---|
+| 1 to 3, normal | 47, 38, 39 | 790, 750, 750 | 4.4; 6.1 |
+| 4 and 5, one node dead | 40, 41 | 590, 580 | 4.5; 6.1 |
+| 6 and 7, rebuilt in 91 s | 44, 42 | 790, 790 | 4.7; 6.5 |
+| 8 to 10 | 34, 33, 35 | 740, 730, 730 | 4.7; 7.0 |
+
+65 groups needed 65 uploads. The generator's own check of every answer had not ended when the machines were released.
+
+`quorate check` ran beside it at 200/s, and **failed `receipts` and `model`**: I had omitted `--dedup-retention 5m`. With that retention added to the saved history's header, `receipts` passes, on 133,721 commands.
+`model` keeps 64 findings that are stored in the history, one for each partition; each is a dedup floor five minutes behind its log time, which is correct. The other eight exercised checks passed.
+
+The machines were unequal. Placement by load moved nearly all leaders to the fastest, which sent 60 of the uploads. Equal machines may therefore give a longer tail. This commit also
+reads rows faster than the earlier ones, so the lower p99 is not the rebuild's gain alone.
+
+A first attempt was void. I had emptied the archive after the nodes' start, so they rightly refused to write to it, and kept the ledger: 17 GB at 21 million claims.
+The rebuild had installed 34 groups in four minutes when two disks were full.

@@ -73,6 +73,8 @@ Of the remaining 8 µs a claim, a profile gives 2.5 to guest code, 0.7 to restor
 The simulator and the checker have no callee whose intent commits. `TestThreeModulesSettleClaimsWhileOneIsRedeployed` covers that on real processes,
 with a killed leader, against the claims model and the gateway's log.
 The [review](module-features-review.md#two-gaps-of-the-simulator-closed) has since closed both gaps of the simulator.
+The checker now sends refunds too, a quarter of which the caller rejects after the callee has emitted. With a rollback that keeps intents, `payouts` and `calls` both fail.
+Seed 1604 passed all 17 checks with them, under 32 faults at 500 operations a second.
 
 ## Measured cost of the final design
 

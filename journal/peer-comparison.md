@@ -143,3 +143,82 @@ The run of `8455b1e` above suggested that the pool of `5068990` had raised the l
 | `fcb14be` with `a2900b2`, `a360404` and `8100182` | 13.9/65, 444 | 10.1/40, 437 | 8.5/32, 421 | 6.6/27, 859 |
 
 Nearly every run was faster than the one before, whatever its build, and the order was fixed. So the first three columns do not separate the builds.
+
+## Results of earlier commits
+
+Commit `8082097`, built as packaged, on a 32-core AMD EPYC virtual machine with one disk. An fsync and a loopback round trip each take
+0.2 to 0.3 ms. Five nodes with 8 partitions share 12 cores, payouts are delivered, and every run passed its checks. Cells list runs of 60 s in order.
+
+```sh
+taskset -c 12-23 quorate bench --node-cpus 0-11 FLAGS
+taskset -c 12-23 bench/peers/run postgres-batched --node-cpus 0-11 --payouts deliver FLAGS
+```
+
+At `--rate 25000`, Quorate is level with the previous release and with PostgreSQL, and uses about 8% more CPU than PostgreSQL. The systems ran
+alternately. They need 9 to 11 of the 12 cores, so the tail grows whenever the host takes CPU time: † marks 0.3% to 6% steal time.
+
+| System | p50, ms | p99, ms | Single p99 | Cross p99 | Refusals | CPU a claim, µs |
+|---|---|---|---|---|---|---|
+| Quorate | 22†; 9.8; 25† | 172; 43; 132 | 132; 29; 101 | 323; 72; 230 | 1,567; 0; 26 | 455; 442; 454 |
+| Release `10794c2` | 23†; 12; 30† | 152; 47; 218 | 135; 28; 217 | 196; 65; 229 | 17,326; 0; 38,589 | 443; 439; 437 |
+| `postgres-batched` | 12; 9.4; 43† | 61; 64; 245 | | | | 411; 410; 423 |
+| Quorate, `--payouts bulk` | 8.2; 7.5; 19† | 33; 30; 96 | 23; 20; 68 | 52; 47; 159 | 0; 0; 0 | 419; 407; 447 |
+| `postgres-batched`, the same | 7.5; 3,244†; 20† | 51; 5,456; 127 | | | | 379; 390; 395 |
+| [The floor](../docs/performance.md#the-floor) | 1.1; 2.1†; 1.2† (single) | | 1.8; 6.3; 2.2 | 4.1; 13; 4.9 | | |
+
+| Quorate's flags | Result |
+|---|---|
+| `--rate 27500` | p99 112 ms in one run, so the highest rate with p99 <= 50 ms is about 25,000/s. |
+| `--rate 10000 --partitions 64` | 904; 883; 940 µs a claim, at a p99 of 25; 29; 33 ms |
+| `--rate 140` | 0.87; 0.92; 1.01† cores. `10794c2`, at the same time on 12 other cores: 1.4; 1.6; 1.7†. |
+| `--rate 15000 --providers 1 --cross-partition 1` | p99 41; 55 ms. At 17,500/s it is overloaded, and settles 14,700 claims/s. |
+
+With 5 million members, neither system holds a p99 of 50 ms at 20,000/s. This is one run each of a shortened [steady state](../docs/performance.md#steady-state), which
+ends with 3.7 million claims: `--scenario steady --rate 20000 --preload 200000 --steady-duration 3m --dedup-retention 1m`. PostgreSQL had
+`max_wal_size=4GB`, since its five servers share the disk.
+
+| System | p99 by minute, ms | CPU a claim, µs | Disk writes, MB/s | Largest node |
+|---|---|---|---|---|
+| Quorate | 61; 72; 81 | 578 | 222 | 1,603 MiB |
+| `postgres-batched` | 172; 7,930; 13,025 | 420 | 534 | |
+
+These [scenarios](../docs/performance.md#scenarios) ran once, with the nodes on 24 cores, at `8cd2ddc` with `682af5c` and `2edb965` applied. Its read cache had 448 MiB.
+
+| Flags | Result |
+|---|---|
+| `--scenario outage --duration 10s` | 2.18 million payouts drain in 260 s, through 51 kills, at 95.8% of the gateway's limit. Each minute's peak memory is 905 to 974 MiB. |
+| `--scenario state --nodes 3 --members 3100000 --max-lines 1 --payouts pause --rate 3000 --duration 20s` | 0.71; 0.72; 1.09 times a small partition's rate, in at most 1,481 MiB. A rebuild of 1.6 GB takes 20 s and raises p99 by 31%; a restart takes 3.3 s. The run was stopped before its checks ended. |
+
+Single requests to an idle cluster, at `8455b1e` with the three commits up to `ed7ff4f` applied: p50 in ms, in the slower of two runs of [these benchmarks](../docs/performance.md#other-benchmarks).
+
+| Request | HTTP | TypeScript | Command line |
+|---|---|---|---|
+| Claim of 1 line; of 999 | 2.7; 4.1 | 3.0; 6.1 | 32; 37 |
+| Strong read; session read | 2.0; 1.1 | 1.8; 0.9 | 30; 30 |
+| Page of 10 claims; of 1,000 | 1.9; 6.2 | 2.0; 12 | 31; 37 |
+| Proof | 2.9 | 2.7 | 28 |
+
+In those runs, `submit --file` took 8.6 s for 200,000 claims, a replay 1.1 s for 124,000 leaves, and a node's start 0.4 to 1.0 s. `module build` took
+1.7 s after an edit, and 13 s with an empty Go cache. Beside 25,000 commands a second, a strong read takes about as long as a claim: 8 to 10 ms.
+
+## The runs at c438c75
+
+[The manual](../docs/performance.md#one-machine) has every run. The standard workload and the highest rates ran on one machine, and all else on a second.
+A search with trials of 60 s did not fit, so each system had a fixed number of runs: six, and three for the release.
+
+| Runs at 25,000/s | Steal time, % | Failed attempts | Payouts behind at the end |
+|---|---|---|---|
+| c438c75 | 0.0; 7.8; 1.3 | 0; 536,825; 21 | 725; 126,846; 1,265 |
+| 10794c2 | 0.0; 1.3; 3.7 | 0; 552,156; 390,095 | 345; 419; 1,069 |
+| Peer | 0.0; 0.0; 0.1 | | 1,069; 8,330; 58,648 |
+| c438c75, hot provider | 0.5; 0.0; 0.0 | 218,068; 0; 0 | 122,354; 979; 500 |
+| Peer, hot provider | 2.5; 0.0; 0.0 | | 65,648; 2,097; 2,428 |
+
+Only the first round of the standard workload was undisturbed for all three, and **there c438c75 was the slowest**: a p99 of 64 ms against 50 and 57. One round does not
+separate that from noise. The first run with a hot provider had a p99 of 1.2 s at only 0.5% steal time, and was not traced. With 80% reads the peer's reads fell behind; its read path was not tuned.
+
+Four trials of 50 s, a few commits earlier and without steal time, chose the first rates. With bulk payouts, Quorate's p99 was 55 ms at 30,000/s and 77 at 34,000/s, and the peer's 57 at 25,000/s.
+One provider was overloaded at 20,000/s, and settled 16,850 claims/s.
+
+Not run, for lack of time: the steady state, `outage`, `state`, replay, third runs at 140/s and with one provider, and more than one run of the floor with reads or a hot provider.
+The release's generator has no `--hot-provider`.

@@ -386,14 +386,123 @@ The recorder and its three compiled modules were those of the previous check. It
 
 ### Review of three fixes
 
-Reading found no way in which they break a promise. Two are incomplete, as temporary tests confirmed; neither gap is fixed.
+Reading found no way in which they break a promise. Two are incomplete, as temporary tests confirmed; both gaps were fixed after this check.
 
 - **`2644467`, compaction.** Each eviction now frees at least one row's bytes, so the loop ends. The new test passes, and fails on the previous code.
 - **`c06fd3e`, the Go client.** The margin precedes only `RequestTimeout`, not an earlier deadline of the context. Against a node that refused each attempt after 1 s, a `RequestTimeout` of 8 s
   ended as `unavailable`, but a context of 8 s as `outcome_unknown`. That answer is safe, but the command keeps its ID, and can still end as `too_old` after a cold start.
 - **`503f691`, gateway connections.** A call's deadline includes its time in the queue, so no call is sent late. The bound of 32 covers only a worker's first dial: one that has lost its connection stays in the pool
   and dials outside the bound. After three bursts of 200 calls whose handshakes failed, a fourth had 196 dials in progress at once. The count of concurrent calls still bounds them. Whether this can exhaust a node's ports was not measured.
+  A worker now ends with its connection, so every dial is a first one. A semaphore around the dial was rejected: a call that waits there cannot take a connection that becomes free.
 
 ### Not checked
 
 Separate machines, 64 partitions, the upgrade, the simulator, the TypeScript client and performance. No run on real processes aimed at the rows of about 44 KB that made the eviction loop endless.
+
+## Independent check at `c438c75`
+
+A model that wrote none of the product made this check. No run gave a wrong answer, lost an acknowledged command or paid twice, and service always resumed unaided.
+One run on saturated machines [delayed payouts by up to 92 s](#what-was-slow-or-failed).
+
+| Promise | What had changed since `fc25118` | Exercised by |
+|---|---|---|
+| P1, P2: a receipt survives, and a retry returns it | Direct reads from the engine's tables; rebuilds and snapshots | Power loss, empty and old disks; the small build; a log of 4 or 8 MiB |
+| P3: one payout, only for a committed command; a send runs once | Bounded gateway dials | The stub's log, with 1% of its replies dropped |
+| P4, P7: all or nothing; a refused attempt never runs; a minority answers within 2 s | The queue for a full route | 700 concurrent commands on one route, every 12 s; partitions |
+| P5: strong reads are linearizable; session reads never go backwards | Reads on the committed state; aligned ticks | Reads at every node, also paused ones; clock steps from 137 ms to 240 h |
+| P6: signed proofs that name the callees; equal roots | | 1% of the receipts |
+| A ready node has caught up | Readiness and leadership after a restart | Session reads without a token, after `/readyz` |
+| A call commits with its caller; a run sees one current reference version | Prepared input; `GetMany` | Rejections in caller and callee; echoed requests; two changes a second |
+| The feed has each change once and in order; an export matches it | Read-ahead | `local_leaf_count` of 256; repeated readings and pages |
+| An upgrade from `10794c2`, and its rollback, keep the promises | | Faults on mixed binaries, an upgrade, a rollback, an upgrade, `finalize-upgrade` |
+
+### A new recorder
+
+The earlier one was lost. This one is also outside the repository, and sends plain HTTP to three modules of its own, one of them built with the released SDK too. Each entity is a list to which a
+command appends its name, so every answer names a version. The check looks for one order of all commands and strong reads that respects these lists and real time. It verifies proofs up to the trust root,
+and fails if a node logs a divergence or corrupt data. The modules are deployed again throughout, except during the upgrade.
+
+It can fail. It detected each of 22 edits of a history. It and `quorate check` also detected each of three defects, built in with `go build -overlay`, under a load of at least 20 s:
+
+| Defect | The recorder's violations | The checker's |
+|---|---|---|
+| A strong read skips its ReadIndex round | 102 | 20 |
+| A read below the overlay ignores uncommitted unlocks | 4 | 90 |
+| It ignores the session's position | 4 | 121 |
+
+Wrong guess: that the first runs read the feed from the archive. No partition had reached the default `local_leaf_count`. The **small build** has a read cache of 64 KiB and frequent flushes, and
+prints each use of a new path. Its run below had 128,044 direct reads that found a row, 17,037 queries below the overlay, 1,530 requests resumed from a route's queue, and 484 segments read ahead.
+
+### Results
+
+Each run had five nodes, and 8 partitions unless noted. The single machine was shared with other tests. The five machines had two cores each, TLS and an S3 archive, and both tools loaded them at once.
+
+| Machines | Tool | Faults | Acknowledged | Strong; session reads | Snapshots | Result |
+|---|---|---|---|---|---|---|
+| 1 | Checker, seed 990100 | 32, of every kind | 183,226 | 47,999; 27,062 | | All 17 checks passed |
+| 1 | Recorder, small build | 25 | 15,090 | 10,267; 3,453 | 61 | Passed |
+| 1 | Recorder, 64 partitions | 13 | 18,696 | 13,384; 4,751 | 472 | Passed |
+| 1 | Recorder, upgrade | 22 | 29,075 | 21,871; 7,409 | 45 | Passed |
+| 5, first run | Checker, 1,000/s | Below | 276,029 | 71,501; 50,171 | 93 | All 10 exercised checks passed |
+| | Recorder | | 38,257 | 26,517; 15,287 | | Every answer passed; the check of the logs failed |
+| 5, second run | Checker, 1,500/s | Below | 372,611 | 91,558; 40,030 | 76 | All 10 exercised checks passed |
+| | Recorder | | 29,530 | 17,993; 11,103 | | Passed |
+
+Both runs on five machines had pauses, three wiped disks (two at once, and one rebuild interrupted), an old disk, steps of three machines' clocks, a kill of all processes, two partitions of two against three, a one-way cut,
+and a power loss of all. The first added a cut of one link and a power loss of one machine. In the second, the three machines of a majority lost power during a partition.
+None of 3,525 writes and strong reads at a minority got a result, and its slowest answer to a write took 1.14 s. Repeated readings of the feed matched in 3.4 million records.
+
+`audit replay` reproduced the 53,188 leaves of the upgrade, and the 30,744 of the small build. The upgrade gave no `too_old`.
+
+Later fixes were first checked on one machine, by runs that do not aim at their bugs. At `04d5ccd`, the table's first four runs passed again with new seeds (247,541 acknowledged commands).
+At `3d346db`, the recorder passed with all its faults and through the upgrade (42,634).
+
+### What was slow or failed
+
+- **Payouts lagged after the cold starts of the second run.** Before them, none followed its receipt by over 0.3 s. After them the worst delay was 92 s, and the backlog drained only in the last 10 s of the load.
+  Payment holds account for about 20 s. Look-ups and sends timed out, mostly before they had a connection: breakers opened 199 times, and 1,075 of the recorder's sends reached the stub after their `Not-After`.
+  The busiest nodes were at 97 to 99% CPU beforehand, with a `request_timeout` of 2 s and a `max_concurrency` of 20,000. Probably the executor began more single calls than it could finish in time.
+  That was not traced, and is not fixed. The first run opened no breaker.
+- **A power loss of a majority cost 13 to 15 s without receipts.** The machines were down for 4 to 7 s of that. In the one case that was read, a node then took 8 s to load five module versions. After a kill of all processes, all were ready within 2 s.
+- **The first run logged corrupt data on `n2`,** through this check's mistake: it had not synced the old disk that it put back, so the power loss emptied `IDENTITY`. The node rebuilt itself. The second run syncs the copy.
+- **716 attempts got `too_old` in the small build's run,** nearly all with IDs from the 1.5 s after a cold start. That is the fence's margin, which the manual had omitted and now states.
+- **The recorder's first three trials** failed one check, because its module began a scan at a wrong key.
+
+### Not checked
+
+The limits in [docs/internals/testing.md](../docs/internals/testing.md#what-it-does-not-cover) apply. The states were small, so every rebuild took seconds. This check also left out:
+
+- rebuilds of a large state at a high rate, more than five nodes, placement, and the performance figures;
+- on separate machines: the upgrade, 64 partitions, restores, and a real reboot (the markers were deleted instead);
+- the Go client's retries, the TypeScript client, timers in the recorder, and archive faults.
+
+## Independent check at `68491f8`
+
+A model that wrote none of the product repeated the previous check after three fixes: Raft terms in session tokens and feed cursors (`aea892f`), the roll-forward's comparison of roots (`04d5ccd`),
+and the size limit of a token (`09dfab4`). The harness was unchanged, and the five machines had the load and faults of its second run. Every run passed at the first attempt, but payouts lagged again.
+The single machine's 32 cores were shared with other tests, at sampled load averages of 40 to 95.
+
+| Machines | Tool | Faults | Acknowledged | Strong; session reads | Snapshots | Result |
+|---|---|---|---|---|---|---|
+| 1 | Checker, seed 991500 | 33, of every kind | 165,157 | 42,655; 32,543 | | All 17 checks passed |
+| 1 | Recorder, small build | 28 | 18,687 | 13,259; 5,710 | 73 | Passed |
+| 1 | Recorder, 64 partitions | 14 | 19,016 | 13,702; 5,399 | 554 | Passed |
+| 1 | Recorder, upgrade from `10794c2` with a rollback | 23 | 27,221 | 20,983; 8,099 | 45 | Passed |
+| 5 | Checker, 1,500/s | As before | 371,679 | 92,323; 39,688 | 68 | All 10 exercised checks passed |
+| | Recorder | | 29,965 | 18,056; 10,359 | | Passed |
+
+On five machines, none of 1,680 writes and strong reads at a minority got a result, and repeated readings of the feed matched in 1.9 million records.
+A minority's slowest answer to a write took 1.28 s there, and 1.82 s on the shared machine, against a bound of 2 s.
+
+### What was slow
+
+- **The lag of payouts after a cold start recurred,** so it appeared in both runs with this load. Before the first power loss, none of the recorder's payouts followed its receipt by over 0.3 s.
+  After it the worst delay was 73 s, and the backlog drained 8 s before the end of the load. Breakers opened 108 times, and 1,318 of the recorder's sends reached the stub after their `Not-After`.
+  Each payout was made once. Four nodes were at 97 to 98% CPU beforehand. The cause is still neither traced nor fixed, and no check of the recorder limits this delay.
+- **The two power losses cost 13.7 and 14.6 s without receipts** on the slowest partition, as before.
+
+### Not checked
+
+The previous check's omissions apply. These runs found no regression from the three fixes, but none aims at their bugs. The recorder never cold-starts from old disks that hold
+a deposed leader's entries, and it merges no tokens, so it exercises neither a released client's merge nor the 80 KiB limit. No cursor crosses the rollback, because the feed is enabled after `finalize-upgrade`.
+`audit replay`, the edited histories and the builds with defects were not repeated.

@@ -34,7 +34,7 @@ So the tick's thresholds now derive from that timeout: 150 ms to skip a tick, an
 
 ## Tuning constants
 
-Counted: the named constants of admission, batching, replication order and leadership.
+Counted: the named constants of admission, batching, replication order and leadership. [Counting tuning constants](tuning-constants.md) has the later list.
 
 | Area | First release | Now, independent | Now, derived |
 |---|---|---|---|

@@ -123,9 +123,26 @@ Memory of the largest node in each period of `dedup`, in MiB, at `676382d`:
 In the first, the live heap was 466 MiB after 3 minutes, 743 after 9, and 727 after 16. Between the last two, the read cache grew from 83 to 101 MiB and the
 filters from 155 to 177; both have budgets. The profiles show no leak.
 
-**The p99 target is still not confirmed, and neither run finished its final checks.** At 25,000/s the scenario lasts 16 minutes, and a run on the quiet machine could last 15.
+**These runs did not confirm the p99 target, and neither run finished its final checks.** At 25,000/s the scenario lasts 16 minutes, and a run on the quiet machine could last 15.
 I raised the rate to fit, which was wrong: with 9% steal time the cluster answered 29,900/s, and was overloaded from the first minute (p99 265 s).
 The p99 of the first run followed the machine's other work, from 25 ms to 10 s; in its last minute it was 46 ms.
+
+### Dedup at 30,000/s
+
+`--scenario dedup --rate 30000 --payouts bulk` lasts 810 s and holds 12.07 million IDs. One run each; the five nodes had 24 cores of a machine that ran nothing else.
+Cells are the largest node's MiB and the p99 in ms. Collection begins with period 5.
+
+| Run | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| `fc25118`, five nodes, 16% steal time | 1,096; 6,300 | 1,168; 543 | 1,194; 153 | 1,231; 58 | 1,266; 60 | 1,311; 3,191 | 1,270; 60 | 1,270; 642 |
+| `5842e20` with [the storage changes](point-reads.md), five nodes, 0.5% | 912; 27 | 1,063; 29 | 1,068; 26 | 1,124; 23 | 1,162; 23 | 1,187; 59 | 1,213; 52 | 1,220; 23 |
+| `189e8e3`, one node, on a busy machine | 880; 100 | 1,048; 19 | 1,093; 28 | 1,143; 19 | 1,200; 23 | 1,240; 3,852 | 1,223; 7,741 | 1,282; 3,867 |
+
+In the second run, **the p99 while collecting was 34.1 ms, 1.32 times the 25.9 ms while filling.** Its worst minute, the tenth, had 99 ms, which is 3.8 times; the other twelve had 22 to 37.
+Memory rose by 5% from period 5 to 8, and by 7 MiB in the last. The retries of all runs were right. The final checks did not fit into the first two runs' 15 minutes; the third passed them, with 23.6 million claims.
+
+**The tenth minute was slow in all three runs, and I did not find why.** In the third, the node stayed overloaded from about 570 s. Its profiles show no filter reload from then until 690 s, less compaction, and more time
+throughout the apply loops. The generator's collections slowed down too, so other work on that machine may explain it, but not the second run.
 
 ### Why memory doubled in the outage scenario
 

@@ -133,7 +133,7 @@ Shares of one node's CPU profile at `676382d`, on a busy machine, where the prof
 | 3.1 million members; early, halfway and late in 10 million operations | 16%, 15%, 6% | 12%, 13%, 16% |
 | 8 partitions at 25,000/s, minutes 5 to 16 | 20% | 0.4% to 4% |
 
-So a trial of a few seconds omits compaction, about 23 µs a claim on each replica. Snappy is 29% of it, and system calls 10%. It was not lowered.
+So a trial of a few seconds omits compaction, about 23 µs a claim on each replica. Snappy is 29% of it, and system calls 10%. [Later work](point-reads.md) lowered it.
 
 The reads had a cause that could be removed. A member's row grows with its first claims, and moves within the cache. The space that it left counted against the budget, so the cache
 evicted members while a fifth of it was garbage. Now it keeps unreferenced rows while an eighth of the budget is garbage. Three nodes side by side, each with 3.1 million members and 8 million operations:

@@ -23,7 +23,8 @@ const (
 func MakeEffectResultID(intent *wire.Intent) (id [16]byte) {
 	binary.BigEndian.PutUint64(id[:], intent.LeafIndex<<8|uint64(intent.Outcome))
 	var keyBytes [10]byte
-	_, _ = EffectKeyEncoding.Decode(keyBytes[:], []byte(intent.Key[:min(len(intent.Key), 16)])) // The key comes from this encoding.
+	// The key comes from this encoding.
+	_, _ = EffectKeyEncoding.Decode(keyBytes[:], []byte(intent.Key[:min(len(intent.Key), 16)]))
 	copy(id[8:], keyBytes[:])
 	return id
 }
@@ -41,7 +42,8 @@ func (t *Tree) AdvanceEffectTrace(request *wire.TraceEffectsRequest, trace *wire
 	for offset, leaf := range leaves {
 		if leaf.Kind == KindEffectResult && binary.BigEndian.Uint64(leaf.CommandID[:])>>8 == request.LeafIndex {
 			trace.Results = append(trace.Results, &wire.RecordedEffectResult{
-				LeafIndex: begin + uint64(offset), UnixNanos: leaf.UnixNanos, Outcome: wire.EffectOutcome(leaf.CommandID[7]),
+				LeafIndex: begin + uint64(offset), UnixNanos: leaf.UnixNanos,
+				Outcome:   wire.EffectOutcome(leaf.CommandID[7]),
 				KeyPrefix: EffectKeyEncoding.EncodeToString(leaf.CommandID[8:])[:keyPrefixLength],
 			})
 		}

@@ -5,6 +5,7 @@ package checker
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -86,7 +87,8 @@ func (r *runner) sendOrderRequest(ctx context.Context, request callload.Request)
 
 func (r *runner) sendOrders(ctx, loadContext context.Context) {
 	var clients sync.WaitGroup
-	for range orderClientCount {
+	for clientIndex := range orderClientCount {
+		clients.Go(func() { r.sendRefunds(ctx, loadContext, clientIndex) })
 		clients.Go(func() {
 			for r.calls != nil && delay.SleepFor(loadContext, rand.N(maxOrderInterval)) {
 				r.sendNextOrderRequest(ctx)
@@ -119,9 +121,8 @@ func (r *runner) verifyOrders(ctx context.Context) error {
 		return nil
 	}
 	r.recorder.history.Header.OrderCount = len(r.calls.receipts)
-	err := r.calls.load.Verify(func(request callload.Request) (callload.Answer, error) {
-		return r.sendOrderRequest(ctx, request)
-	})
+	query := func(request callload.Request) (callload.Answer, error) { return r.sendOrderRequest(ctx, request) }
+	err := errors.Join(r.calls.load.Verify(query), r.verifyRefunds(ctx, query))
 	if err == nil {
 		err = r.verifyOrderProofs(ctx)
 	}

@@ -46,6 +46,8 @@ type Result struct {
 	Conflict bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
+	// FullRoute identifies the route of a CODE_OVERLOADED that the next outcome on that route would end.
+	FullRoute string
 	// SendFailure is why the run of a sent command has not committed.
 	SendFailure *wire.Rejection
 }
@@ -63,7 +65,9 @@ type Applied struct {
 	Completions []Completion
 	// ChangedChannels are the peers whose channel has changed.
 	ChangedChannels []group.ID
-	OutboxesChanged bool
+	// UnlockedEntities have had a lock released, and may have been locked again.
+	UnlockedEntities []string
+	OutboxesChanged  bool
 }
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
@@ -105,6 +109,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	treeErr := m.ledger.loadTree(config.Store)
 	m.ledger.loadChangeLog()
 	m.lineage.loadEpochs()
+	m.lineage.loadTerms()
 	m.outboxes.loadOutboxes()
 	m.modules.loadModules()
 	m.holds.loadHolds()
@@ -123,7 +128,10 @@ func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 	m.dedup.discardRecords()
 	clear(applied.Results)
 	clear(applied.Completions)
-	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], false}
+	clear(applied.UnlockedEntities)
+	*applied = Applied{
+		applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], applied.UnlockedEntities[:0], false,
+	}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, m.Err()
 	}
@@ -154,6 +162,7 @@ func (m *Machine) applyItems(data []byte) {
 		return
 	}
 	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
+	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0

@@ -29,6 +29,8 @@ type ModuleTable struct {
 	lastActive *moduleVersion
 	// activeLinkages caches linkActiveVersions until the next activation.
 	activeLinkages map[*moduleVersion]*linkage
+	// activationIndex is the log index of the last change of active since Open, or 0.
+	activationIndex uint64
 
 	partition group.ID
 	loader    execution.Loader
@@ -120,6 +122,7 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 	if !m.modules.setActiveVersion(version, activation) {
 		return Result{}
 	}
+	m.modules.activationIndex = m.entry.index
 	module := version.Manifest.Module
 	for _, affected := range m.modules.listModuleAndCallers(module) {
 		expediteRetries(m.metadata, affected)

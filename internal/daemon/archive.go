@@ -39,7 +39,8 @@ func IsRestoreMarkerName(name string) bool { return restoreMarkerPattern.MatchSt
 
 // applyArchiveDefaults returns archive with the default paths, relative to the directory of the config files.
 func applyArchiveDefaults(archive config.Archive) config.Archive {
-	archive.URL, archive.KeyFile = cmp.Or(archive.URL, defaultArchiveName), cmp.Or(archive.KeyFile, defaultArchiveKeysName)
+	archive.URL, archive.KeyFile = cmp.Or(archive.URL, defaultArchiveName), cmp.Or(archive.KeyFile,
+		defaultArchiveKeysName)
 	return archive
 }
 
@@ -93,9 +94,11 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		cancel()
 		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
-	var client checkpoint.ArchiveClient = ledger.NewArchive(store)
+	ledgerArchive := ledger.NewArchive(store)
+	ledgerArchive.KeepFeedStreams(ctx)
+	var client checkpoint.ArchiveClient = ledgerArchive
 	if isFirstStart {
-		newClient := &newArchiveClient{Archive: ledger.NewArchive(store)}
+		newClient := &newArchiveClient{Archive: ledgerArchive}
 		startContext, cancelStart := context.WithTimeout(ctx, archiveInitializationTimeout)
 		_ = newClient.initializeOnce(startContext) // A first segment tries again, and logs the error.
 		cancelStart()

@@ -77,7 +77,8 @@ func (w *Watcher) readVersions() map[string]fileVersion {
 	for directory := range w.directories {
 		entries, _ := os.ReadDir(directory)
 		for _, entry := range entries {
-			if name := entry.Name(); strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") && !strings.HasPrefix(name, ".") {
+			name := entry.Name()
+			if strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") && !strings.HasPrefix(name, ".") {
 				addFile(filepath.Join(directory, name))
 			}
 		}

@@ -29,7 +29,9 @@ func (n *Node) createExportService() *export.Service {
 		},
 		Describe: func() (*backuppb.ExportResponse, error) {
 			clusterConfig, err := json.Marshal(n.config.Cluster)
-			return &backuppb.ExportResponse{ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe())}, err
+			return &backuppb.ExportResponse{
+				ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe()),
+			}, err
 		},
 	})
 }

@@ -71,8 +71,9 @@ func (p *Partition) runBusyTick() {
 		return
 	}
 	p.updateReadiness()
-	p.wakeLockWaiters()
-	p.wakeSessionWaiters()
+	p.lockWaiters.wakeUnlocked()
+	p.routeWaiters.wakeWaiters()
+	p.queries.wakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
 	awaitsAgreement := p.digests.tickAgreement()
 	if !p.checkMachine() {
@@ -97,5 +98,5 @@ func (p *Partition) runIdleTick() {
 		l.proposeHousekeeping()
 		l.advanceSigning()
 	}
-	p.updateArchive()
+	p.archiveBacklog.updateArchive()
 }

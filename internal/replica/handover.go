@@ -4,6 +4,7 @@ package replica
 // fault that every machine shares moves nothing.
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/probe"
@@ -34,21 +35,27 @@ func (r *Replica) acceptsLeadership(m *member) bool {
 // chooseSuccessor returns the peer that should lead instead of this replica, or nil.
 func (r *Replica) chooseSuccessor(m *member) *peer {
 	peers := m.leadership.peers
+	isConnecting := func(p *peer) bool { return r.config.IsPeerConnecting != nil && r.config.IsPeerConnecting(p.node) }
 	if isOutgoing := m.isOutgoing(); isOutgoing || !r.isWillingToLead() {
-		var lastResort *peer
+		var connecting, lastResort *peer
 		for _, peer := range peers {
-			if peer.acceptsLeadership && m.isCurrent(peer) {
+			switch {
+			case !m.isCurrent(peer):
+			case peer.acceptsLeadership && !isConnecting(peer):
 				return peer
-			} else if isOutgoing && m.isCurrent(peer) {
+			case peer.acceptsLeadership:
+				connecting = cmp.Or(connecting, peer)
+			case isOutgoing:
 				lastResort = peer
 			}
 		}
-		return lastResort
+		return cmp.Or(connecting, lastResort)
 	}
 	if target := r.recovery.GetTarget(); len(target) == 0 || target[0] == r.config.NodeID {
 		return nil
 	}
-	if preferred := peers[0]; r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
+	preferred := peers[0]
+	if !isConnecting(preferred) && r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
 		return preferred
 	}
 	return nil
@@ -84,7 +91,7 @@ func (r *Replica) beginHandover(l *leadership, target *peer) {
 	}
 	h := &handover{target: target}
 	l.handover = h
-	r.publishStatus()
+	r.publisher.publishStatus()
 	r.config.ApplyLoop.Post(func() {
 		r.tasks.post(func() {
 			h.isAnnounced = true

@@ -16,7 +16,8 @@ type recoveryHost struct{ replica *Replica }
 func (h recoveryHost) GetStatus() recovery.Status {
 	r := h.replica
 	status := recovery.Status{
-		TickCount: r.health.GetTickCount(), DispatchedIndex: r.dispatched.Index, IsReplacingState: r.isReplacingState,
+		TickCount: r.health.GetTickCount(), DispatchedIndex: r.dispatched.Index,
+		IsReplacingState: r.data.isReplacingState,
 	}
 	if m := r.member; m != nil {
 		status.IsMember, status.HasLeader, status.CanCampaign = true, m.leaderID != 0, r.canCampaign(m)
@@ -29,10 +30,12 @@ func (h recoveryHost) Send(node group.NodeID, envelope *replicapb.Envelope) {
 	h.replica.sendToNode(node, network.LaneUrgent, envelope)
 }
 
-func (h recoveryHost) WriteLog(update storage.Update, done func()) { h.replica.writeLog(update, done) }
+func (h recoveryHost) WriteLog(update storage.Update, done func()) {
+	h.replica.writer.writeLog(update, done)
+}
 
 func (h recoveryHost) DeleteData() {
-	h.replica.replaceState(storage.Position{}, h.replica.config.State.Wipe, func() {})
+	h.replica.data.replaceState(storage.Position{}, h.replica.config.State.Wipe, func() {})
 }
 
 func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replicapb.Configuration) {
@@ -41,9 +44,9 @@ func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replica
 	r.member.epoch, r.member.term, r.member.admissionIndex = epoch, term, configuration.Index
 	switch {
 	case r.recovery.IsRebuildPending():
-		r.wipeData()
+		r.data.wipeData()
 	case r.dispatched.Index >= configuration.Index:
-		r.discardDivergedData()
+		r.data.discardDivergedData()
 	default:
 		r.member.isPrefixVerified = r.dispatched.Index == 0
 		r.startNode()
@@ -75,7 +78,7 @@ func (h recoveryHost) EndMembership() {
 		m.receiver.Abort()
 	}
 	r.member = nil
-	r.publishStatus()
+	r.publisher.publishStatus()
 }
 
 // requestReadIndex reports whether it has queued a resumed follower's request for the commit index.

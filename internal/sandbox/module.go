@@ -53,6 +53,7 @@ type compiledModule struct {
 	manifest         []byte
 	handlerNames     []string
 	image            image
+	inputArea        inputArea
 	// definitions holds the results of define_struct, whose arguments had definitionBytes.
 	definitions     []definition
 	definitionBytes int
@@ -61,7 +62,9 @@ type compiledModule struct {
 }
 
 // compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
-func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *rewrite.Module, options Options) (_ *compiledModule, err error) {
+func compileModule(
+	ctx context.Context, artifact *wire.Artifact, instrumented *rewrite.Module, options Options,
+) (_ *compiledModule, err error) {
 	if instrumented == nil {
 		if instrumented, err = instrumentWithCache(artifact, options.CacheDirectory); err != nil {
 			return nil, err
@@ -77,11 +80,11 @@ func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *r
 	if err := m.compileWithCache(ctx, instrumented.Wasm); err != nil {
 		return nil, err
 	}
-	if err = m.link(ctx); err == nil {
+	if err = m.linkImports(ctx); err == nil {
 		err = m.captureImage(ctx, instrumented.Data)
 	}
 	if err != nil {
-		m.close()
+		m.closeModule()
 		return nil, err
 	}
 	return m, nil
@@ -101,7 +104,8 @@ func instrumentArtifact(artifact *wire.Artifact) (*rewrite.Module, error) {
 		}
 	}
 	if !instrumented.ReplacesRandom {
-		return nil, newModuleError("no function is named runtime.rand: build with the Go toolchain, without -ldflags=-s")
+		return nil, newModuleError(
+			"no function is named runtime.rand: build with the Go toolchain, without -ldflags=-s")
 	}
 	return instrumented, nil
 }
@@ -113,7 +117,7 @@ func (m *compiledModule) compileWithCache(ctx context.Context, wasm []byte) erro
 			if m.engineCache, err = wazero.NewCompilationCacheWithDir(directory); err != nil {
 				return err
 			}
-			return m.compile(ctx, wasm)
+			return m.compileCode(ctx, wasm)
 		})
 		if err != nil && !errors.Is(err, ErrInvalidModule) && ctx.Err() == nil {
 			m.options.Logger.Warn("compilation cache is unusable", "error", err)
@@ -122,10 +126,10 @@ func (m *compiledModule) compileWithCache(ctx context.Context, wasm []byte) erro
 			return nil
 		}
 	}
-	return m.compile(ctx, wasm)
+	return m.compileCode(ctx, wasm)
 }
 
-func (m *compiledModule) compile(ctx context.Context, wasm []byte) error {
+func (m *compiledModule) compileCode(ctx context.Context, wasm []byte) error {
 	config := wazero.NewRuntimeConfig()
 	if m.options.useInterpreter {
 		config = wazero.NewRuntimeConfigInterpreter()
@@ -141,7 +145,7 @@ func (m *compiledModule) compile(ctx context.Context, wasm []byte) error {
 		m.code = code
 		return nil
 	}
-	m.close()
+	m.closeModule()
 	m.engineCache = nil
 	// wazero reports validation errors, which begin with "invalid", as plain text.
 	if strings.Contains(err.Error(), "invalid ") || strings.Contains(err.Error(), "export[") {
@@ -150,11 +154,13 @@ func (m *compiledModule) compile(ctx context.Context, wasm []byte) error {
 	return fmt.Errorf("compile module: %w", err)
 }
 
-// link checks the signatures of imports and exports, and provides the imports.
-func (m *compiledModule) link(ctx context.Context) error {
+// linkImports checks the signatures of imports and exports, and provides the imports.
+func (m *compiledModule) linkImports(ctx context.Context) error {
 	for _, expected := range exportSignatures {
-		if definition := m.code.ExportedFunctions()[expected.name]; definition == nil || !hasSignature(definition, expected.signature) {
-			return newModuleError("export %s is missing or has the wrong type: the module must use the SDK", expected.name)
+		definition := m.code.ExportedFunctions()[expected.name]
+		if definition == nil || !hasSignature(definition, expected.signature) {
+			return newModuleError("export %s is missing or has the wrong type: the module must use the SDK",
+				expected.name)
 		}
 	}
 	for _, definition := range m.code.ImportedFunctions() {
@@ -171,7 +177,8 @@ func (m *compiledModule) link(ctx context.Context) error {
 
 func hasSignature(definition api.FunctionDefinition, signature string) bool {
 	parameters, results, _ := strings.Cut(signature, ":")
-	return slices.Equal(definition.ParamTypes(), parseTypes(parameters)) && slices.Equal(definition.ResultTypes(), parseTypes(results))
+	return slices.Equal(definition.ParamTypes(), parseTypes(parameters)) &&
+		slices.Equal(definition.ResultTypes(), parseTypes(results))
 }
 
 // captureImage runs the initialization exports, with time and seed zero.
@@ -180,13 +187,14 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	if err != nil {
 		return err
 	}
-	defer in.close()
+	defer in.closeInstance()
 	in.Context = ctx
 	for _, segment := range data {
 		copy(in.memory.guest[segment.Address:], segment.Bytes)
 	}
 	for _, name := range []string{exportInitialize, exportDescribe, exportWarm} {
-		outcome, err := in.call(in.engineModule.ExportedFunction(name), &execution.Invocation{}, nil, initializationFuelLimit)
+		outcome, err := in.callExport(in.engineModule.ExportedFunction(name), &execution.Invocation{}, nil,
+			initializationFuelLimit)
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", name, err)
@@ -208,7 +216,8 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	for _, global := range in.globals {
 		m.image.globals = append(m.image.globals, global.Get())
 	}
-	return nil
+	m.inputArea, err = in.describeInputArea()
+	return err
 }
 
 // instantiate returns an instance in the state of the image.
@@ -217,17 +226,18 @@ func (m *compiledModule) instantiate() (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, ok := in.engineModule.Memory().Grow(uint32((len(m.image.memory) - len(in.memory.guest)) / rewrite.PageBytes)); !ok {
-		in.close()
+	_, ok := in.engineModule.Memory().Grow(uint32((len(m.image.memory) - len(in.memory.guest)) / rewrite.PageBytes))
+	if !ok {
+		in.closeInstance()
 		return nil, fmt.Errorf("grow guest memory to the image's %d bytes", len(m.image.memory))
 	}
-	in.memory.load(m.image.memory)
+	in.memory.loadImage(m.image.memory)
 	in.restoreGlobals()
 	return in, nil
 }
 
-// close releases the code. Its errors come only from closing files, and the guest has none.
-func (m *compiledModule) close() {
+// closeModule releases the code. Its errors come only from closing files, and the guest has none.
+func (m *compiledModule) closeModule() {
 	_ = m.runtime.Close(context.Background())
 	if m.engineCache != nil {
 		_ = m.engineCache.Close(context.Background())

@@ -29,9 +29,13 @@ func (in *instance) getReferenceAccess() execution.ReferenceAccess {
 	return in.invocation.ReferenceAccess
 }
 
+func (in *instance) isReferenceRead(bound *definition) bool {
+	return bound.isReference && in.invocation.ReferenceAccess != execution.ReferenceAccessNone
+}
+
 // accessHostForGet is accessHost for a point read of the table that bound describes.
 func (in *instance) accessHostForGet(bound *definition) execution.Host {
-	if !bound.isReference || in.invocation.ReferenceAccess == execution.ReferenceAccessNone {
+	if !in.isReferenceRead(bound) {
 		return in.accessHost()
 	}
 	in.chargeFuel(referenceRowFuel)

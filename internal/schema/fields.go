@@ -15,8 +15,10 @@ import (
 // compiledField is a validated field. A struct's fields are sorted by number.
 type compiledField struct {
 	*wire.Field
-	tag      uint64
-	children []compiledField
+	tag uint64
+	// These select the fast path of validation.
+	isSingleInteger64, isSingleString bool
+	children                          []compiledField
 	// captureIndex locates the field's value among a handler's template inputs; -1 if unused.
 	captureIndex int
 }
@@ -38,7 +40,11 @@ func compileStruct(fields []*wire.Field, depth int) ([]compiledField, error) {
 		if err != nil {
 			return nil, prefixPath(fmt.Sprintf("%.64s", field.GetName()), err)
 		}
-		compiled[index] = compiledField{Field: field, tag: getTag(field), children: children, captureIndex: -1}
+		compiled[index] = compiledField{
+			Field: field, tag: getTag(field), children: children, captureIndex: -1,
+			isSingleInteger64: !field.Repeated && field.BitSize == 64 && getWireType(field) == protowire.VarintType,
+			isSingleString:    !field.Repeated && field.Kind == wire.FieldKind_FIELD_KIND_STRING,
+		}
 	}
 	slices.SortFunc(compiled, func(a, b compiledField) int { return cmp.Compare(a.Number, b.Number) })
 	return compiled, nil

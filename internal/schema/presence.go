@@ -30,8 +30,8 @@ var errMalformedPresence = errors.New("field presence is malformed")
 // fieldSet has one bit for each index into a struct's fields.
 type fieldSet [MaxFieldCount / 64]uint64
 
-func (s *fieldSet) add(index int)           { s[index/64] |= 1 << (index % 64) }
-func (s *fieldSet) contains(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
+func (s *fieldSet) addField(index int)      { s[index/64] |= 1 << (index % 64) }
+func (s *fieldSet) hasField(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
 
 // structPresence summarizes the objects of the struct whose first field is firstField.
 type structPresence struct {
@@ -41,12 +41,14 @@ type structPresence struct {
 
 type presenceTable []structPresence
 
-func (t presenceTable) find(fields []*wire.Field) int {
-	return slices.IndexFunc(t, func(summary structPresence) bool { return len(fields) > 0 && summary.firstField == fields[0] })
+func (t presenceTable) findStruct(fields []*wire.Field) int {
+	return slices.IndexFunc(t, func(summary structPresence) bool {
+		return len(fields) > 0 && summary.firstField == fields[0]
+	})
 }
 
 func (t *presenceTable) addObject(fields []*wire.Field, present fieldSet) {
-	if index := t.find(fields); index >= 0 {
+	if index := t.findStruct(fields); index >= 0 {
 		for word, bits := range present {
 			(*t)[index].inAny[word] |= bits
 			(*t)[index].inAll[word] &= bits
@@ -57,17 +59,18 @@ func (t *presenceTable) addObject(fields []*wire.Field, present fieldSet) {
 }
 
 func (t presenceTable) appendStruct(output []byte, fields []*wire.Field) []byte {
-	summaryIndex := t.find(fields)
+	summaryIndex := t.findStruct(fields)
 	for index, field := range fields {
-		if !t[summaryIndex].inAny.contains(index) {
+		if !t[summaryIndex].inAny.hasField(index) {
 			continue
 		}
 		value := uint64(field.Number) << presenceFlagBits
-		if t[summaryIndex].inAll.contains(index) {
+		if t[summaryIndex].inAll.hasField(index) {
 			value |= presenceInAllFlag
 		}
 		// A struct without fields counts as an object, so that a later version's required field is missed.
-		if field.Kind == wire.FieldKind_FIELD_KIND_STRUCT && (len(field.Fields) == 0 || t.find(field.Fields) >= 0) {
+		if field.Kind == wire.FieldKind_FIELD_KIND_STRUCT &&
+			(len(field.Fields) == 0 || t.findStruct(field.Fields) >= 0) {
 			output = t.appendStruct(protowire.AppendVarint(output, value|presenceNestedFlag), field.Fields)
 		} else {
 			output = protowire.AppendVarint(output, value)
@@ -83,7 +86,7 @@ func EncodeDeclaredPresence(fields []*wire.Field) []byte {
 	addStruct = func(fields []*wire.Field) {
 		var present fieldSet
 		for index, field := range fields {
-			present.add(index)
+			present.addField(index)
 			addStruct(field.Fields)
 		}
 		table.addObject(fields, present)
@@ -102,7 +105,8 @@ func (e *UnknownFieldError) Error() string {
 	return fmt.Sprintf("field with the numbers %v: is unknown", e.numbers)
 }
 
-// Describe returns the error with the field's name in other, a version of the handler, or nil if other lacks the field too.
+// Describe returns the error with the field's name in other, a version of the handler, or nil if other lacks
+// the field too.
 func (e *UnknownFieldError) Describe(other *Handler) error {
 	fields, path := other.request, ""
 	for _, number := range e.numbers {
@@ -143,7 +147,7 @@ func checkStructPresence(fields []compiledField, presence []byte) (remainder []b
 			return nil, &UnknownFieldError{[]uint32{uint32(number)}}
 		}
 		if value&presenceInAllFlag != 0 {
-			inAll.add(index)
+			inAll.addField(index)
 		}
 		if value&presenceNestedFlag == 0 {
 			continue
@@ -159,7 +163,7 @@ func checkStructPresence(fields []compiledField, presence []byte) (remainder []b
 		}
 	}
 	for index := range fields {
-		if !fields[index].Optional && !inAll.contains(index) {
+		if !fields[index].Optional && !inAll.hasField(index) {
 			return nil, prefixPath(fields[index].Name, errors.New("is required"))
 		}
 	}

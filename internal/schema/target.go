@@ -26,7 +26,8 @@ func (m *Module) addTargets() error {
 	for _, target := range m.Manifest.Targets {
 		name := formatTarget(target)
 		_, err := compileStruct(target.GetRequest(), 1)
-		if err = errors.Join(validateName(target.GetModule()), validateName(target.GetHandler()), err); err == nil && m.targets[name] != nil {
+		err = errors.Join(validateName(target.GetModule()), validateName(target.GetHandler()), err)
+		if err == nil && m.targets[name] != nil {
 			err = errors.New("name is declared twice")
 		}
 		if err == nil && target.Module == m.Manifest.Module {
@@ -49,7 +50,8 @@ func checkSends(candidate *wire.Manifest, other *wire.CatalogModule) error {
 				if target.Module != receiver.Module {
 					continue
 				}
-				if err := checkTarget(target, receiver, bytes.Equal(version.CodeHash, other.ActiveCodeHash)); err != nil {
+				err := checkTarget(target, receiver, bytes.Equal(version.CodeHash, other.ActiveCodeHash))
+				if err != nil {
 					return fmt.Errorf("incompatible with version %.6x of module %s: %s sends %s: %w",
 						version.CodeHash, other.Name, sender.Module, formatTarget(target), err)
 				}
@@ -59,7 +61,8 @@ func checkSends(candidate *wire.Manifest, other *wire.CatalogModule) error {
 	return nil
 }
 
-// checkTarget requires that sender and receiver agree on the fields that both have and, if mustAccept, that receiver can run the send.
+// checkTarget requires that sender and receiver agree on the fields that both have and, if mustAccept, that receiver
+// can run the send.
 func checkTarget(target *wire.Target, receiver *wire.Manifest, mustAccept bool) error {
 	index := slices.IndexFunc(receiver.Handlers, func(handler *wire.Handler) bool {
 		return handler.Name == target.Handler && handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -36,8 +35,8 @@ func (t template) getLength(captured *captures) int {
 	return length
 }
 
-// expand appends the template's text to builder and returns that text.
-func (t template) expand(builder *strings.Builder, captured *captures) string {
+// expandPlaceholders appends the template's text to builder and returns that text.
+func (t template) expandPlaceholders(builder *strings.Builder, captured *captures) string {
 	start := builder.Len()
 	for index := range t {
 		builder.WriteString(t[index].literal)
@@ -74,7 +73,7 @@ func (h *Handler) bindPlaceholder(target *segment, placeholder string) error {
 	if hasPrefix {
 		prefixLength, err := strconv.ParseUint(prefixText, 10, 16)
 		if err != nil || prefixLength == 0 {
-			return errors.New("prefix length must be 1 to 65535")
+			return fmt.Errorf("prefix length is %.32q, expected 1 to 65535", prefixText)
 		}
 		target.maxBytes = int(prefixLength)
 	}

@@ -201,6 +201,7 @@ func (m *machine) handleFault(err error) {
 
 // endProcess ends the process without telling its peers.
 func (m *machine) endProcess() {
+	m.simulation.recordResumptions()
 	m.recordCommittedIndexes()
 	if m.process != nil {
 		m.process.Kill()

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -38,10 +37,11 @@ type filterLoader struct {
 
 // resetFilter replaces the filter of a state that has no buffered rows. It
 // reads a small state at once, and the rest of a large one in the background.
+// The filter's size depends on the last Store.updateKeyCount.
 func (s *State) resetFilter() error {
 	s.filter.releaseFilter(s.store)
 	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
-	if err = errors.Join(err, s.store.updateKeyCount(0)); err == nil {
+	if err == nil {
 		err = s.beginFilterLoad(keyCount, 0).loadKeys()
 		s.adoptLoadedFilter()
 	}

@@ -69,19 +69,22 @@ type GetFeeRequest struct {
 // GetFee returns the base code and the fee by which a line would be priced.
 func GetFee(ctx *sdk.Context, request GetFeeRequest) (ProcedureFee, error) {
 	baseCode := trimModifiers(request.ProcedureCode)
-	feeCents, found := findFee(ctx, baseCode)
+	fee := sdk.Lookup[Fee]{Key: baseCode}
+	fee.Row, fee.Found = Fees.Get(ctx, baseCode)
+	feeCents, found := selectFee(&fee)
 	if !found {
 		return ProcedureFee{}, sdk.Reject("unknown_procedure", "procedure_code has no fee")
 	}
 	return ProcedureFee{baseCode, feeCents}, nil
 }
 
-func findFee(ctx *sdk.Context, baseCode string) (feeCents int64, found bool) {
-	if fee, isSet := Fees.Get(ctx, baseCode); isSet {
-		return fee.FeeCents, true
+// selectFee returns the fee that a look-up in Fees has found, or else the sample fee of its key.
+func selectFee(fee *sdk.Lookup[Fee]) (feeCents int64, found bool) {
+	if fee.Found {
+		return fee.Row.FeeCents, true
 	}
-	for _, sample := range sampleFees[hashCode(baseCode)] {
-		if sample.ProcedureCode == baseCode {
+	for _, sample := range sampleFees[hashCode(fee.Key)] {
+		if sample.ProcedureCode == fee.Key {
 			return sample.FeeCents, true
 		}
 	}

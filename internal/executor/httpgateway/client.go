@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -120,6 +121,9 @@ func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {
 }
 
 func (c *Client) assignJob(next job) error {
+	if strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return errors.New("idempotency key has a character outside visible ASCII")
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.ctx.Err(); err != nil {

@@ -89,7 +89,8 @@ func (f *writeFinder) addCall(call *ast.CallExpr) bool {
 	if callee == nil {
 		return true
 	}
-	if selector, isSelector := ast.Unparen(call.Fun).(*ast.SelectorExpr); isSelector && callee.Signature().Recv() != nil {
+	selector, isSelector := ast.Unparen(call.Fun).(*ast.SelectorExpr)
+	if isSelector && callee.Signature().Recv() != nil {
 		arguments = append([]ast.Expr{selector.X}, arguments...)
 	}
 	if len(arguments) > 0 && mutatorPattern.MatchString(callee.FullName()) {

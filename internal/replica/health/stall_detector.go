@@ -1,10 +1,14 @@
 package health
 
-import "time"
+import (
+	"time"
+
+	"github.com/nivara-health/quorate/internal/loop"
+)
 
 const (
 	// ProcessProbePeriod is the period of the timer with which a node observes its whole process.
-	ProcessProbePeriod = 25 * time.Millisecond
+	ProcessProbePeriod = loop.WakePeriod
 	// DistrustPeriod is how long stalls count against a process after they have ended.
 	DistrustPeriod = 5 * time.Second
 	// One stall counts for at most maxCountedStall, so that only repeated ones reach maxExcessStallTime.

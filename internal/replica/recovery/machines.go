@@ -57,9 +57,9 @@ func (r *Recovery) updateNodes() {
 	known := r.metadata.Configuration
 	nodes := r.SortByTarget(membership.ListMachines(known.GetVoters(), known.GetOutgoingVoters()))
 	isChanged := !slices.Equal(nodes, r.nodes)
-	p := r.proposal
+	p := r.proposer.proposal
 	if p != nil && p.begin == nil && (isChanged || !membership.HasSameMachines(p.configuration, known)) {
-		r.abortProposal(p)
+		r.proposer.abortProposal(p)
 	}
 	if isChanged {
 		r.nodes = nodes

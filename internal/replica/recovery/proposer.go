@@ -25,7 +25,7 @@ import (
 // in the 53 bits of a JSON number.
 const (
 	roundShift = 32
-	epochShift = 11
+	epochShift = group.EpochShift
 	randomBits = 20
 	// roundOriginSeconds is 2020-01-01 UTC.
 	roundOriginSeconds = 1_577_836_800
@@ -71,6 +71,13 @@ type proposal struct {
 	ticks int
 }
 
+// proposer runs this replica's attempts at a cold start, one at a time.
+type proposer struct {
+	recovery *Recovery
+	// proposal is nil between attempts.
+	proposal *proposal
+}
+
 // BeginProposal attempts a cold start with the machines that have answered the poll. It is safe at any time.
 func (r *Recovery) BeginProposal() {
 	count := len(r.nodes)
@@ -87,12 +94,13 @@ func (r *Recovery) BeginProposal() {
 	}
 	p.raftIDs = slices.Clone(p.polledIDs)
 	p.ballot = round<<roundShift | r.config.Loop.GetRandom().Uint64N(1<<randomBits)<<epochShift
-	r.proposal = p
-	r.sendProposal(p)
+	r.proposer.proposal = p
+	r.proposer.sendProposal(p)
 }
 
 // sendProposal sends the current phase's message. Repeating it also keeps the acceptors frozen.
-func (r *Recovery) sendProposal(p *proposal) {
+func (o *proposer) sendProposal(p *proposal) {
+	r := o.recovery
 	if p.begin != nil {
 		r.broadcastBegin(p.begin)
 		return
@@ -102,46 +110,48 @@ func (r *Recovery) sendProposal(p *proposal) {
 		case raftID == 0:
 		case p.isConfirmed == nil:
 			prepare := &replicapb.Prepare{Ballot: p.ballot, Known: p.configuration}
-			r.send(p.polledIDs[index], &replicapb.Envelope{Prepare: prepare})
+			r.sendEnvelope(p.polledIDs[index], &replicapb.Envelope{Prepare: prepare})
 		default:
-			r.send(raftID, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
+			r.sendEnvelope(raftID, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
 		}
 	}
 }
 
-func (r *Recovery) tickProposal() {
-	p := r.proposal
+func (o *proposer) tickProposal() {
+	p := o.proposal
 	if p == nil {
 		return
 	}
 	p.ticks++
 	switch {
 	case p.begin != nil && p.ticks > beginResendTicks:
-		r.proposal = nil
+		o.proposal = nil
 	case p.ticks > proposalTicks || p.isConfirmed != nil && p.ticks > 2*freezeTicks:
-		r.abortProposal(p)
+		o.abortProposal(p)
 	default:
-		r.sendProposal(p)
-		r.finishPhaseOne(p)
+		o.sendProposal(p)
+		o.finishPhaseOne(p)
 	}
 }
 
-func (r *Recovery) abortProposal(p *proposal) {
+func (o *proposer) abortProposal(p *proposal) {
+	r := o.recovery
 	stepAbortColdStart.Record()
-	r.proposal = nil
+	o.proposal = nil
 	r.poll.backoffUntilTick = r.host.GetStatus().TickCount + 1 + r.config.Loop.GetRandom().IntN(maxProposalBackoffTicks)
 	for _, raftID := range p.polledIDs {
 		if raftID != 0 {
-			r.send(raftID, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
+			r.sendEnvelope(raftID, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
 		}
 	}
 }
 
-func (r *Recovery) handleReport(from uint64, report *replicapb.Report) {
-	if r.proposal != nil && r.proposal.ballot == report.Ballot {
+func (o *proposer) handleReport(from uint64, report *replicapb.Report) {
+	r := o.recovery
+	if o.proposal != nil && o.proposal.ballot == report.Ballot {
 		r.learnFromPeer(report.Known)
 	}
-	p, index := r.proposal, slices.Index(r.nodes, membership.GetNodeID(from))
+	p, index := o.proposal, slices.Index(r.nodes, membership.GetNodeID(from))
 	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil || index < 0 {
 		return
 	}
@@ -149,11 +159,12 @@ func (r *Recovery) handleReport(from uint64, report *replicapb.Report) {
 	if report.Inventory == nil {
 		p.raftIDs[index] = 0
 	}
-	r.finishPhaseOne(p)
+	o.finishPhaseOne(p)
 }
 
 // finishPhaseOne begins phase 2 once a quorum has reported and the others have refused or are late.
-func (r *Recovery) finishPhaseOne(p *proposal) {
+func (o *proposer) finishPhaseOne(p *proposal) {
+	r := o.recovery
 	if p.isConfirmed != nil {
 		return
 	}
@@ -164,7 +175,7 @@ func (r *Recovery) finishPhaseOne(p *proposal) {
 	hasQuorum := r.hasQuorum(p.inventories) && hasClock(p.inventories)
 	switch {
 	case !hasQuorum && !isWaiting:
-		r.abortProposal(p)
+		o.abortProposal(p)
 	case hasQuorum && (!isWaiting || p.ticks >= stragglerTicks):
 		p.isConfirmed, p.ticks = make([]bool, len(p.raftIDs)), 0
 		for index, inventory := range p.inventories {
@@ -172,12 +183,13 @@ func (r *Recovery) finishPhaseOne(p *proposal) {
 				p.raftIDs[index], p.isConfirmed[index] = 0, true
 			}
 		}
-		r.sendProposal(p)
+		o.sendProposal(p)
 	}
 }
 
-func (r *Recovery) handleConfirmation(from, ballot uint64) {
-	p := r.proposal
+func (o *proposer) handleConfirmation(from, ballot uint64) {
+	r := o.recovery
+	p := o.proposal
 	if p == nil || p.ballot != ballot || p.isConfirmed == nil || p.begin != nil || !slices.Contains(p.raftIDs, from) {
 		return
 	}
@@ -186,7 +198,7 @@ func (r *Recovery) handleConfirmation(from, ballot uint64) {
 		p.begin, p.ticks = p.decideEpoch(r.nodes), 0
 		p.begin.Epoch.Forced = r.IsForced()
 		r.poll.forcedUntilTick = 0
-		r.sendProposal(p)
+		o.sendProposal(p)
 	}
 }
 

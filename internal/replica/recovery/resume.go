@@ -24,32 +24,42 @@ const (
 
 var stepResume = probe.NewStep("replica.resume")
 
+// resumer decides whether the replica continues as the member of the previous process.
+type resumer struct {
+	recovery *Recovery
+	// record is the previous process's, until the replica has resumed or erased it.
+	record *replicapb.RestartRecord
+}
+
 // beginResumption erases the previous process's record unless the replica may use it.
-func (r *Recovery) beginResumption() {
+func (s *resumer) beginResumption() {
+	r := s.recovery
 	record := &replicapb.RestartRecord{}
 	isUsable := r.config.MayResume && record.UnmarshalVT(r.config.Log.LoadRestartRecord()) == nil &&
 		record.Configuration != nil && r.host.GetStatus().DispatchedIndex > 0 && !r.metadata.DiscardPending
 	// A state that has passed the pending entry is ahead of the recorded configuration.
 	pendingIndex := record.PendingConfigurationIndex
 	if isUsable && (pendingIndex == 0 || pendingIndex > r.host.GetStatus().DispatchedIndex) {
-		r.resumable = record
+		s.record = record
 		return
 	}
 	r.config.Log.StoreRestartRecord(nil)
 }
 
-func (r *Recovery) cancelResumption() {
-	if r.resumable != nil {
-		r.resumable = nil
+func (s *resumer) cancelResumption() {
+	r := s.recovery
+	if s.record != nil {
+		s.record = nil
 		r.config.Log.StoreRestartRecord(nil)
 	}
 }
 
 // tickResumption polls only for the peers' clocks. A cold start needs a trusted clock too, so the wait delays none.
-func (r *Recovery) tickResumption() {
+func (s *resumer) tickResumption() {
+	r := s.recovery
 	switch unixNanos, isTrusted := r.config.ReadTrustedClock(); {
 	case isTrusted:
-		r.finishResumption(unixNanos)
+		s.finishResumption(unixNanos)
 	case r.host.GetStatus().TickCount > int(RecordLifetime/r.config.TickPeriod):
 		r.config.Logger.Warn("no trusted clock shows that the restart marker is recent; the replica will rejoin")
 		r.Restart()
@@ -58,16 +68,18 @@ func (r *Recovery) tickResumption() {
 	}
 }
 
-func (r *Recovery) handleMessageBeforeResumption(envelope *replicapb.Envelope) {
+func (s *resumer) handleMessage(envelope *replicapb.Envelope) {
+	r := s.recovery
 	reply := envelope.PollReply
 	if reply.GetNonce() == r.poll.nonce && reply.GetInventory().GetUnixNanos() != 0 {
-		r.finishResumption(reply.Inventory.UnixNanos)
+		s.finishResumption(reply.Inventory.UnixNanos)
 	}
 }
 
 // finishResumption resumes the member if its record was recent at the start of this process.
-func (r *Recovery) finishResumption(trustedUnixNanos int64) {
-	record := r.resumable
+func (s *resumer) finishResumption(trustedUnixNanos int64) {
+	r := s.recovery
+	record := s.record
 	age := time.Duration(trustedUnixNanos-record.UnixNanos) - r.config.Loop.GetElapsed()
 	if age > RecordLifetime || record.UnixNanos-trustedUnixNanos > int64(RecordLifetime) {
 		r.config.Logger.Debug("the restart marker has expired", "age", age, "limit", RecordLifetime)
@@ -78,7 +90,7 @@ func (r *Recovery) finishResumption(trustedUnixNanos int64) {
 	r.clock.observeTrustedTime(trustedUnixNanos)
 	r.config.Logger.Debug("resuming", "epoch", record.Epoch, "term", record.Term)
 	catchUp := &CatchUp{nonce: binary.LittleEndian.AppendUint64([]byte("restart:"), r.poll.nonce)}
-	r.raftID, r.resumable, r.isNew, r.leaderlessTicks = record.RaftId, nil, false, 0
+	r.raftID, s.record, r.isNew, r.leaderlessTicks = record.RaftId, nil, false, 0
 	r.LearnConfiguration(record.Configuration)
 	r.resetPoll()
 	r.host.ResumeMembership(record, catchUp)

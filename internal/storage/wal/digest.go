@@ -24,7 +24,7 @@ func (f *frame) extendDigest(previous uint64) uint64 {
 func (w *WAL) writeNextFrame(f *pendingFrame) error {
 	f.encodeHeader()
 	w.reportDigests(f.extendDigest(w.digest))
-	return f.write()
+	return f.writeFrame()
 }
 
 // advanceDigest follows the sync of f.
