@@ -81,8 +81,7 @@ func (c *Client) CreateToken(ctx context.Context, request TokenRequest) (secret 
 	request.TokenHash = sha256.Sum256([]byte(secret))
 	body, err := json.Marshal(request)
 	if err == nil {
-		err = c.callHTTP(ctx,
-			httpCall{method: http.MethodPost, path: "/v1/tokens", id: c.NewCommandID(), body: body}, &token)
+		err = c.callHTTP(ctx, httpCall{method: http.MethodPost, path: "/v1/tokens", id: c.NewCommandID(), body: body}, &token)
 	}
 	if err != nil {
 		return "", Token{}, err
@@ -100,8 +99,7 @@ func (c *Client) ListTokens(ctx context.Context) ([]Token, error) {
 // RevokeToken revokes a token for good at the node at nodeURL, or at any node if nodeURL is empty.
 func (c *Client) RevokeToken(ctx context.Context, nodeURL, tokenID string) (revocation Revocation, err error) {
 	path := "/v1/tokens/" + url.PathEscape(tokenID) + "/revoke"
-	err = c.callHTTP(ctx,
-		httpCall{method: http.MethodPost, nodeURL: nodeURL, path: path, id: c.NewCommandID()}, &revocation)
+	err = c.callHTTP(ctx, httpCall{method: http.MethodPost, nodeURL: nodeURL, path: path, id: c.NewCommandID()}, &revocation)
 	return revocation, err
 }
 
@@ -127,8 +125,7 @@ func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) erro
 	for index, member := range status.Nodes {
 		requests.Go(func() {
 			if _, err := c.RevokeToken(ctx, member.URL, tokenID); err != nil {
-				failures[index] = fmt.Errorf("node %s may accept the token until the control group returns: %w",
-					member.ID, err)
+				failures[index] = fmt.Errorf("node %s may accept the token until the control group returns: %w", member.ID, err)
 			}
 		})
 	}
@@ -139,8 +136,7 @@ func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) erro
 // ListOperatorActions returns up to 1,000 actions, oldest first, that follow afterID. afterID may be empty.
 func (c *Client) ListOperatorActions(ctx context.Context, afterID string) ([]OperatorAction, error) {
 	var list struct{ Actions []OperatorAction }
-	err := c.callHTTP(ctx,
-		httpCall{method: http.MethodGet, path: "/v1/operator-actions?after=" + url.QueryEscape(afterID)}, &list)
+	err := c.callHTTP(ctx, httpCall{method: http.MethodGet, path: "/v1/operator-actions?after=" + url.QueryEscape(afterID)}, &list)
 	return list.Actions, err
 }
 
@@ -159,9 +155,7 @@ func (c *Client) RestartProcess(ctx context.Context, nodeURL, processID string) 
 func (c *Client) CheckRestart(ctx context.Context, nodeURL string) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	failure := c.sender.sendHTTP(ctx, c.getNode(nodeURL),
-		httpCall{method: http.MethodGet, path: "/v1/process/restartable"}, &struct{}{})
-	if failure != nil {
+	if failure := c.sendHTTP(ctx, c.getNode(nodeURL), httpCall{method: http.MethodGet, path: "/v1/process/restartable"}, &struct{}{}); failure != nil {
 		return failure
 	}
 	return nil
@@ -169,7 +163,5 @@ func (c *Client) CheckRestart(ctx context.Context, nodeURL string) error {
 
 // RaiseProtocolVersion moves the cluster to a later protocol version. A node whose build does not implement it stops.
 func (c *Client) RaiseProtocolVersion(ctx context.Context, version uint32) error {
-	return c.callHTTP(ctx, httpCall{
-		method: http.MethodPost, path: fmt.Sprintf("/v1/protocol-version/%d", version), id: c.NewCommandID(),
-	}, &struct{}{})
+	return c.callHTTP(ctx, httpCall{method: http.MethodPost, path: fmt.Sprintf("/v1/protocol-version/%d", version), id: c.NewCommandID()}, &struct{}{})
 }

@@ -95,8 +95,7 @@ func (b *backlog) releaseCalls(isAnswer bool) {
 	if isAnswer && queue != nil {
 		b.retryDelay = 0
 		age := time.Since((*queue)[0].startTime)
-		b.credit += minReleasesPerAnswer +
-			(maxReleasesPerAnswer-minReleasesPerAnswer)*age.Seconds()/(age+midpointAge).Seconds()
+		b.credit += minReleasesPerAnswer + (maxReleasesPerAnswer-minReleasesPerAnswer)*age.Seconds()/(age+midpointAge).Seconds()
 	} else {
 		b.credit++
 	}

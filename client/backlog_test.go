@@ -111,9 +111,7 @@ func TestCapacityRefusalIsRetriedAfterItsDelay(t *testing.T) {
 	arrivals := make(chan time.Time, 2)
 	cluster.Nodes[0].Intercept(func(request *wire.Request, respond func(*wire.Response)) {
 		if arrivals <- time.Now(); len(arrivals) == 1 {
-			respond(&wire.Response{
-				Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(retryDelay.Milliseconds()),
-			})
+			respond(&wire.Response{Code: wire.Code_CODE_OVERLOADED, AtCapacity: true, RetryDelayMillis: uint32(retryDelay.Milliseconds())})
 		} else {
 			respond(cluster.Execute(request))
 		}

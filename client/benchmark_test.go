@@ -21,9 +21,7 @@ func startBenchmarkNode(b *testing.B) *client.Client {
 	for index := range tokens {
 		var vector session.Vector
 		for partition := range group.ID(64) {
-			vector = append(vector, session.Position{
-				Partition: partition, Epoch: servertest.Epoch + uint64(partition)<<30, Index: uint64(1e6 + index),
-			})
+			vector = append(vector, session.Position{Partition: partition, Epoch: servertest.Epoch + uint64(partition)<<30, Index: uint64(1e6 + index)})
 		}
 		tokens[index] = vector.Encode()
 	}
@@ -31,9 +29,7 @@ func startBenchmarkNode(b *testing.B) *client.Client {
 		logIndex := uint64(node.RequestCount.Load() / 16)
 		respond(&wire.Response{
 			Result: request.GetCommand().Payload, CodeHash: hash, SessionToken: tokens[logIndex%64], LeaderNode: 1,
-			Receipt: &wire.Receipt{
-				CommandId: request.GetCommand().Id, LogIndex: logIndex, AuditRoot: hash, CodeHash: hash,
-			},
+			Receipt: &wire.Receipt{CommandId: request.GetCommand().Id, LogIndex: logIndex, AuditRoot: hash, CodeHash: hash},
 		})
 	})
 	b.ReportAllocs()

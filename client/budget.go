@@ -105,7 +105,7 @@ func (b *retryBudget) refillBudget() {
 
 // appendCall bounds queue, whose reader drops finished calls only at the ends. At most cap(slots) are unfinished.
 func appendCall(queue []*call, pending *call) []*call {
-	if len(queue) >= 2*cap(pending.client.launcher.slots) {
+	if len(queue) >= 2*cap(pending.client.slots) {
 		queue = slices.DeleteFunc(queue, (*call).hasFinished)
 	}
 	return append(queue, pending)

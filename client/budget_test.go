@@ -14,9 +14,7 @@ import (
 
 func TestRetriesOfRefusalsAreBoundedAndResume(t *testing.T) {
 	t.Parallel()
-	for _, code := range []wire.Code{
-		wire.Code_CODE_OVERLOADED, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN,
-	} {
+	for _, code := range []wire.Code{wire.Code_CODE_OVERLOADED, wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN} {
 		t.Run(code.String(), func(t *testing.T) { testRetryBudget(t, code) })
 	}
 }

@@ -52,19 +52,19 @@ type call struct {
 	stopCancellation func() bool
 }
 
-// startCall requires a slot, which the call releases.
-func (c *call) startCall(ctx context.Context, timeout time.Duration) {
-	c.startTime, c.timeLimit = time.Now(), timeout
-	if deadline, found := ctx.Deadline(); found {
-		c.timeLimit = min(timeout, deadline.Sub(c.startTime))
-	}
-	marginStart := c.timeLimit - min(c.timeLimit/4, maxAnswerMargin)
+// start requires a slot, which the call releases.
+func (c *call) start(ctx context.Context, timeout time.Duration) {
 	c.mutex.Lock()
-	c.timeout = time.AfterFunc(marginStart, func() { c.enterAnswerMargin(timeout - marginStart) })
+	margin := min(timeout/4, maxAnswerMargin)
+	c.timeout = time.AfterFunc(timeout-margin, func() { c.enterAnswerMargin(margin) })
 	if ctx.Done() != nil {
-		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancelCall(ctx.Err()) })
+		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })
 	}
 	c.mutex.Unlock()
+	if deadline, found := ctx.Deadline(); found {
+		timeout = min(timeout, time.Until(deadline))
+	}
+	c.startTime, c.timeLimit = time.Now(), timeout
 	if !c.getBacklog().holdNewCall(c) {
 		c.startAttempt()
 	}
@@ -83,7 +83,7 @@ func (c *call) routeAttempt() {
 		c.target = c.client.router.selectPartitionNode(c.partition, c.history.attemptCount, c.avoided)
 	}
 	if c.target != nil {
-		c.target.enqueueCall(c)
+		c.target.enqueue(c)
 		return
 	}
 	failure := newError(CodeUnavailable, "no node is reachable")
@@ -104,9 +104,7 @@ func (c *call) markSent() *wire.Request {
 	if c.history.attemptCount == 0 {
 		return c.request
 	}
-	return &wire.Request{
-		SessionToken: c.request.SessionToken, BatchPriority: c.request.BatchPriority, Operation: c.request.Operation,
-	}
+	return &wire.Request{SessionToken: c.request.SessionToken, BatchPriority: c.request.BatchPriority, Operation: c.request.Operation}
 }
 
 func (c *call) handleResponse(response *wire.Response) {
@@ -125,10 +123,8 @@ func (c *call) handleResponse(response *wire.Response) {
 		return
 	}
 	if c.session != nil {
-		err := c.session.mergeToken(response.SessionToken, c.request.GetQuery().GetSessionConsistency())
-		if err != nil {
-			c.failAttempt(newError(CodeOutcomeUnknown,
-				"node %s returned a malformed session token: %v", c.target.url, err))
+		if err := c.session.merge(response.SessionToken, c.request.GetQuery().GetSessionConsistency()); err != nil {
+			c.failAttempt(newError(CodeOutcomeUnknown, "node %s returned a malformed session token: %v", c.target.url, err))
 			return
 		}
 	}
@@ -184,7 +180,7 @@ func (c *call) getBacklog() *backlog {
 	return &pacer.backlog
 }
 
-func (c *call) cancelCall(cause error) {
+func (c *call) cancel(cause error) {
 	c.mutex.Lock()
 	if c.renewal.isStoring {
 		c.renewal.deferredCause = cause
@@ -210,7 +206,7 @@ func (c *call) markFinished() bool {
 	if c.stopCancellation != nil {
 		c.stopCancellation()
 	}
-	<-c.client.launcher.slots
+	<-c.client.slots
 	return true
 }
 

@@ -67,23 +67,27 @@ type Attempt struct {
 
 // Client is a connection to one cluster.
 type Client struct {
-	config    Config
-	sender    httpSender
-	tlsConfig *tls.Config
+	config     Config
+	httpClient *http.Client
+	tlsConfig  *tls.Config
 	// lifetime ends with Close.
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
-	clock      serverClock
-	router     router
-	launcher   launcher
-	refresher  refresher
-	leaders    leaderTracker
+	// slots holds one element for each unfinished call.
+	slots  chan struct{}
+	clock  serverClock
+	router router
 
-	// mutex guards nodes, and orders the start of goroutines before Close.
 	mutex sync.Mutex
 	// nodes is indexed by URL.
 	nodes map[string]*node
+	// notices holds the newest leader notice of each partition.
+	notices map[int]*wire.LeaderNotice
+	// nextRefresh is the refresh that new callers join; it has not begun.
+	nextRefresh *refresh
+	// refreshMutex is held while a refresh runs.
+	refreshMutex sync.Mutex
 }
 
 // New validates config and returns a Client. It connects on first use.
@@ -92,8 +96,7 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("client.Config: URLs and Token are required")
 	}
 	if config.MaxInFlight < 0 || config.RequestTimeout < 0 {
-		return nil, fmt.Errorf("client.Config: MaxInFlight (%d) and RequestTimeout (%s) must not be negative",
-			config.MaxInFlight, config.RequestTimeout)
+		return nil, errors.New("client.Config: MaxInFlight and RequestTimeout must not be negative")
 	}
 	config.RequestTimeout = cmp.Or(config.RequestTimeout, DefaultRequestTimeout)
 	transport, err := newHTTPTransport(config.CertificateAuthorityFile)
@@ -101,22 +104,21 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("client.Config: %w", err)
 	}
 	c := &Client{
-		config:    config,
-		router:    router{isDirectRoutingDisabled: config.DisableDirectRouting, followerOffset: rand.IntN(1 << 16)},
-		sender:    httpSender{httpClient: &http.Client{Transport: transport}, token: config.Token},
-		tlsConfig: transport.TLSClientConfig.Clone(),
-		nodes:     map[string]*node{},
+		config:     config,
+		router:     router{isDirectRoutingDisabled: config.DisableDirectRouting, followerOffset: rand.IntN(1 << 16)},
+		httpClient: &http.Client{Transport: transport},
+		tlsConfig:  transport.TLSClientConfig.Clone(),
+		slots:      make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
+		nodes:      map[string]*node{},
+		notices:    map[int]*wire.LeaderNotice{},
 	}
-	c.launcher = launcher{client: c, slots: make(chan struct{}, cmp.Or(config.MaxInFlight, DefaultMaxInFlight))}
-	c.leaders = leaderTracker{client: c, notices: map[int]*wire.LeaderNotice{}}
-	c.refresher.client = c
 	for index, nodeURL := range config.URLs {
 		if err := validateNodeURL(nodeURL); err != nil {
 			return nil, fmt.Errorf("client.Config: URLs[%d] %w", index, err)
 		}
 		c.router.seeds = append(c.router.seeds, c.getNode(nodeURL))
 	}
-	c.clock.initializeClock()
+	c.clock.initialize()
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.startGoroutine(c.runMonitor)
 	return c, nil
@@ -125,7 +127,7 @@ func New(config Config) (*Client, error) {
 // Connect loads the cluster's description and clock, unless it is loaded.
 // The first request does so too.
 func (c *Client) Connect(ctx context.Context) error {
-	_, err := c.refresher.getTopology(ctx)
+	_, err := c.getTopology(ctx)
 	return err
 }
 
@@ -136,7 +138,7 @@ func (c *Client) Close() {
 	c.cancel()
 	c.mutex.Unlock()
 	c.goroutines.Wait()
-	c.sender.httpClient.CloseIdleConnections()
+	c.httpClient.CloseIdleConnections()
 }
 
 // startGoroutine runs function unless the client is closed.
@@ -162,3 +164,5 @@ func (c *Client) getNode(nodeURL string) *node {
 	}
 	return c.nodes[nodeURL]
 }
+
+func (c *Client) authorize(header http.Header) { header.Set("Authorization", "Bearer "+c.config.Token) }

@@ -61,17 +61,14 @@ func mustSubmit(t *testing.T, connection *client.Client, command client.Command)
 func TestSubmitReturnsResultAndVerifiableReceipt(t *testing.T) {
 	connection := newClient(t, servertest.StartCluster(t, 3), client.Config{})
 	mustSubmit(t, connection, sampleCommand)
-	command := client.Command{
-		Module: "claims", Name: "submit", Request: claim{ClaimID: "C1", MemberID: "r01/M1", ProviderID: "P"},
-	}
+	command := client.Command{Module: "claims", Name: "submit", Request: claim{ClaimID: "C1", MemberID: "r01/M1", ProviderID: "P"}}
 	result := mustSubmit(t, connection, command)
 	var echoed claim
 	require.NoError(t, result.Decode(&echoed))
 	require.Equal(t, "C1", echoed.ClaimID)
 	document, err := json.Marshal(result)
 	require.NoError(t, err)
-	require.Contains(t, string(document),
-		`"lines":[]},"session_token":"`+result.GetSessionToken()+`","receipt":{"command_id":"`)
+	require.Contains(t, string(document), `"lines":[]},"session_token":"`+result.GetSessionToken()+`","receipt":{"command_id":"`)
 
 	command.ID = result.Receipt.CommandID
 	retry := mustSubmit(t, connection, command)
@@ -110,10 +107,7 @@ func TestInvalidRequestsAreNotSent(t *testing.T) {
 		{client.Command{Module: "absent", Name: "submit"}, client.CodeNotFound},
 		{client.Command{Module: "claims", Name: "submit", Request: `{"x":1}`}, client.CodeInvalidRequest},
 		{client.Command{Module: "claims", Name: "submit", Request: claim{MemberID: "\xff"}}, client.CodeInvalidRequest},
-		{
-			client.Command{Module: "claims", Name: "submit", Request: schematest.ClaimJSON, ID: client.CommandID{1}},
-			client.CodeInvalidRequest,
-		},
+		{client.Command{Module: "claims", Name: "submit", Request: schematest.ClaimJSON, ID: client.CommandID{1}}, client.CodeInvalidRequest},
 		{client.Command{Module: "claims", Name: "submit", Request: make([]byte, 1<<20+1)}, client.CodeTooLarge},
 	} {
 		_, err := connection.Submit(t.Context(), test.command)
@@ -133,8 +127,7 @@ func TestLargeRequestsAreSplitIntoBatches(t *testing.T) {
 	request := strings.Replace(schematest.ClaimJSON, "99213", strings.Repeat("x", 1<<20-len(schematest.ClaimJSON)), 1)
 	failures := make(chan error, 6)
 	for range cap(failures) {
-		connection.SubmitAsync(t.Context(), client.Command{Module: "claims", Name: "submit", Request: request},
-			func(_ *client.Result, err error) { failures <- err })
+		connection.SubmitAsync(t.Context(), client.Command{Module: "claims", Name: "submit", Request: request}, func(_ *client.Result, err error) { failures <- err })
 	}
 	for range cap(failures) {
 		require.NoError(t, <-failures)
@@ -149,8 +142,7 @@ func TestRequestsFollowTheLeader(t *testing.T) {
 	for range 4 {
 		mustSubmit(t, direct, sampleCommand)
 	}
-	mustSubmit(t, newClient(t, cluster, client.Config{URLs: cluster.GetURLs()[:1], DisableDirectRouting: true}),
-		sampleCommand)
+	mustSubmit(t, newClient(t, cluster, client.Config{URLs: cluster.GetURLs()[:1], DisableDirectRouting: true}), sampleCommand)
 	for index, expected := range []int64{1, 2, 3} {
 		require.Equal(t, expected, cluster.Nodes[index].RequestCount.Load())
 	}
@@ -162,8 +154,7 @@ func TestCommandIDsFollowTheMedianServerClock(t *testing.T) {
 		cluster.Nodes[index].ClockOffset.Store(int64(offset))
 	}
 	id := mustSubmit(t, newClient(t, cluster, client.Config{}), sampleCommand).Receipt.CommandID
-	require.WithinDuration(t, time.Now().Add(-5*time.Hour),
-		time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])>>16)), time.Minute)
+	require.WithinDuration(t, time.Now().Add(-5*time.Hour), time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])>>16)), time.Minute)
 }
 
 func TestCommandIDsIgnoreUntrustedServerClocks(t *testing.T) {
@@ -174,8 +165,7 @@ func TestCommandIDsIgnoreUntrustedServerClocks(t *testing.T) {
 			node.IsClockUntrusted.Store(index < untrustedCount)
 		}
 		id := mustSubmit(t, newClient(t, cluster, client.Config{}), sampleCommand).Receipt.CommandID
-		require.WithinDuration(t, time.Now().Add(expectedOffset),
-			time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])>>16)), time.Minute)
+		require.WithinDuration(t, time.Now().Add(expectedOffset), time.UnixMilli(int64(binary.BigEndian.Uint64(id[:])>>16)), time.Minute)
 	}
 }
 
@@ -231,16 +221,13 @@ func TestSessionCoversEveryAcknowledgedCommand(t *testing.T) {
 		workers.Go(func() {
 			request := claim{MemberID: fmt.Sprintf("r%02d/M", worker%servertest.PartitionCount), ProviderID: "P"}
 			for range 50 {
-				result, err := connection.Submit(t.Context(), client.Command{
-					Module: "claims", Name: "submit", Request: request, Session: shared,
-				})
+				result, err := connection.Submit(t.Context(), client.Command{Module: "claims", Name: "submit", Request: request, Session: shared})
 				if !assert.NoError(t, err) {
 					return
 				}
 				token, _ := protocol.ParseSessionToken(shared.GetToken())
 				vector, _ := session.Decode(token)
-				assert.GreaterOrEqual(t, vector.GetPositions(group.ID(result.Receipt.Partition))[0].Index,
-					result.Receipt.LogIndex)
+				assert.GreaterOrEqual(t, vector.GetPositions(group.ID(result.Receipt.Partition))[0].Index, result.Receipt.LogIndex)
 			}
 		})
 	}
@@ -250,8 +237,7 @@ func TestSessionCoversEveryAcknowledgedCommand(t *testing.T) {
 	require.Error(t, resumed.MergeToken("AQE"))
 	require.NoError(t, resumed.MergeToken(shared.GetToken()))
 	_, err := connection.Query(t.Context(), client.Query{
-		Module: "claims", Name: "get", Request: `{"member_id":"r00/M"}`, Session: resumed,
-		Consistency: client.ConsistencySession,
+		Module: "claims", Name: "get", Request: `{"member_id":"r00/M"}`, Session: resumed, Consistency: client.ConsistencySession,
 	})
 	require.NoError(t, err)
 	sent := cluster.Nodes[0].LastRequest.Load()
@@ -286,19 +272,15 @@ func TestOperations(t *testing.T) {
 	require.Equal(t, "artifact", string(node.LastRequest.Load().GetDeploy().CompressedArtifact))
 	modules, err := connection.ListModules(ctx)
 	require.NoError(t, err)
-	require.Equal(t, []client.Module{{Name: "claims", ActiveCodeHash: receipt.CodeHash,
-		Versions: []client.ModuleVersion{
-			{CodeHash: receipt.CodeHash, Commands: []string{"submit"}, Queries: []string{"get"}},
-		}}}, modules)
+	require.Equal(t, []client.Module{{Name: "claims", ActiveCodeHash: receipt.CodeHash, Versions: []client.ModuleVersion{
+		{CodeHash: receipt.CodeHash, Commands: []string{"submit"}, Queries: []string{"get"}},
+	}}}, modules)
 
 	intents, err := connection.ListEffects(ctx, client.EffectFilter{Partition: 2, Gateway: "a&b", FirstSequence: 7})
 	require.NoError(t, err)
 	require.Equal(t, []client.Intent{{Partition: 2, Gateway: "a&b", Sequence: 7, State: "needs_review"}}, intents)
-	require.NoError(t, connection.OperateEffects(ctx, client.EffectOperation{
-		Partition: 2, Gateway: "bank", Action: client.EffectResolveApplied, Sequence: 7,
-	}))
-	require.Equal(t, wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED,
-		node.LastRequest.Load().GetEffectOperation().Action)
+	require.NoError(t, connection.OperateEffects(ctx, client.EffectOperation{Partition: 2, Gateway: "bank", Action: client.EffectResolveApplied, Sequence: 7}))
+	require.Equal(t, wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED, node.LastRequest.Load().GetEffectOperation().Action)
 
 	require.NoError(t, connection.ForceRecovery(ctx, node.URL, "control"))
 	require.NoError(t, connection.ForceRecovery(ctx, node.URL, "1"))
@@ -310,8 +292,7 @@ func TestOperations(t *testing.T) {
 
 func TestLoadClusterFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "cluster.json")
-	require.NoError(t, os.WriteFile(path, []byte(
-		"\uFEFF"+`{"token":"t","nodes":[{"id":"n1","url":"http://127.0.0.1:1","data_dir":"/d"}]}`+"\r\n"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+`{"token":"t","nodes":[{"id":"n1","url":"http://127.0.0.1:1","data_dir":"/d"}]}`+"\r\n"), 0o600))
 	file, err := client.LoadClusterFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "/d", file.Nodes[0].DataDirectory)

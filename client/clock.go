@@ -28,7 +28,7 @@ type clockSample struct {
 	taken  time.Time
 }
 
-func (s *serverClock) initializeClock() {
+func (s *serverClock) initialize() {
 	s.start, s.samples = time.Now(), map[*node]clockSample{}
 	s.offset.Store(s.start.UnixNano())
 }
@@ -48,9 +48,7 @@ func (s *serverClock) updateOffset() {
 	now := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.samples, func(_ *node, sample clockSample) bool {
-		return now.Sub(sample.taken) > clockSampleLifetime
-	})
+	maps.DeleteFunc(s.samples, func(_ *node, sample clockSample) bool { return now.Sub(sample.taken) > clockSampleLifetime })
 	if len(s.samples) == 0 {
 		return
 	}

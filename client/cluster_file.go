@@ -17,8 +17,7 @@ type ClusterFile struct {
 	TrustRoot string         `json:"trust_root"`
 	Gateway   ClusterGateway `json:"gateway"`
 	Nodes     []ClusterNode  `json:"nodes"`
-	// CertificateAuthority names the ca.pem of a cluster with TLS.
-	// In the file it may be relative to the file's directory.
+	// CertificateAuthority names the ca.pem of a cluster with TLS. In the file it may be relative to the file's directory.
 	CertificateAuthority string `json:"certificate_authority,omitempty"`
 }
 
@@ -41,7 +40,7 @@ type ClusterNode struct {
 // LoadClusterFile reads a cluster.json.
 func LoadClusterFile(path string) (*ClusterFile, error) {
 	file := &ClusterFile{}
-	if err := jsonfile.Load(path, file, file.validateFields); err != nil {
+	if err := jsonfile.Load(path, file, file.validate); err != nil {
 		return nil, fmt.Errorf("read cluster file: %w", err)
 	}
 	if file.CertificateAuthority != "" && !filepath.IsAbs(file.CertificateAuthority) {
@@ -50,7 +49,7 @@ func LoadClusterFile(path string) (*ClusterFile, error) {
 	return file, nil
 }
 
-func (f *ClusterFile) validateFields() error {
+func (f *ClusterFile) validate() error {
 	if f.FormatVersion > 1 {
 		return fmt.Errorf("format_version is %d, expected 1", f.FormatVersion)
 	}

@@ -25,8 +25,7 @@ func readProcessCounts(b *testing.B) map[string]float64 {
 	text, err := os.ReadFile("/proc/self/io")
 	require.NoError(b, err)
 	var readCount, writeCount float64
-	_, err = fmt.Sscanf(string(text[strings.Index(string(text), "syscr"):]), "syscr: %f\nsyscw: %f",
-		&readCount, &writeCount)
+	_, err = fmt.Sscanf(string(text[strings.Index(string(text), "syscr"):]), "syscr: %f\nsyscw: %f", &readCount, &writeCount)
 	require.NoError(b, err)
 	counts := map[string]float64{"reads/op": readCount, "writes/op": writeCount}
 	samples := []metrics.Sample{{Name: "/sched/latencies:seconds"}}

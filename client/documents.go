@@ -20,8 +20,7 @@ type CommandID [16]byte
 func ParseCommandID(text string) (CommandID, error) {
 	id, err := uuid.Parse(text)
 	if err != nil || len(text) != 36 || !protocol.IsUUIDv7(id[:]) {
-		return CommandID{}, errors.New(
-			"expected a UUIDv7 of the form xxxxxxxx-xxxx-7xxx-yxxx-xxxxxxxxxxxx, where y is 8, 9, a or b")
+		return CommandID{}, errors.New("expected a UUIDv7 of the form xxxxxxxx-xxxx-7xxx-yxxx-xxxxxxxxxxxx, where y is 8, 9, a or b")
 	}
 	return CommandID(id), nil
 }

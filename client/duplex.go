@@ -64,7 +64,7 @@ func (n *node) openConnection(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	connection, err := n.dialConnection(ctx, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)))
+	connection, err := n.dial(ctx, net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)))
 	if err != nil || parsed.Scheme != "https" {
 		return connection, err
 	}
@@ -85,7 +85,7 @@ func (n *node) requestDuplexStream(ctx context.Context, connection net.Conn) (ba
 		"Host": {request.Host}, "Connection": {"close"}, "Transfer-Encoding": {"chunked"},
 		"Content-Type": {"application/connect+" + protocol.Codec{}.Name()},
 	}
-	n.client.sender.setAuthorization(request.Header)
+	n.client.authorize(request.Header)
 	head := bufio.NewWriter(connection)
 	fmt.Fprintf(head, "POST %s HTTP/1.1\r\n", request.URL.RequestURI())
 	_ = request.Header.Write(head) // Flush reports a failure.

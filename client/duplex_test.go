@@ -44,9 +44,7 @@ func TestStreamUsesHTTP1OnlyWithANodeThatAcceptsIt(t *testing.T) {
 			if !scenario.isProxy {
 				node.URL = front.URL
 			}
-			connection, err := client.New(client.Config{
-				URLs: []string{front.URL}, Token: servertest.Token, DisableDirectRouting: true,
-			})
+			connection, err := client.New(client.Config{URLs: []string{front.URL}, Token: servertest.Token, DisableDirectRouting: true})
 			require.NoError(t, err)
 			defer connection.Close()
 

@@ -28,9 +28,7 @@ type envelopeReader struct {
 
 func (r *envelopeReader) Read(buffer []byte) (byteCount int, err error) {
 	if r.remainingPayloadBytes == 0 {
-		byteCount, err = io.ReadAtLeast(r.ReadCloser,
-			buffer[:min(len(buffer), envelopePrefixBytes)], envelopePrefixBytes)
-		if err != nil {
+		if byteCount, err = io.ReadAtLeast(r.ReadCloser, buffer[:min(len(buffer), envelopePrefixBytes)], envelopePrefixBytes); err != nil {
 			return byteCount, err
 		}
 		r.remainingPayloadBytes = int(binary.BigEndian.Uint32(buffer[1:]))

@@ -102,8 +102,7 @@ func (h *attemptHistory) getFinalError(cause error) *Error {
 	case h.id.IsZero() && final.Code == CodeOutcomeUnknown:
 		final.Code = CodeUnavailable
 	case !h.id.IsZero() && h.mayHaveExecuted && final.Code != CodeOutcomeUnknown:
-		final.Message = fmt.Sprintf("an attempt may have been executed; last failure: %s: %s",
-			final.Code, final.Message)
+		final.Message = fmt.Sprintf("an attempt may have been executed; last failure: %s: %s", final.Code, final.Message)
 		final.Code = CodeOutcomeUnknown
 	}
 	return &final

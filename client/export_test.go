@@ -28,5 +28,5 @@ func (c *Client) GetStandbyConnection(nodeURL string) net.Conn {
 
 // ReceiveLeaderNotice acts as if a node had sent notice.
 func (c *Client) ReceiveLeaderNotice(notice *wire.LeaderNotice) {
-	c.leaders.handleLeaderNotices([]*wire.LeaderNotice{notice})
+	c.handleLeaderNotices([]*wire.LeaderNotice{notice})
 }

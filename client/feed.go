@@ -62,8 +62,7 @@ type ChangePage struct {
 	NextLeafIndex uint64 `json:"next_leaf_index"`
 	// RemainingCount is a lower bound of the records after Cursor.
 	RemainingCount uint64 `json:"remaining_count"`
-	// IsCaughtUp means that Cursor follows every command that was acknowledged before the request.
-	// Records is then empty.
+	// IsCaughtUp means that Cursor follows every command that was acknowledged before the request. Records is then empty.
 	IsCaughtUp bool `json:"is_caught_up"`
 }
 
@@ -270,8 +269,7 @@ func (c *Client) FollowChanges(ctx context.Context, request ChangeRequest) iter.
 					return
 				}
 			}
-			if err != nil &&
-				(!yield(nil, err) || !GetCode(err).IsRetryable() || ctx.Err() != nil || c.lifetime.Err() != nil) {
+			if err != nil && (!yield(nil, err) || !GetCode(err).IsRetryable() || ctx.Err() != nil || c.lifetime.Err() != nil) {
 				return
 			}
 			if !isBehind {

@@ -31,8 +31,7 @@ func TestFollowChangesYieldsEveryPageOnceBeforeItsFinalError(t *testing.T) {
 			case index == pageCount:
 				http.Error(w, finalPage.body, finalPage.status)
 			default:
-				fmt.Fprintf(w, `{"records": [{"leaf_index": %d}], "cursor": "%d", "remaining_count": 1}`,
-					index, index+1)
+				fmt.Fprintf(w, `{"records": [{"leaf_index": %d}], "cursor": "%d", "remaining_count": 1}`, index, index+1)
 			}
 		}))
 		server.ConfigureHTTPServer(node.Config)

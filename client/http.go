@@ -32,16 +32,12 @@ type httpCall struct {
 	extraTimeout time.Duration
 }
 
-// runWithRetries repeats attempt until it succeeds or fails for good. id is zero for a read.
-func (c *Client) runWithRetries(
-	ctx context.Context, id CommandID, timeout time.Duration, attempt func(context.Context) *Error,
-) error {
+// retry repeats attempt until it succeeds or fails for good. id is zero for a read.
+func (c *Client) retry(ctx context.Context, id CommandID, timeout time.Duration, attempt func(context.Context) *Error) error {
 	return c.runAttempts(ctx, id, timeout, !c.config.DisableRetries, attempt)
 }
 
-func (c *Client) runAttempts(
-	ctx context.Context, id CommandID, timeout time.Duration, canRetry bool, attempt func(context.Context) *Error,
-) error {
+func (c *Client) runAttempts(ctx context.Context, id CommandID, timeout time.Duration, canRetry bool, attempt func(context.Context) *Error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
@@ -56,8 +52,7 @@ func (c *Client) runAttempts(
 		if ctx.Err() == nil || history.lastFailure == nil || failure.Code != CodeUnavailable {
 			history.recordFailure(failure)
 		}
-		if !canRetry || !failure.Code.IsRetryable() ||
-			!delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
+		if !canRetry || !failure.Code.IsRetryable() || !delay.SleepFor(ctx, getBackoff(history.attemptCount, failure.Code)) {
 			break
 		}
 	}
@@ -68,43 +63,32 @@ func (c *Client) runAttempts(
 func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error {
 	var previous *node
 	readTimeout := readAttemptTimeout
-	return c.runWithRetries(ctx, call.id, cmp.Or(call.timeout, c.config.RequestTimeout),
-		func(ctx context.Context) *Error {
-			timeout := cmp.Or(call.timeout, attemptTimeout)
-			if call.nodeURL != "" {
-				previous = c.getNode(call.nodeURL)
-			} else if previous = cmp.Or(c.router.selectNode(previous), c.router.seeds[0]); call.id.IsZero() &&
-				!c.config.DisableRetries {
-				timeout, readTimeout = readTimeout, min(2*readTimeout, attemptTimeout)
-			}
-			ctx, cancel := context.WithTimeout(ctx, timeout+call.extraTimeout)
-			defer cancel()
-			return c.sender.sendHTTP(ctx, previous, call, target)
-		})
+	return c.retry(ctx, call.id, cmp.Or(call.timeout, c.config.RequestTimeout), func(ctx context.Context) *Error {
+		timeout := cmp.Or(call.timeout, attemptTimeout)
+		if call.nodeURL != "" {
+			previous = c.getNode(call.nodeURL)
+		} else if previous = cmp.Or(c.router.selectNode(previous), c.router.seeds[0]); call.id.IsZero() &&
+			!c.config.DisableRetries {
+			timeout, readTimeout = readTimeout, min(2*readTimeout, attemptTimeout)
+		}
+		ctx, cancel := context.WithTimeout(ctx, timeout+call.extraTimeout)
+		defer cancel()
+		return c.sendHTTP(ctx, previous, call, target)
+	})
 }
 
-// httpSender sends single requests with the client's token.
-type httpSender struct {
-	httpClient *http.Client
-	token      string
-}
-
-func (s httpSender) setAuthorization(header http.Header) {
-	header.Set("Authorization", "Bearer "+s.token)
-}
-
-func (s httpSender) sendHTTP(ctx context.Context, destination *node, call httpCall, target any) *Error {
+func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall, target any) *Error {
 	request, err := http.NewRequestWithContext(ctx, call.method, destination.url+call.path, bytes.NewReader(call.body))
 	if err != nil {
 		return newError(CodeInvalidRequest, "%v", err)
 	}
-	s.setAuthorization(request.Header)
+	c.authorize(request.Header)
 	if !call.id.IsZero() {
 		request.Header.Set(protocol.HeaderIdempotencyKey, call.id.String())
 		// Otherwise net/http would repeat the request itself, and hide an attempt with an unknown outcome.
 		request.GetBody = nil
 	}
-	response, err := s.httpClient.Do(request)
+	response, err := c.httpClient.Do(request)
 	if isConnectFailure(err) {
 		return newError(CodeUnavailable, "node %s: %v", destination.url, errors.Unwrap(err))
 	} else if err != nil {
@@ -127,8 +111,7 @@ func (s httpSender) sendHTTP(ctx context.Context, destination *node, call httpCa
 		Detail string `json:"detail"`
 	}
 	if json.Unmarshal(body, &problem) != nil || problem.Code == "" {
-		return newError(CodeOutcomeUnknown,
-			"node %s answered %s without a problem document", destination.url, response.Status)
+		return newError(CodeOutcomeUnknown, "node %s answered %s without a problem document", destination.url, response.Status)
 	}
 	return &Error{Code: problem.Code, Message: problem.Detail}
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/wire"
@@ -10,32 +9,23 @@ import (
 // deposedAttemptTimeout is how long a former leader may take to forward an attempt and answer it.
 const deposedAttemptTimeout = 100 * time.Millisecond
 
-// leaderTracker applies the nodes' leader notices in the order of their terms.
-type leaderTracker struct {
-	client *Client
-	mutex  sync.Mutex
-	// notices holds the newest leader notice of each partition.
-	notices map[int]*wire.LeaderNotice
-}
-
 // handleLeaderNotices routes to newly elected leaders. Any node sends the notices,
 // so they arrive even if the former leader is paused or does not know its successor.
-func (t *leaderTracker) handleLeaderNotices(notices []*wire.LeaderNotice) {
-	c := t.client
+func (c *Client) handleLeaderNotices(notices []*wire.LeaderNotice) {
 	if len(notices) == 0 {
 		return
 	}
 	current := c.router.topology.Load()
 	deposedPartitions := map[*node]map[int]bool{}
 	var elected []*wire.LeaderNotice
-	t.mutex.Lock()
+	c.mutex.Lock()
 	for _, notice := range notices {
 		partition := int(notice.Partition)
-		if partition >= len(current.leaders) || notice.Term <= t.notices[partition].GetTerm() {
+		if partition >= len(current.leaders) || notice.Term <= c.notices[partition].GetTerm() {
 			continue
 		}
 		// A response may have changed the route already, so the last notice also names a former leader.
-		for _, formerID := range []uint32{current.leaders[partition].Load(), t.notices[partition].GetLeaderNode()} {
+		for _, formerID := range []uint32{current.leaders[partition].Load(), c.notices[partition].GetLeaderNode()} {
 			if former := current.nodesByID[formerID]; former != nil && formerID != notice.LeaderNode {
 				if deposedPartitions[former] == nil {
 					deposedPartitions[former] = map[int]bool{}
@@ -43,10 +33,10 @@ func (t *leaderTracker) handleLeaderNotices(notices []*wire.LeaderNotice) {
 				deposedPartitions[former][partition] = true
 			}
 		}
-		t.notices[partition], elected = notice, append(elected, notice)
+		c.notices[partition], elected = notice, append(elected, notice)
 		current.setLeader(partition, notice.LeaderNode)
 	}
-	t.mutex.Unlock()
+	c.mutex.Unlock()
 	// Without retries, a late answer is better than an unknown outcome. Without direct routing, the node forwards.
 	if c.config.DisableRetries || c.config.DisableDirectRouting {
 		return
@@ -90,8 +80,7 @@ func (t *topology) learnLeader(partition int, responder *node, response *wire.Re
 			return
 		}
 	}
-	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE ||
-		response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
+	if response.LeaderNode != 0 || response.Code == wire.Code_CODE_UNAVAILABLE || response.Code == wire.Code_CODE_OUTCOME_UNKNOWN {
 		t.setLeader(partition, response.LeaderNode)
 	}
 }

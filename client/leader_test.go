@@ -13,9 +13,7 @@ import (
 func TestLeaderNoticeMovesAttemptsFromTheFormerLeader(t *testing.T) {
 	cluster := servertest.StartCluster(t, 3)
 	attempts := make(chan client.Attempt, 10)
-	connection := newClient(t, cluster, client.Config{
-		ObserveAttempt: func(attempt client.Attempt) { attempts <- attempt },
-	})
+	connection := newClient(t, cluster, client.Config{ObserveAttempt: func(attempt client.Attempt) { attempts <- attempt }})
 	former, successor := cluster.Nodes[1], cluster.Nodes[2]
 	executed := withholdResponses(cluster, former)
 	wait := startSubmit(t.Context(), connection)

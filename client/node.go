@@ -70,9 +70,9 @@ type node struct {
 
 func (n *node) isDown() bool { return n.failure.Load() != nil }
 
-func (n *node) enqueueCall(pending *call) {
+func (n *node) enqueue(pending *call) {
 	n.startOnce.Do(func() {
-		if !n.client.startGoroutine(n.maintainStream) {
+		if !n.client.startGoroutine(n.run) {
 			n.failAttempts(ErrClosed)
 		}
 	})
@@ -93,8 +93,8 @@ func (n *node) enqueueCall(pending *call) {
 	}
 }
 
-// maintainStream keeps a stream open until the client is closed.
-func (n *node) maintainStream() {
+// run keeps a stream open until the client is closed.
+func (n *node) run() {
 	for {
 		n.failAttempts(n.runStream())
 		if !delay.SleepFor(n.client.lifetime, reconnectDelay) {
@@ -140,7 +140,7 @@ func (n *node) openStream(ctx context.Context) (batchStream, error) {
 		}
 	}
 	stream := newServiceClient(&http.Client{Transport: envelopeTransport{n.newTransport(ctx)}}, n.url).Stream(ctx)
-	n.client.sender.setAuthorization(stream.RequestHeader())
+	n.client.authorize(stream.RequestHeader())
 	// A nil message sends the headers. Receive reports any failure.
 	_ = stream.Send(nil)
 	return stream, nil
@@ -162,19 +162,17 @@ func (m monitoredConnection) Read(buffer []byte) (int, error) {
 
 // newTransport returns an HTTP/2 transport whose connections are closed when streamContext ends.
 func (n *node) newTransport(streamContext context.Context) *http.Transport {
-	transport := &http.Transport{
-		Protocols: &http.Protocols{}, DisableCompression: true, TLSClientConfig: n.client.tlsConfig.Clone(),
-	}
+	transport := &http.Transport{Protocols: &http.Protocols{}, DisableCompression: true, TLSClientConfig: n.client.tlsConfig.Clone()}
 	transport.Protocols.SetHTTP2(true)
 	transport.Protocols.SetUnencryptedHTTP2(true)
 	transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
-		return n.dialConnection(streamContext, address)
+		return n.dial(streamContext, address)
 	}
 	return transport
 }
 
-// dialConnection returns a connection that is closed when streamContext ends.
-func (n *node) dialConnection(streamContext context.Context, address string) (net.Conn, error) {
+// dial returns a connection that is closed when streamContext ends.
+func (n *node) dial(streamContext context.Context, address string) (net.Conn, error) {
 	connection, err := (&net.Dialer{}).DialContext(streamContext, "tcp", address)
 	if err != nil {
 		return nil, err
@@ -230,7 +228,7 @@ func (n *node) receiveBatch(stream batchStream) error {
 	}
 	n.client.clock.addSample(n, batch.ServerUnixNanos)
 	n.pacer.SetRequestedPause(time.Duration(batch.RequestPauseMicros) * time.Microsecond)
-	defer n.client.leaders.handleLeaderNotices(batch.LeaderNotices)
+	defer n.client.handleLeaderNotices(batch.LeaderNotices)
 	protocol.RestoreSessionTokens(batch.Responses)
 	calls := make([]*call, len(batch.Responses))
 	n.mutex.Lock()
@@ -282,9 +280,7 @@ func (n *node) checkSilence() {
 
 func (n *node) expireAttempts() {
 	cutoff := time.Now().Add(-attemptTimeout)
-	n.abandonAttempts("did not answer within "+attemptTimeout.String(), func(pending *call) bool {
-		return pending.attemptStart.Before(cutoff)
-	})
+	n.abandonAttempts("did not answer within "+attemptTimeout.String(), func(pending *call) bool { return pending.attemptStart.Before(cutoff) })
 }
 
 // abandonAttempts ends the sent attempts that shouldAbandon selects, with an unknown outcome.

@@ -96,6 +96,5 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 }
 
 func (c *Client) changeNode(ctx context.Context, path string, body []byte) error {
-	return c.callHTTP(ctx,
-		httpCall{method: http.MethodPost, path: "/v1/nodes/" + path, id: c.NewCommandID(), body: body}, &struct{}{})
+	return c.callHTTP(ctx, httpCall{method: http.MethodPost, path: "/v1/nodes/" + path, id: c.NewCommandID(), body: body}, &struct{}{})
 }

@@ -56,7 +56,7 @@ func (c *Client) runDeployment(ctx context.Context, path string, body []byte) (H
 		return Hash{}, err
 	}
 	// If this fails, the first request that needs the new version loads it.
-	_ = c.refresher.refreshTopology(ctx)
+	_ = c.refreshTopology(ctx)
 	return deployed.CodeHash, nil
 }
 
@@ -101,8 +101,7 @@ func (c *Client) OperateEffects(ctx context.Context, operation EffectOperation) 
 	}
 	var answer struct{ Rejection *Rejection }
 	path := fmt.Sprintf("/v1/partitions/%d/effects", operation.Partition)
-	if err := c.callHTTP(ctx, httpCall{method: http.MethodPost, path: path, id: operation.ID, body: body},
-		&answer); err != nil {
+	if err := c.callHTTP(ctx, httpCall{method: http.MethodPost, path: path, id: operation.ID, body: body}, &answer); err != nil {
 		return err
 	}
 	if answer.Rejection != nil {
@@ -127,8 +126,7 @@ func (c *Client) ConfirmClock(ctx context.Context, nodeURL string) error {
 func (c *Client) operateNode(ctx context.Context, nodeURL, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	failure := c.sender.sendHTTP(ctx, c.getNode(nodeURL), httpCall{method: http.MethodPost, path: path}, &struct{}{})
-	if failure != nil {
+	if failure := c.sendHTTP(ctx, c.getNode(nodeURL), httpCall{method: http.MethodPost, path: path}, &struct{}{}); failure != nil {
 		return failure
 	}
 	return nil

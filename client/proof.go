@@ -60,8 +60,7 @@ type CodeDescription struct {
 
 // GetProof returns the proof of receipt's leaf under receipt's root. TrustRoot.VerifyReceipt checks it.
 func (c *Client) GetProof(ctx context.Context, receipt Receipt) (*Proof, error) {
-	path := fmt.Sprintf("/v1/partitions/%d/proofs/%d?tree_size=%d",
-		receipt.Partition, receipt.LeafIndex, receipt.TreeSize)
+	path := fmt.Sprintf("/v1/partitions/%d/proofs/%d?tree_size=%d", receipt.Partition, receipt.LeafIndex, receipt.TreeSize)
 	return fetchDocument[Proof](ctx, c, "", path)
 }
 
@@ -100,8 +99,8 @@ func (p *Proof) convertToWire() *wire.Proof {
 		return hashes
 	}
 	proof := &wire.Proof{
-		Partition: uint32(p.Partition), LeafIndex: p.LeafIndex, TreeSize: p.TreeSize, Leaf: p.Leaf,
-		CodeHash: p.CodeHash[:], InclusionPath: convertPath(p.InclusionPath), AuditRoot: p.AuditRoot[:],
+		Partition: uint32(p.Partition), LeafIndex: p.LeafIndex, TreeSize: p.TreeSize, Leaf: p.Leaf, CodeHash: p.CodeHash[:],
+		InclusionPath: convertPath(p.InclusionPath), AuditRoot: p.AuditRoot[:],
 		ConsistencyPath: convertPath(p.ConsistencyPath), Checkpoint: p.Checkpoint, MembershipChain: p.MembershipChain,
 	}
 	if p.Code != nil {
@@ -109,9 +108,7 @@ func (p *Proof) convertToWire() *wire.Proof {
 	}
 	for _, callee := range p.Callees {
 		code := &wire.CodeDescription{Preimage: callee.Code.Preimage, Manifest: callee.Code.Manifest}
-		proof.Callees = append(proof.Callees, &wire.ProofCallee{
-			Module: callee.Module, CodeHash: callee.CodeHash[:], Code: code,
-		})
+		proof.Callees = append(proof.Callees, &wire.ProofCallee{Module: callee.Module, CodeHash: callee.CodeHash[:], Code: code})
 	}
 	return proof
 }

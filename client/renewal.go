@@ -34,15 +34,15 @@ type renewal struct {
 	isInMargin bool
 }
 
-// enterAnswerMargin runs shortly before timeLimit ends. A command that provably never ran gets no further retry: a
-// timeout during one would make its outcome unknown, and its ID could then not be renewed.
-func (c *call) enterAnswerMargin(remainingTimeout time.Duration) {
-	expire := func() { c.cancelCall(context.DeadlineExceeded) }
+// enterAnswerMargin runs at margin before the timeout. A command that provably never ran gets no further retry: a timeout
+// during one would make its outcome unknown, and its ID could then not be renewed.
+func (c *call) enterAnswerMargin(margin time.Duration) {
+	expire := func() { c.cancel(context.DeadlineExceeded) }
 	c.mutex.Lock()
 	c.renewal.isInMargin = true
 	endsNow := !c.isSent && c.mustEndEarly()
 	if !c.isFinished {
-		c.timeout = time.AfterFunc(remainingTimeout, expire)
+		c.timeout = time.AfterFunc(margin, expire)
 	}
 	c.mutex.Unlock()
 	if endsNow {
@@ -94,7 +94,7 @@ func (c *call) storeNewID() {
 	c.renewal.isStoring = false
 	c.mutex.Unlock()
 	if cause != nil {
-		c.cancelCall(cause)
+		c.cancel(cause)
 		return
 	}
 	c.routeAttempt()

@@ -57,8 +57,7 @@ func (r *Result) GetJSON() ([]byte, error) {
 	}
 	if !r.hasManifest() {
 		// DisableRetries does not apply: the request has its answer, and is not sent again.
-		err := r.client.runAttempts(context.Background(), CommandID{},
-			r.client.config.RequestTimeout, true, r.loadManifest)
+		err := r.client.runAttempts(context.Background(), CommandID{}, r.client.config.RequestTimeout, true, r.loadManifest)
 		if err != nil {
 			//nolint:errorlint // A wrapped code would claim that the command was not executed.
 			return nil, fmt.Errorf("decode the result of %s: %v", r.handler, err)
@@ -72,7 +71,7 @@ func (r *Result) hasManifest() bool {
 }
 
 func (r *Result) loadManifest(ctx context.Context) *Error {
-	if failure := r.client.refresher.refreshTopology(ctx); failure != nil || r.hasManifest() {
+	if failure := r.client.refreshTopology(ctx); failure != nil || r.hasManifest() {
 		return failure
 	}
 	return newError(CodeUnavailable, "the module catalog lacks code hash %x", r.codeHash)

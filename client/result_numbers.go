@@ -24,8 +24,7 @@ func decodeUntypedNumber(decoder *jsontext.Decoder, target *any) error {
 		return err
 	}
 	text := string(value)
-	if signed, err := strconv.ParseInt(text, 10, 64); err == nil &&
-		(signed > maxExactFloat || signed < -maxExactFloat) {
+	if signed, err := strconv.ParseInt(text, 10, 64); err == nil && (signed > maxExactFloat || signed < -maxExactFloat) {
 		*target = signed
 		return nil
 	}

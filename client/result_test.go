@@ -24,9 +24,7 @@ func newCommittedResult(t *testing.T, value []byte) *Result {
 }
 
 func TestDecodeKeepsLargeIntegersInUntypedValues(t *testing.T) {
-	for cents, expected := range map[int64]any{
-		7: 7.0, 1<<53 + 1: int64(1<<53 + 1), math.MinInt64: int64(math.MinInt64),
-	} {
+	for cents, expected := range map[int64]any{7: 7.0, 1<<53 + 1: int64(1<<53 + 1), math.MinInt64: int64(math.MinInt64)} {
 		var decoded map[string]any
 		value := protowire.AppendVarint([]byte("\x0a\x03\uFFFD\x10"), protowire.EncodeZigZag(cents))
 		require.NoError(t, newCommittedResult(t, value).Decode(&decoded))

@@ -52,20 +52,16 @@ func startSubmit(ctx context.Context, connection *client.Client) (wait func() (*
 
 func TestRetriesKeepTheirID(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
-	scriptCodes(cluster, cluster.Nodes[0], wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_OVERLOADED,
-		wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_OK)
+	scriptCodes(cluster, cluster.Nodes[0], wire.Code_CODE_CLOCK_SKEW, wire.Code_CODE_OVERLOADED, wire.Code_CODE_OUTCOME_UNKNOWN, wire.Code_CODE_OK)
 	attempts := make(chan client.Attempt, 10)
-	connection := newClient(t, cluster, client.Config{
-		ObserveAttempt: func(attempt client.Attempt) { attempts <- attempt },
-	})
+	connection := newClient(t, cluster, client.Config{ObserveAttempt: func(attempt client.Attempt) { attempts <- attempt }})
 	command := sampleCommand
 	command.ID = connection.NewCommandID()
 	mustSubmit(t, connection, command)
 	for index, code := range []client.Code{client.CodeClockSkew, client.CodeOverloaded, client.CodeOutcomeUnknown, ""} {
 		attempt := <-attempts
 		require.Equal(t, client.Attempt{
-			CommandID: command.ID, Number: index + 1, Node: cluster.Nodes[0].URL, Partition: 1, Code: code,
-			Latency: attempt.Latency,
+			CommandID: command.ID, Number: index + 1, Node: cluster.Nodes[0].URL, Partition: 1, Code: code, Latency: attempt.Latency,
 		}, attempt)
 	}
 }
@@ -87,8 +83,7 @@ func TestUnknownOutcomeIsNeverReportedAsNotExecuted(t *testing.T) {
 		require.Equal(t, cluster.Nodes[0].LastRequest.Load().GetCommand().Id, failure.CommandID[:])
 
 		scriptCodes(cluster, cluster.Nodes[0], wire.Code_CODE_OUTCOME_UNKNOWN, last)
-		require.Equal(t, expected,
-			client.GetCode(connection.OperateEffects(t.Context(), client.EffectOperation{Action: client.EffectPause})))
+		require.Equal(t, expected, client.GetCode(connection.OperateEffects(t.Context(), client.EffectOperation{Action: client.EffectPause})))
 	}
 }
 
@@ -116,8 +111,7 @@ func TestInterruptedAttemptIsOutcomeUnknown(t *testing.T) {
 		t.Run(cause.Error(), func(t *testing.T) {
 			t.Parallel()
 			cluster := servertest.StartCluster(t, 1)
-			executed, connection := withholdResponses(cluster, cluster.Nodes[0]), newClient(t, cluster,
-				client.Config{RequestTimeout: 2 * time.Second})
+			executed, connection := withholdResponses(cluster, cluster.Nodes[0]), newClient(t, cluster, client.Config{RequestTimeout: 2 * time.Second})
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
 			wait := startSubmit(ctx, connection)
@@ -183,8 +177,7 @@ func TestPausedNodeIsAvoidedUntilItResumes(t *testing.T) {
 
 func TestMaxInFlightBlocksFurtherRequests(t *testing.T) {
 	cluster := servertest.StartCluster(t, 1)
-	executed, connection := withholdResponses(cluster, cluster.Nodes[0]), newClient(t, cluster,
-		client.Config{MaxInFlight: 1})
+	executed, connection := withholdResponses(cluster, cluster.Nodes[0]), newClient(t, cluster, client.Config{MaxInFlight: 1})
 	startSubmit(t.Context(), connection)
 	<-executed
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)

@@ -11,8 +11,7 @@ import (
 // RollBack activates, on every partition, a version of module that has been
 // deployed before. ListModules gives the code hashes. Retries run it once.
 func (c *Client) RollBack(ctx context.Context, module string, codeHash Hash) error {
-	_, err := c.runDeployment(ctx,
-		fmt.Sprintf("/v1/modules/%s/versions/%s/activate", url.PathEscape(module), codeHash), nil)
+	_, err := c.runDeployment(ctx, fmt.Sprintf("/v1/modules/%s/versions/%s/activate", url.PathEscape(module), codeHash), nil)
 	return err
 }
 
@@ -20,7 +19,7 @@ func (c *Client) RollBack(ctx context.Context, module string, codeHash Hash) err
 // that the deployed version codeHash lacks. RollBack keeps their data, but no handler then reads it.
 // It returns nothing for a version that has not been deployed.
 func (c *Client) ListHiddenNames(ctx context.Context, codeHash Hash) ([]string, error) {
-	if err := c.runWithRetries(ctx, CommandID{}, c.config.RequestTimeout, c.refresher.refreshTopology); err != nil {
+	if err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, c.refreshTopology); err != nil {
 		return nil, err
 	}
 	modules := c.router.topology.Load().catalog

@@ -32,7 +32,7 @@ func (s *Session) MergeToken(token string) error {
 	if err != nil {
 		return err
 	}
-	return s.mergeToken(encoded, false)
+	return s.merge(encoded, false)
 }
 
 func (s *Session) getEncoded() []byte {
@@ -44,7 +44,7 @@ func (s *Session) getEncoded() []byte {
 	return s.encoded
 }
 
-func (s *Session) mergeToken(token []byte, isFromSessionRead bool) error {
+func (s *Session) merge(token []byte, isFromSessionRead bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if bytes.Equal(token, s.lastMerged) {

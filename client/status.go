@@ -5,9 +5,7 @@ import "encoding/json"
 // MarshalJSON omits the report of a partition that did not answer, so that an unknown count cannot be read as 0.
 func (p PartitionStatus) MarshalJSON() ([]byte, error) {
 	if p.Error != "" {
-		return json.Marshal(map[string]any{
-			"id": p.ID, "leader": p.Leader, "replicas": p.Replicas, "serving": false, "error": p.Error,
-		})
+		return json.Marshal(map[string]any{"id": p.ID, "leader": p.Leader, "replicas": p.Replicas, "serving": false, "error": p.Error})
 	}
 	type allFields PartitionStatus
 	return json.Marshal(allFields(p))

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	stdjson "encoding/json"
+	"errors"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -90,7 +93,7 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Re
 		done(nil, newError(CodeInvalidRequest, "Command.ID is not a UUIDv7"))
 		return
 	}
-	c.launcher.startCall(ctx, pending, command.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
+	c.startCall(ctx, pending, command.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
 		built, err := modules.BuildCommand(pending.history.id[:], command.Module, command.Name, text)
 		pending.request, pending.commandOperation.Command = &pending.commandRequest, built
 		pending.request.BatchPriority, pending.request.Operation = command.BatchPriority, &pending.commandOperation
@@ -101,7 +104,7 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Re
 // QueryAsync is to Query what SubmitAsync is to Submit.
 func (c *Client) QueryAsync(ctx context.Context, query Query, done func(*Result, error)) {
 	pending := &call{client: c, handler: query.Name, session: query.Session, done: done}
-	c.launcher.startCall(ctx, pending, query.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
+	c.startCall(ctx, pending, query.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
 		built, err := modules.BuildQuery(query.Module, query.Name, text)
 		if err != nil {
 			return "", err
@@ -110,6 +113,85 @@ func (c *Client) QueryAsync(ctx context.Context, query Query, done func(*Result,
 		pending.request = &wire.Request{Operation: &wire.Request_Query{Query: built}}
 		return built.Home, nil
 	})
+}
+
+// requestBuilder sets a call's request, and returns its home entity.
+type requestBuilder func(modules *catalog.Catalog, text []byte) (home string, err error)
+
+func (c *Client) startCall(ctx context.Context, pending *call, request any, build requestBuilder) {
+	start := time.Now()
+	text, current, failure := c.prepareRequest(ctx, request)
+	if failure == nil {
+		failure = c.acquireSlot(ctx, start)
+	}
+	if failure != nil {
+		pending.refuse(failure)
+		return
+	}
+	if home, err := build(current.catalog, text); err == nil {
+		c.launchCall(ctx, pending, home, start)
+		return
+	}
+	// Every known version refuses the request, but a deployment may have made it valid.
+	// The catalog is reloaded in the background, so that a run of such requests shares one reload.
+	retainedText := bytes.Clone(text)
+	retryBuild := func() {
+		if home, failure := c.buildWithRefresh(ctx, retainedText, build); failure == nil {
+			c.launchCall(ctx, pending, home, start)
+		} else {
+			<-c.slots
+			pending.refuse(failure)
+		}
+	}
+	if !c.startGoroutine(retryBuild) {
+		retryBuild()
+	}
+}
+
+// refuse ends a call that has not started, and holds no slot.
+func (c *call) refuse(failure *Error) {
+	refusal := *failure // Callers of one reload share its failure.
+	refusal.CommandID = c.history.id
+	c.done(nil, &refusal)
+}
+
+func (c *Client) launchCall(ctx context.Context, pending *call, home string, start time.Time) {
+	// The request's ID aliases this array. It is stamped last, so that waiting does not age it.
+	if pending.request.GetCommand() != nil && pending.history.id.IsZero() {
+		pending.history.id = c.NewCommandID()
+	}
+	pending.partition = int(c.router.topology.Load().placement.GetPartition(home))
+	if pending.session != nil {
+		pending.request.SessionToken = pending.session.getEncoded()
+	}
+	pending.start(ctx, c.config.RequestTimeout-time.Since(start))
+}
+
+func (c *Client) prepareRequest(ctx context.Context, request any) (text []byte, current *topology, failure *Error) {
+	text, err := encodeRequest(request)
+	if err != nil {
+		return nil, nil, newError(CodeInvalidRequest, "encode %T as JSON: %v", request, err)
+	}
+	if current, err = c.getTopology(ctx); err != nil {
+		failure, _ = errors.AsType[*Error](err)
+	}
+	return text, current, failure
+}
+
+func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build requestBuilder) (home string, failure *Error) {
+	err := c.retry(ctx, CommandID{}, c.config.RequestTimeout, func(ctx context.Context) *Error {
+		if failure := c.refreshTopology(ctx); failure != nil {
+			return failure
+		}
+		var err error
+		home, err = build(c.router.topology.Load().catalog, text)
+		if refusal, ok := errors.AsType[*catalog.Error](err); ok {
+			return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
+		}
+		return nil
+	})
+	failure, _ = errors.AsType[*Error](err)
+	return home, failure
 }
 
 func encodeRequest(request any) ([]byte, error) {
@@ -125,6 +207,25 @@ func encodeRequest(request any) ([]byte, error) {
 	default:
 		// Unlike encoding/json, this writes a nil slice as [] and refuses invalid UTF-8.
 		return json.Marshal(request)
+	}
+}
+
+func (c *Client) acquireSlot(ctx context.Context, start time.Time) *Error {
+	if err := ctx.Err(); err != nil {
+		return &Error{Code: CodeUnavailable, Message: "request was not sent", cause: err}
+	}
+	select {
+	case c.slots <- struct{}{}:
+		return nil
+	default:
+	}
+	ctx, cancel := context.WithDeadline(ctx, start.Add(c.config.RequestTimeout))
+	defer cancel()
+	select {
+	case c.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return &Error{Code: CodeOverloaded, Message: "the client has Config.MaxInFlight unfinished requests", cause: ctx.Err()}
 	}
 }
 

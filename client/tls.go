@@ -27,8 +27,7 @@ func newHTTPTransport(authorityFile string) (*http.Transport, error) {
 		}
 	}
 	return &http.Transport{
-		MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, TLSClientConfig: tlsConfig,
-		TLSHandshakeTimeout: attemptTimeout,
+		MaxIdleConnsPerHost: 64, IdleConnTimeout: time.Minute, TLSClientConfig: tlsConfig, TLSHandshakeTimeout: attemptTimeout,
 	}, nil
 }
 
@@ -49,8 +48,7 @@ func validateNodeURL(nodeURL string) error {
 	}
 	address, _ := netip.ParseAddr(parsed.Hostname())
 	if parsed.Scheme == "http" && !address.IsLoopback() && parsed.Hostname() != "localhost" {
-		return fmt.Errorf("has scheme http and host %q, expected https for a host other than loopback",
-			parsed.Hostname())
+		return fmt.Errorf("has scheme http and host %q, expected https for a host other than loopback", parsed.Hostname())
 	}
 	return nil
 }

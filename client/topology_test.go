@@ -21,8 +21,7 @@ func TestRequestsReachALeaderThatWasAddedLater(t *testing.T) {
 	require.Zero(t, cluster.Nodes[2].RequestCount.Load())
 
 	cluster.UnlistedCount.Store(0)
-	for deadline := time.Now().Add(time.Minute); cluster.Nodes[2].RequestCount.Load() == 0; time.Sleep(
-		10 * time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); cluster.Nodes[2].RequestCount.Load() == 0; time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "no request reached the added node")
 		mustSubmit(t, connection, sampleCommand)
 	}

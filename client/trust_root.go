@@ -58,8 +58,7 @@ type VerifiedProof struct {
 	CheckpointSize uint64 `json:"checkpoint_size"`
 	SignatureCount int    `json:"signature_count"`
 	MemberCount    int    `json:"member_count"`
-	// Outcome is "unknown" until ConfirmContent has confirmed a "result" or a "rejection": a rejected command has a
-	// valid proof too.
+	// Outcome is "unknown" until ConfirmContent has confirmed a "result" or a "rejection": a rejected command has a valid proof too.
 	Outcome string `json:"outcome"`
 
 	proof *Proof
@@ -85,8 +84,7 @@ func (t *TrustRoot) Verify(proof *Proof) (*VerifiedProof, error) {
 	return &VerifiedProof{
 		Kind: leaf.Kind.String(), CommandID: leaf.CommandID, Partition: proof.Partition, Epoch: leaf.Epoch,
 		LogIndex: leaf.LogIndex, LeafIndex: proof.LeafIndex, Time: time.Unix(0, leaf.UnixNanos).UTC(),
-		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash,
-		ReferenceVersion: leaf.ReferenceVersion, Callees: callees,
+		Module: leaf.Manifest.GetModule(), CodeHash: leaf.CodeHash, ReferenceVersion: leaf.ReferenceVersion, Callees: callees,
 		Origin: leaf.Checkpoint.Origin.String(), CheckpointSize: leaf.Checkpoint.TreeSize,
 		SignatureCount: leaf.Checkpoint.SignatureCount, MemberCount: len(leaf.Checkpoint.Membership.Members),
 		Outcome: "unknown", proof: proof, leaf: leaf,
@@ -116,8 +114,7 @@ func (v *VerifiedProof) ConfirmContent(request, result []byte) (commandName stri
 		Rejection *Rejection     `json:"rejection"`
 		Receipt   *Receipt       `json:"receipt"`
 	}
-	if json.Unmarshal(trimByteOrderMark(result), &response) != nil ||
-		response.Result == nil && response.Rejection == nil {
+	if json.Unmarshal(trimByteOrderMark(result), &response) != nil || response.Result == nil && response.Rejection == nil {
 		return handler.Name, v.confirmOutcome(handler, result, nil)
 	}
 	var rejection *wire.Rejection

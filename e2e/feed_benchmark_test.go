@@ -3,7 +3,6 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -18,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/localcluster"
 	"github.com/nivara-health/quorate/internal/workload"
 )
@@ -33,28 +31,18 @@ type feedBenchmark struct {
 // or an exported row. Run it with -benchtime 1x.
 func BenchmarkFeed(b *testing.B) {
 	b.Run("small", func(b *testing.B) { measureFeed(b, "", "member/claims", submitStandardClaims) })
-	const invoicesDirectory = "../internal/testmodules/invoices"
-	b.Run("large", func(b *testing.B) { measureFeed(b, invoicesDirectory, "invoice/invoice", submitInvoices) })
-	b.Run("s3-small", func(b *testing.B) { measureS3Feed(b, "", 0, submitStandardClaims) })
-	b.Run("s3-large", func(b *testing.B) { measureS3Feed(b, invoicesDirectory, 0, submitInvoices) })
-	// The backlog limit gives the short segments of a lightly loaded partition, without their interval of 2 s.
-	b.Run("s3-short-segments", func(b *testing.B) {
-		measureS3Feed(b, "", 64<<10, func(b *testing.B, c *client.Client) { submitFeedClaims(b, c, 15_000, 8) })
+	b.Run("large", func(b *testing.B) {
+		measureFeed(b, "../internal/testmodules/invoices", "invoice/invoice", submitInvoices)
 	})
 }
 
 func submitStandardClaims(b *testing.B, clusterClient *client.Client) {
-	submitFeedClaims(b, clusterClient, 100_000, 256)
-}
-
-func submitFeedClaims(b *testing.B, clusterClient *client.Client, operationCount, concurrency int) {
 	parameters := workload.GetStandardParameters(rand.Uint64())
-	parameters.ProviderCount, parameters.MemberCount = operationCount/100, operationCount/20
+	parameters.ProviderCount, parameters.MemberCount = 1000, 5000
 	run, err := workload.NewClusterRun(b.Context(), clusterClient, parameters)
 	require.NoError(b, err)
 	require.NoError(b, run.SetUp(b.Context()))
-	shouldSend := func(index int) bool { return index < operationCount }
-	require.NoError(b, run.SendClosedLoop(b.Context(), concurrency, shouldSend, func(workload.Completion) {}))
+	require.NoError(b, run.SendClosedLoop(b.Context(), 256, func(index int) bool { return index < 100_000 }, func(workload.Completion) {}))
 }
 
 func submitInvoices(b *testing.B, clusterClient *client.Client) {
@@ -70,21 +58,13 @@ func submitInvoices(b *testing.B, clusterClient *client.Client) {
 	}
 }
 
-func startFeedPartition(b *testing.B, moduleDirectory string, configureNode func(*config.Node)) *localcluster.Cluster {
+func measureFeed(b *testing.B, moduleDirectory, exportedTable string, submitLoad func(*testing.B, *client.Client)) {
 	cluster, err := localcluster.Start(b.Context(), localcluster.Options{
-		Executable: executable, Directory: b.TempDir(), PartitionCount: 1, ModuleDirectory: moduleDirectory,
-		UseBulkCalls: true, ConfigureNode: configureNode,
+		Executable: executable, Directory: b.TempDir(), PartitionCount: 1, ModuleDirectory: moduleDirectory, UseBulkCalls: true,
 	})
 	require.NoError(b, err)
-	if err := cluster.Client.SetFeedEnabled(b.Context(), 0, true); err != nil {
-		b.Fatal(errors.Join(err, cluster.Close()))
-	}
-	return cluster
-}
-
-func measureFeed(b *testing.B, moduleDirectory, exportedTable string, submitLoad func(*testing.B, *client.Client)) {
-	cluster := startFeedPartition(b, moduleDirectory, nil)
 	defer func() { require.NoError(b, cluster.Close()) }()
+	require.NoError(b, cluster.Client.SetFeedEnabled(b.Context(), 0, true))
 	// Without its archive, the partition keeps every record.
 	c, archivePath := feedBenchmark{cluster, exportedTable}, filepath.Join(cluster.Directory, "archive")
 	require.NoError(b, os.Rename(archivePath, archivePath+".unmounted"))

@@ -1,5 +1,7 @@
 # Positions in a suffix that a cold start adopts
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 At `b7f1793`, simulator seed 990058 failed with "leaf 135 of partition 1 has had two records". Leader n2 was partitioned with uncommitted entries up to

@@ -1,5 +1,7 @@
 # Reading the archive ahead
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 An independent check read about 600 records a second from an S3 archive, against 60,000 from a directory. A page of the feed was one list of one segment,

@@ -1,5 +1,7 @@
 # Pacing background work for the node
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/background-pacing.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 Five nodes with 8 partitions used 2.2 cores at 140 claims/s, and 0.5 to 0.7 at one claim a second. Scrub and signing
 cost 15 µs a claim with 8 partitions at peak, and 82 with 64, because each partition did both twice a second whatever

@@ -1,5 +1,7 @@
 # The cost of calls and of loaded fees
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 The claims example as three modules took 1.35 to 1.42 times the linked module's apply time, against a limit of 1.3. With 20,000 loaded fees

@@ -1,5 +1,7 @@
 # Throttling catch-up and snapshots
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/catch-up-throttle.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 A node's return raised p99 up to twenty times ([scale.md](scale.md)). Each leader sent a returning follower 1 MiB at once and more with each
 acknowledgement, which it applied as fast as its cores allowed. For snapshots, each healthy node read one state and hashed three others, at a

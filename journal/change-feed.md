@@ -1,5 +1,7 @@
 # Change feed
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/change-feed.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 Results and rows could leave the cluster only through queries. The ledger could not serve them: it holds each entry's inputs, and only
 salted digests of its outputs.

@@ -1,5 +1,7 @@
 # Tests that were changed after they failed
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/changed-tests.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 Several checks were relaxed or replaced by the author of the code that had failed them. This is a second reading, by a

@@ -1,5 +1,7 @@
 # Which of a claim's milliseconds are waits by design
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 On 12 cores at 25,000/s a claim takes 8 to 10 ms at p50 and 30 to 45 ms at p99, where the floor takes 1 and 2 to 4 ms.

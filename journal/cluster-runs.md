@@ -1,5 +1,7 @@
 # Protocol 2 on 300 machines
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/cluster-runs.md` shows describe commit 9f5161b, which was reverted.
+
 [Performance](../docs/performance.md#results) has the current figures. This file has the causes of the misses, and the runs that are not there.
 
 ## The second run

@@ -1,5 +1,7 @@
 # The cost of many partitions on one node
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/colocated-partitions.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 With 64 partitions on five nodes an entry holds two or three items, and a claim cost two to three times as much CPU time as with 8.

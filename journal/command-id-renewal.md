@@ -1,5 +1,7 @@
 # Renewing command IDs
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/command-id-renewal.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 A cold start sets a fence, and every ID stamped before it is `too_old`. Clients kept one ID for all retries, so a restart of three

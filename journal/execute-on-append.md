@@ -1,5 +1,7 @@
 # Execution on append
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/execute-on-append.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 An entry took two quorum rounds: commit, then execution and the followers' digests. A claim cost 2 round trips between nodes,

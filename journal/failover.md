@@ -1,5 +1,7 @@
 # Failover
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/failover.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 On 300 two-core machines, the longest gap between a partition's receipts was 544 ms when a zone was killed, 747 ms when one was

@@ -1,5 +1,7 @@
 # Latency on five machines, against the floor and `10794c2`
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 The target is a p99 within 1.5 times the floor's, and a strong read's p99 at the floor's for one partition. **Both are missed.**
 [short-path.md](short-path.md#a-single-partition-claim-by-stage) accounts for the rest by stage on such machines, and [claim-tail.md](claim-tail.md)
 separates the waits by design, about 2.6 ms, from those for a processor. PostgreSQL runs only on [one machine](peer-comparison.md).

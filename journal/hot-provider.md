@@ -1,5 +1,7 @@
 # One provider that receives only cross-partition claims
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 On 12 cores, `--providers 1 --cross-partition 1` held 15,000/s at a p99 of 50 ms, and at 17,500/s its p99 was 21 s. **The target of 25,000/s is still missed.**

@@ -1,5 +1,7 @@
 # A large state on five machines
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/large-state.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 Short trials on five 8-core machines served 25,000 commands/s with 64 partitions, and 70,000/s at saturation. With 5 million members, `224ac84`

@@ -1,5 +1,7 @@
 # Keeping types below 70 methods
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 The first restructuring brought the largest types to about 70 methods, and no test checked that limit. Each feature added a few methods

@@ -1,5 +1,7 @@
 # Calls between modules
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/module-calls.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 Packages that had to commit together had to be linked into one module. As three modules that talk by sends, a claim was four

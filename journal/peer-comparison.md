@@ -1,5 +1,7 @@
 # Comparison with 10794c2 and PostgreSQL on 12 cores
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/peer-comparison.md` shows describe commit 9f5161b, which was reverted.
+
 The targets for rate, CPU and latency are ratios to PostgreSQL with a batching client, on the same cores in the same run.
 This file lists every run of that comparison. None is the steady state: the state is small, and the trials are short.
 

@@ -1,5 +1,7 @@
 # Cheaper cache misses and fewer rewrites
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 With 5 million members, a claim took 578 µs on five nodes, against 440 on a small state. In one node's profile, 0.29 members a claim

@@ -1,5 +1,7 @@
 # Checking the guarantees on real processes
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/promise-check.md` shows describe commit 9f5161b, which was reverted.
+
 The promises are listed in [docs/concepts/guarantees.md](../docs/concepts/guarantees.md), with what the check does not cover.
 
 ## Design

@@ -1,5 +1,7 @@
 # Review of committed reads, transfers and point reads
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 The commits from `fc25118` to `c438c75` gave reads, snapshot transfers, the sandbox's entry and the store's point reads a second path each.

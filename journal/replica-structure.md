@@ -1,5 +1,7 @@
 # Components of a replica
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/replica-structure.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 `Replica` had 179 methods in the first release and about 200 after resumption and execution on append. Every method could write

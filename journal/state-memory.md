@@ -1,5 +1,7 @@
 # The state's memory, stalls and CPU
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/state-memory.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 Resident memory rose for as long as a run lasted: to 1,746 MiB with 12 million dedup IDs, and to 2,080 MiB with 3.1 million

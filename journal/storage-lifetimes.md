@@ -1,5 +1,7 @@
 # Storing rows by their lifetime
 
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/storage-lifetimes.md` shows describe commit 9f5161b, which was reverted.
+
 ## Problem
 
 Flushes and compactions took 44 to 78 µs a claim on five nodes, against a budget of 15. A full-size partition ran at 0.69 of

@@ -1,5 +1,7 @@
 # Strong reads beside execution on append
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 [Execution on append](execute-on-append.md) attached a strong read's answer to the next entry. Beside 25,000 commands/s on one machine, its p50 rose

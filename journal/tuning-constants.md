@@ -1,5 +1,7 @@
 # Counting tuning constants
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 The first release had 73 constants in admission, batching, replication order and leadership. The limit is 40.

@@ -1,5 +1,7 @@
 # Wake-ups, and the cost outside the apply loop
 
+> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+
 ## Problem
 
 At 140 claims/s, five nodes with 8 partitions used 0.87 to 1.01 cores, against a target of 0.7. At the peak, the work outside the apply loop and Pebble

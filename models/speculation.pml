@@ -35,11 +35,13 @@ byte acknowledgedIndexes[LAST_TERM + 1]; /* The greatest that a follower has sen
 byte committedIndex, committedTerms[LAST_INDEX + 1]; /* What any replica knows to be committed. */
 bool hasDiverged;
 
-mtype = { waitingRead, confirmedRead, strongRead, sessionRead };
+mtype = { waitingRead, strongRead, sessionRead };
 mtype readStage;
 byte reader = NONE;
 byte requiredIndex; /* Was committed when the strong read arrived, so a follower may have shown it. */
 byte readIndex, readTerm; /* The entry after which the read ran, or for which it waits. */
+byte confirmingIndex, confirmingTerm; /* The entry that carries the read, or that is to carry it. */
+bool isReadConfirmed; /* By ReadIndex. */
 
 byte proposer = NONE, proposalIndex, proposalTerm;
 bool isRefused;
@@ -58,8 +60,6 @@ hidden byte isStateWrong, isUncommittedReleased, isUnconfirmedReleased, isUncomm
 #define IS_CORRECT(replica, at) (replica.wrongIndex == 0 || replica.wrongIndex > at)
 /* An entry of the replica's term has committed, so the rest of its log is that leader's. */
 #define HAS_CURRENT_COMMIT (self.terms[self.commitIndex] == self.term)
-/* The last entry whose rows are below the overlay. */
-#define MERGED_INDEX LESSER(self.commitIndex, self.executedIndex)
 #define IS_SERVING (self.isLeader && HAS_CURRENT_COMMIT && self.executedTerms[self.executedIndex] == self.term)
 
 #if defined(WITHOUT_COMMIT_BEFORE_RELEASE)
@@ -71,17 +71,18 @@ hidden byte isStateWrong, isUncommittedReleased, isUnconfirmedReleased, isUncomm
 #endif
 
 inline endRead() {
-  reader = NONE; readStage = 0; requiredIndex = 0; readIndex = 0; readTerm = 0
+  reader = NONE; readStage = 0; requiredIndex = 0; readIndex = 0; readTerm = 0;
+  confirmingIndex = 0; confirmingTerm = 0; isReadConfirmed = false
 }
 
-/* A new term drops the overlay, and what was computed from it. */
+/* A new term drops the overlay, and what was computed from it. A read stays with its proposal, which may still commit. */
 inline enterTerm(who, newTerm) {
   if
   :: replicas[who].term < newTerm ->
 #ifdef WITHOUT_ROLLBACK_OF_READ
-     if :: reader == who && readStage != sessionRead -> endRead() :: else fi;
+     if :: reader == who && readStage != sessionRead && confirmingTerm == 0 -> endRead() :: else fi;
 #else
-     if :: reader == who -> endRead() :: else fi;
+     if :: reader == who && confirmingTerm == 0 -> endRead() :: else fi;
 #endif
      replicas[who].term = newTerm;
      replicas[who].isLeader = false;
@@ -99,7 +100,12 @@ inline enterTerm(who, newTerm) {
 
 inline appendEntry() {
   self.lastIndex++;
-  self.terms[self.lastIndex] = self.term
+  self.terms[self.lastIndex] = self.term;
+  if
+  :: reader == selected && confirmingIndex == self.lastIndex && confirmingTerm == 0 && !isReadConfirmed ->
+     confirmingTerm = self.term
+  :: else
+  fi
 }
 
 /* Sets logIndex to the length of the common prefix of the two logs. */
@@ -148,10 +154,10 @@ inline commitEntry() {
   skip
 }
 
-inline runRead(stage, readsOverlay) {
+inline runRead(stage) {
   reader = selected;
   readStage = stage;
-  readIndex = (readsOverlay -> self.executedIndex : MERGED_INDEX);
+  readIndex = self.executedIndex;
   readTerm = self.executedTerms[readIndex]
 }
 
@@ -216,8 +222,7 @@ active proctype runGroup() {
        IS_CORRECT(self, self.agreedIndex + 1) && IS_CORRECT(peer, self.agreedIndex + 1) -> self.agreedIndex++
 #endif
 #ifdef WITH_READ
-    :: reader == NONE && self.executedIndex > self.commitIndex -> runRead(sessionRead, true)
-    :: reader == NONE -> runRead(sessionRead, false); answerRead()
+    :: reader == NONE && self.executedIndex > self.commitIndex -> runRead(sessionRead)
 #ifdef WITHOUT_COMMIT_BEFORE_SESSION_READ
     :: reader == selected && readStage == sessionRead -> answerRead()
 #else
@@ -226,20 +231,23 @@ active proctype runGroup() {
     :: reader == NONE && IS_SERVING ->
        reader = selected; readStage = waitingRead; requiredIndex = committedIndex;
 #ifndef WITHOUT_READ_BARRIER
-       readIndex = self.commitIndex
+       readIndex = self.lastIndex
 #endif
-    :: reader == selected && readStage == waitingRead &&
-#if defined(WITHOUT_READ_INDEX)
+    :: reader == selected && readStage == waitingRead && readIndex <= self.executedIndex ->
+       runRead(strongRead);
+       confirmingIndex = self.lastIndex + 1;
+#ifdef WITHOUT_LATER_ENTRY
+       if :: self.lastIndex > self.commitIndex -> confirmingIndex--; confirmingTerm = self.term :: else fi
+#endif
+    :: reader == selected && readStage == strongRead && confirmingTerm == 0 &&
+#ifdef WITHOUT_READ_INDEX
        true
-#elif defined(WITHOUT_LATER_ROUND)
-       self.commitIndex > readIndex
 #else
        peer.term <= self.term
 #endif
-       -> readStage = confirmedRead
-    :: reader == selected && readStage == confirmedRead && readIndex <= MERGED_INDEX ->
-       if :: runRead(strongRead, false) :: runRead(strongRead, true) fi
-    :: reader == selected && readStage == strongRead && readIndex <= RELEASED_INDEX(self) -> answerRead()
+       -> isReadConfirmed = true
+    :: reader == selected && isReadConfirmed && self.isLeader && readIndex <= RELEASED_INDEX(self) -> answerRead()
+    :: reader == selected && confirmingTerm != 0 && HAS_COMMITTED(confirmingIndex, confirmingTerm) -> answerRead()
 #endif
 #ifdef WITH_REFUSAL
     :: proposer == NONE && self.isLeader && self.lastIndex > self.commitIndex ->

@@ -51,18 +51,15 @@ type EffectResult[Payload any] struct {
 func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectResult[Payload]) error) Handler {
 	// EffectResult has the field numbers of guest.CallbackRequest.
 	requestPlan, err := codec.NewPlan(reflect.TypeFor[EffectResult[Payload]]())
-	requestStruct := guest.DefineStruct(requestPlan, "", "")
+	guest.DefineStruct(requestPlan, "", "")
 	run := func(call *guest.Call, encoded []byte) ([]byte, error) {
-		result := (*EffectResult[Payload])(guest.GetDecodedRequest())
-		if result == nil {
-			if result = new(EffectResult[Payload]); !guest.Decode(requestPlan, encoded, unsafe.Pointer(result)) {
-				return nil, errors.New("the intent's payload does not match the effect's payload type")
-			}
+		var result EffectResult[Payload]
+		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&result)) {
+			return nil, errors.New("the intent's payload does not match the effect's payload type")
 		}
-		return nil, function((*Context)(unsafe.Pointer(call)), *result)
+		return nil, function((*Context)(unsafe.Pointer(call)), result)
 	}
-	compiled := guest.Handler{Name: name, Kind: guest.KindCallback, RequestStruct: requestStruct, Run: run}
-	return Handler{compiled: compiled, effectName: e.compiled.Name, err: err}
+	return Handler{compiled: guest.Handler{Name: name, Kind: guest.KindCallback, Run: run}, effectName: e.compiled.Name, err: err}
 }
 
 // EffectKey joins parts into a business key, such as "7:r05/M172:C1" for

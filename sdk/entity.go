@@ -62,7 +62,7 @@ func (e *EntityType) recordError(kind, name string, err error) {
 func inlineHostCalls(call *guest.Call) {
 	call.Put(nil, "", "", nil)
 	call.Emit(nil, "", "", nil)
-	call.EncodeResult(nil, guest.GetDecodedRequest())
+	call.EncodeResult(nil, nil)
 }
 
 var _ = inlineHostCalls

@@ -53,17 +53,15 @@ func newHandler[Request, Result any](
 	handler := Handler{compiled: guest.Handler{Name: name, Kind: kind}}
 	handler.err = handler.setSignature(reflect.TypeFor[Request](), reflect.TypeFor[Result](), entities)
 	requestPlan, resultPlan := handler.compiled.Request, handler.compiled.Result
-	handler.compiled.RequestStruct = guest.DefineStruct(requestPlan, "", "")
+	guest.DefineStruct(requestPlan, "", "")
 	guest.DefineStruct(resultPlan, "", "")
 	handler.compiled.Run = func(call *guest.Call, encoded []byte) ([]byte, error) {
-		request := (*Request)(guest.GetDecodedRequest())
-		if request == nil {
-			if request = new(Request); !guest.Decode(requestPlan, encoded, unsafe.Pointer(request)) {
-				return nil, errors.New("the request does not match the handler's request type")
-			}
+		var request Request
+		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&request)) {
+			return nil, errors.New("the request does not match the handler's request type")
 		}
-		result, err := function((*Context)(unsafe.Pointer(call)), *request)
-		if err != nil || unsafe.Sizeof(result) == 0 {
+		result, err := function((*Context)(unsafe.Pointer(call)), request)
+		if err != nil {
 			return nil, err
 		}
 		return call.EncodeResult(resultPlan, unsafe.Pointer(&result)), nil

@@ -34,8 +34,8 @@ func defineImport(module, handler string, requestType, resultType reflect.Type) 
 	var signature Handler
 	err = signature.setSignature(requestType, resultType, nil)
 	compiled.Request, compiled.Result = signature.compiled.Request, signature.compiled.Result
-	compiled.RequestStruct = guest.DefineStruct(compiled.Request, "", compiled.Name)
-	compiled.ResultStruct = guest.DefineStruct(compiled.Result, "", "")
+	guest.DefineStruct(compiled.Request, "", compiled.Name)
+	guest.DefineStruct(compiled.Result, "", "")
 	return compiled, err
 }
 

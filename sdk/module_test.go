@@ -18,35 +18,27 @@ import (
 func TestCompileErrorsNameTheDeclaration(t *testing.T) {
 	ignoreResult := func(*sdk.Context, sdk.EffectResult[note]) error { return nil }
 	for expectedError, modifyModule := range map[string]func(*sdk.Module, *sdk.EntityType){
-		`module "Shop": name "Shop" is invalid`: func(m *sdk.Module, _ *sdk.EntityType) { m.Name = "Shop" },
-		"Module.Handlers is empty":              func(m *sdk.Module, _ *sdk.EntityType) { m.Handlers = nil },
-		`handler "deposit": the name is used twice`: func(m *sdk.Module, _ *sdk.EntityType) {
-			m.Handlers = append(m.Handlers, m.Handlers...)
-		},
+		`module "Shop": name "Shop" is invalid`:      func(m *sdk.Module, _ *sdk.EntityType) { m.Name = "Shop" },
+		"Module.Handlers is empty":                   func(m *sdk.Module, _ *sdk.EntityType) { m.Handlers = nil },
+		`handler "deposit": the name is used twice`:  func(m *sdk.Module, _ *sdk.EntityType) { m.Handlers = append(m.Handlers, m.Handlers...) },
 		`"order" is missing from Module.EntityTypes`: func(m *sdk.Module, _ *sdk.EntityType) { m.EntityTypes = nil },
-		`entity type "order": table "rows": type sdk_test.DepositRequest is stored in a row`: func(
-			_ *sdk.Module, e *sdk.EntityType,
-		) {
+		`entity type "order": table "rows": type sdk_test.DepositRequest is stored in a row`: func(_ *sdk.Module, e *sdk.EntityType) {
 			sdk.NewTable[DepositRequest](e, "rows")
 		},
 		`table "rows": the name is used twice`: func(_ *sdk.Module, e *sdk.EntityType) {
 			sdk.NewTable[note](e, "rows")
 			sdk.NewRecord[note](e, "rows")
 		},
-		`gateway of effect "ship": name "" is invalid`: func(_ *sdk.Module, e *sdk.EntityType) {
-			sdk.NewEffect[note](e, "ship", "")
-		},
+		`gateway of effect "ship": name "" is invalid`: func(_ *sdk.Module, e *sdk.EntityType) { sdk.NewEffect[note](e, "ship", "") },
 		`table "notes" belongs to entity type "account"`: func(m *sdk.Module, e *sdk.EntityType) {
 			m.Handlers[0] = sdk.Command("deposit", Deposit, e.Declare("{account_id}", notes.Declare("key")))
 		},
 		`handler "count": result: type int is not a struct`: func(m *sdk.Module, e *sdk.EntityType) {
-			m.Handlers[0] = sdk.Query("count",
-				func(*sdk.Context, sdk.Empty) (int, error) { return 0, nil }, e.Declare("all"))
+			m.Handlers[0] = sdk.Query("count", func(*sdk.Context, sdk.Empty) (int, error) { return 0, nil }, e.Declare("all"))
 		},
 		`effect "ship" already has the callback "first"`: func(m *sdk.Module, e *sdk.EntityType) {
 			effect := sdk.NewEffect[note](e, "ship", "carrier")
-			m.Handlers = append(m.Handlers, effect.Callback("first", ignoreResult),
-				effect.Callback("second", ignoreResult))
+			m.Handlers = append(m.Handlers, effect.Callback("first", ignoreResult), effect.Callback("second", ignoreResult))
 		},
 	} {
 		entityType := sdk.NewEntityType("order")
@@ -61,9 +53,7 @@ func TestCompileErrorsNameTheDeclaration(t *testing.T) {
 func TestFailuresBecomeRejectionsAndDiscardWrites(t *testing.T) {
 	harness := sdktest.New(t, module)
 	for expectedError, failHandler := range map[string]func() error{
-		"closed: account is closed": func() error {
-			return fmt.Errorf("wrapped: %w", sdk.Reject("closed", "account is closed"))
-		},
+		"closed: account is closed":      func() error { return fmt.Errorf("wrapped: %w", sdk.Reject("closed", "account is closed")) },
 		"handler_error: no code":         func() error { return errors.New("no code") },
 		"handler_panic: text":            func() error { panic("text") },
 		"handler_panic: runtime error":   func() error { return []error{}[len(t.Name())] },

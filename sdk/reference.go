@@ -45,26 +45,6 @@ func (t *ReferenceTable[Row]) Get(ctx *Context, key string) (row Row, found bool
 	return row, found
 }
 
-// Lookup is one key of [ReferenceTable.GetMany], with its answer.
-type Lookup[Row any] struct {
-	Key   string
-	Found bool
-	// Row is zero unless Found.
-	Row Row
-}
-
-// GetMany is [ReferenceTable.Get] for the Key of each element, and sets its other fields. It is faster from two keys.
-func (t *ReferenceTable[Row]) GetMany(ctx *Context, lookups []Lookup[Row]) {
-	var zeroRow Row
-	for index := range lookups {
-		lookups[index].Found, lookups[index].Row = false, zeroRow
-	}
-	if ctx.call.ReferenceAccess == guest.ReferenceAccessFull {
-		ctx.call.GetReferenceRows(&t.rows.compiled,
-			unsafe.Pointer(unsafe.SliceData(lookups)), len(lookups), int(unsafe.Sizeof(lookups[0])))
-	}
-}
-
 // Scan returns one page of rows in ascending key order. It sees the handler's own writes.
 func (t *ReferenceTable[Row]) Scan(ctx *Context, keys Range) Page[Row] {
 	if ctx.call.ReferenceAccess == guest.ReferenceAccessNone {

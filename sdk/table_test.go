@@ -42,8 +42,7 @@ func scanAllPages(t require.TestingT, ctx *sdk.Context, keys sdk.Range) (entries
 }
 
 func TestScanMatchesSortedMap(t *testing.T) {
-	keyGenerator := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0x7f, 0xff}), 0, 3),
-		func(key []byte) string { return string(key) })
+	keyGenerator := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0x7f, 0xff}), 0, 3), func(key []byte) string { return string(key) })
 	rapid.Check(t, func(r *rapid.T) {
 		harness, model := sdktest.New(t, module), map[string]string{}
 		writeRandomRows := func(ctx *sdk.Context) {
@@ -58,8 +57,8 @@ func TestScanMatchesSortedMap(t *testing.T) {
 			}
 		}
 		keys := sdk.Range{
-			Prefix: keyGenerator.Draw(r, "prefix"), Start: keyGenerator.Draw(r, "start"),
-			End: keyGenerator.Draw(r, "end"), Limit: rapid.IntRange(1, 4).Draw(r, "limit"),
+			Prefix: keyGenerator.Draw(r, "prefix"), Start: keyGenerator.Draw(r, "start"), End: keyGenerator.Draw(r, "end"),
+			Limit: rapid.IntRange(1, 4).Draw(r, "limit"),
 		}
 		runCommand(r, harness, writeRandomRows)
 		runCommand(r, harness, func(ctx *sdk.Context) {

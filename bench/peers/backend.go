@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -60,11 +59,8 @@ func (r *response) Decode(value any) error {
 		PlanPaidCents    int64        `json:"plan_paid_cents"`
 		Adjustments      []adjustment `json:"adjustments"`
 	}{
-		r.Totals, &r.Ledger, r.Eligible, amounts.AllowedCents, amounts.DeductibleCents, amounts.CoinsuranceCents,
-		amounts.PlanPaidCents,
-		[]adjustment{
-			{"CO-45", amounts.ContractualCents}, {"PR-1", amounts.DeductibleCents}, {"PR-2", amounts.CoinsuranceCents},
-		},
+		r.Totals, &r.Ledger, r.Eligible, amounts.AllowedCents, amounts.DeductibleCents, amounts.CoinsuranceCents, amounts.PlanPaidCents,
+		[]adjustment{{"CO-45", amounts.ContractualCents}, {"PR-1", amounts.DeductibleCents}, {"PR-2", amounts.CoinsuranceCents}},
 	})
 	if err != nil {
 		return err
@@ -94,34 +90,32 @@ type backend struct {
 	*deployment
 	// partitionCount shapes only the workload, so that it equals Quorate's.
 	partitionCount int
-	// Reads have workers of their own, so that they do not wait for a batch's commit.
-	commandQueue, readQueue chan *call
-	workers                 sync.WaitGroup
+	queue          chan *call
+	workers        sync.WaitGroup
 }
 
 func (b *backend) startWorkers(ctx context.Context, workerCount, batchSize int) {
-	b.commandQueue, b.readQueue = make(chan *call, queueCapacity), make(chan *call, queueCapacity)
-	for _, queue := range slices.Repeat([]chan *call{b.commandQueue, b.readQueue}, workerCount) {
+	b.queue = make(chan *call, queueCapacity)
+	for range workerCount {
 		b.workers.Go(func() {
-			for first := range queue {
-				b.executeBatch(ctx, takeBatch(queue, first, batchSize))
+			for first := range b.queue {
+				b.executeBatch(ctx, b.takeBatch(first, batchSize))
 			}
 		})
 	}
 }
 
 func (b *backend) stopWorkers() {
-	close(b.commandQueue)
-	close(b.readQueue)
+	close(b.queue)
 	b.workers.Wait()
 }
 
 // takeBatch adds to first the calls that are already waiting.
-func takeBatch(queue <-chan *call, first *call, batchSize int) []*call {
+func (b *backend) takeBatch(first *call, batchSize int) []*call {
 	calls := []*call{first}
 	for len(calls) < batchSize {
 		select {
-		case next := <-queue:
+		case next := <-b.queue:
 			if next == nil {
 				return calls
 			}
@@ -144,9 +138,7 @@ func (b *backend) executeBatch(ctx context.Context, calls []*call) {
 		err = b.executeCalls(ctx, calls)
 	}
 	for _, call := range calls {
-		call.done(workload.Answer{
-			Receipt: b.buildReceipt(call), Rejection: string(call.response.Rejection), Result: &call.response,
-		}, err)
+		call.done(workload.Answer{Receipt: b.buildReceipt(call), Rejection: string(call.response.Rejection), Result: &call.response}, err)
 	}
 }
 
@@ -158,9 +150,7 @@ func (b *backend) buildReceipt(call *call) client.Receipt {
 	memberIndex, _ := strconv.ParseUint(indexText, 10, 32) // A request without a member needs no order.
 	leafIndex := uint64(call.response.Sequence)<<32 | memberIndex
 	partition, _ := b.getPartition(memberID)
-	return client.Receipt{
-		CommandID: call.request.CommandID, Partition: partition, LeafIndex: leafIndex, TreeSize: leafIndex + 1,
-	}
+	return client.Receipt{CommandID: call.request.CommandID, Partition: partition, LeafIndex: leafIndex, TreeSize: leafIndex + 1}
 }
 
 func (b *backend) getPartition(entityID string) (int, error) {
@@ -180,11 +170,7 @@ func (b *backend) GetPlacement() workload.Placement {
 func (b *backend) NewCommandID() client.CommandID { return client.CommandID(uuid.Must(uuid.NewV7())) }
 
 func (b *backend) Send(_ context.Context, sent workload.Request, done func(workload.Answer, error)) {
-	queue := b.commandQueue
-	if sent.Handler == "check_eligibility" || sent.Handler == "get_ledger" {
-		queue = b.readQueue
-	}
-	queue <- &call{request: request{CommandID: sent.ID, Handler: sent.Handler}, body: sent.Body, done: done}
+	b.queue <- &call{request: request{CommandID: sent.ID, Handler: sent.Handler}, body: sent.Body, done: done}
 }
 
 func (b *backend) VerifyProof(context.Context, client.Receipt) error { return errors.ErrUnsupported }

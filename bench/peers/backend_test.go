@@ -79,8 +79,7 @@ func measureMemorySystem(t *testing.T, s *memorySystem) (*bench.Result, error) {
 	b.startWorkers(t.Context(), 4, 8)
 	defer b.stopWorkers()
 	parameters := workload.GetStandardParameters(1)
-	parameters.MemberCount, parameters.ProviderCount, parameters.RetryShare, parameters.ReversalShare =
-		200, 20, 0.1, 0.1
+	parameters.MemberCount, parameters.ProviderCount, parameters.RetryShare, parameters.ReversalShare = 200, 20, 0.1, 0.1
 	return bench.RunPeer(t.Context(), bench.Options{
 		Workload: parameters, Scenario: bench.NewFixedRateScenario(5000), Duration: 200 * time.Millisecond,
 		PayoutsPaused: true, ReportProgress: func(string) {},

@@ -22,7 +22,7 @@ type peer struct {
 	// workerCount requests or batches are in flight. A batch has up to batchSize requests that were already waiting.
 	workerCount, batchSize int
 	startRate              int
-	start                  func(ctx context.Context, d *deployment, connectionCount int) (system, error)
+	start                  func(ctx context.Context, d *deployment, workerCount int) (system, error)
 }
 
 func selectPostgresLedger(hasLedgerRow bool) func(context.Context, *deployment, int) (system, error) {
@@ -56,8 +56,6 @@ type compareCommand struct {
 	Partitions    int           `default:"8" help:"Quorate's partitions."`
 	Members       int           `placeholder:"N" help:"Members, instead of the standard number."`
 	Providers     int           `placeholder:"N" help:"Providers, instead of the standard number."`
-	HotProvider   float64       `help:"Share of claims that go to one provider from other partitions."`
-	Reads         float64       `help:"Share of operations that are strong reads."`
 
 	Steady           bool          `help:"Measure the steady state, as quorate bench --scenario steady does (PostgreSQL only)."`
 	Preload          int           `default:"20000000" help:"--steady: operations to load before the search."`
@@ -69,8 +67,7 @@ type compareCommand struct {
 func (c *compareCommand) Validate() error {
 	switch {
 	case c.Runs < 1 || c.Partitions < 1 || c.Workers < 0:
-		return fmt.Errorf("--runs is %d, --partitions is %d and --workers is %d, expected positive values",
-			c.Runs, c.Partitions, c.Workers)
+		return fmt.Errorf("--runs is %d, --partitions is %d and --workers is %d, expected positive values", c.Runs, c.Partitions, c.Workers)
 	case c.Payouts != "pause" && !strings.HasPrefix(c.Peer, "postgres"):
 		return fmt.Errorf("--payouts %s is not implemented for %s", c.Payouts, c.Peer)
 	case c.Steady && !strings.HasPrefix(c.Peer, "postgres"):
@@ -88,9 +85,7 @@ func (c *compareCommand) Run(ctx context.Context) error {
 		if c.Steady {
 			parameters.MemberCount = bench.SteadyMemberCount
 		}
-		parameters.MemberCount, parameters.ProviderCount = cmp.Or(c.Members,
-			parameters.MemberCount), cmp.Or(c.Providers, parameters.ProviderCount)
-		parameters.HotProviderShare, parameters.ReadShare = c.HotProvider, c.Reads
+		parameters.MemberCount, parameters.ProviderCount = cmp.Or(c.Members, parameters.MemberCount), cmp.Or(c.Providers, parameters.ProviderCount)
 		result, err := c.measurePeer(ctx, parameters)
 		if peerTrials, err = c.appendBestTrial(peerTrials, c.Peer, result, err); err != nil {
 			return err
@@ -106,15 +101,12 @@ func (c *compareCommand) Run(ctx context.Context) error {
 	peerRate, peerCPU := printSummary(c.Peer, peerTrials)
 	if c.Quorate != "" {
 		rate, cpu := printSummary("quorate", quorateTrials)
-		fmt.Printf("quorate / %s: %.2f times the claims/s, %.2f times the CPU a claim\n",
-			c.Peer, rate/peerRate, cpu/peerCPU)
+		fmt.Printf("quorate / %s: %.2f times the claims/s, %.2f times the CPU a claim\n", c.Peer, rate/peerRate, cpu/peerCPU)
 	}
 	return nil
 }
 
-func (c *compareCommand) appendBestTrial(
-	trials []*bench.Trial, name string, result *bench.Result, err error,
-) ([]*bench.Trial, error) {
+func (c *compareCommand) appendBestTrial(trials []*bench.Trial, name string, result *bench.Result, err error) ([]*bench.Trial, error) {
 	if err != nil {
 		return nil, fmt.Errorf("measure %s: %w", name, err)
 	}
@@ -124,8 +116,6 @@ func (c *compareCommand) appendBestTrial(
 	}
 	fmt.Printf("%s: %.0f claims/s, p50 %.1f ms, p99 %.1f ms (%.1f in the worst minute), %.0f µs CPU a claim\n",
 		name, best.ClaimsPerSecond, best.Commands.P50, best.Commands.P99, best.WorstMinute.P99, best.ServerCPUPerClaim)
-	fmt.Printf("  p99 %.1f ms in one partition, %.1f ms across two, %.1f ms for reads\n",
-		best.SinglePartition.P99, best.CrossPartition.P99, best.Reads.P99)
 	fmt.Printf("  %s; checked %d claims and %d payouts\n",
 		result.Environment.Build, result.Checks.ClaimCount, result.Checks.AppliedPayoutCount)
 	return append(trials, best), nil
@@ -143,11 +133,7 @@ func (c *compareCommand) measurePeer(ctx context.Context, parameters workload.Pa
 	}
 	workerCount := cmp.Or(c.Workers, selected.workerCount)
 	b := &backend{deployment: d, partitionCount: c.Partitions}
-	connectionCount := workerCount
-	if c.Reads > 0 {
-		connectionCount *= 2
-	}
-	if b.system, err = selected.start(ctx, d, connectionCount); b.system != nil {
+	if b.system, err = selected.start(ctx, d, workerCount); b.system != nil {
 		defer b.closeClient()
 	}
 	if err != nil {
@@ -165,9 +151,7 @@ func (c *compareCommand) measurePeer(ctx context.Context, parameters workload.Pa
 		options.Scenario = bench.NewFixedRateScenario(c.Rate)
 	}
 	if c.Steady {
-		steady := bench.Steady{
-			Rate: c.Rate, StartRate: startRate, P99Limit: c.P99, PreloadCount: c.Preload, Duration: c.SteadyDuration,
-		}
+		steady := bench.Steady{Rate: c.Rate, StartRate: startRate, P99Limit: c.P99, PreloadCount: c.Preload, Duration: c.SteadyDuration}
 		if err := steady.Configure(&options); err != nil {
 			return nil, err
 		}
@@ -189,7 +173,6 @@ func (c *compareCommand) measureQuorate(ctx context.Context, parameters workload
 		"node-cpus": c.NodeCPUs, "payouts": c.Payouts, "p99": c.P99, "duration": c.Duration, "warmup": c.Warmup,
 		"rate": c.Rate, "start-rate": c.StartRate, "partitions": c.Partitions,
 		"members": parameters.MemberCount, "providers": parameters.ProviderCount, "seed": parameters.Seed,
-		"hot-provider": c.HotProvider, "reads": c.Reads,
 	} {
 		arguments = append(arguments, fmt.Sprintf("--%s=%v", name, value))
 	}

@@ -33,13 +33,10 @@ func startEtcd(ctx context.Context, d *deployment, _ int) (system, error) {
 	}
 	for index, clientURL := range clientURLs {
 		name, peerURL := formatNodeName(index), "http://"+d.getAddress(index, 1)
-		_, err := d.startProcess(name, "env", "GOGC=400", "etcd", "--name", name,
-			"--data-dir", d.getNodeDirectory(index),
+		_, err := d.startProcess(name, "env", "GOGC=400", "etcd", "--name", name, "--data-dir", d.getNodeDirectory(index),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
-			"--initial-cluster", strings.Join(memberURLs, ","),
-			"--quota-backend-bytes", "8589934592", "--snapshot-count", "10000000", "--logger", "zap",
-			"--log-level", "error")
+			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(memberURLs, ","),
+			"--quota-backend-bytes", "8589934592", "--snapshot-count", "10000000", "--logger", "zap", "--log-level", "error")
 		if err != nil {
 			return nil, err
 		}
@@ -65,9 +62,7 @@ func buildPut(key string, value any) etcdclient.Op {
 }
 
 // readKeys decodes each key that exists into its target, and returns the revision of the first; 0 if it does not exist.
-func (e *etcd) readKeys(
-	ctx context.Context, keys []string, targets []any, options ...etcdclient.OpOption,
-) (revision int64, err error) {
+func (e *etcd) readKeys(ctx context.Context, keys []string, targets []any, options ...etcdclient.OpOption) (revision int64, err error) {
 	var reads []etcdclient.Op
 	for _, key := range keys {
 		reads = append(reads, etcdclient.OpGet(key, options...))
@@ -130,17 +125,12 @@ func (e *etcd) attemptCommand(ctx context.Context, r *request) (result response,
 	result, claim, entry := stored.executeCommand(e.fees, r, claim)
 	writes := []etcdclient.Op{buildPut(memberKey, stored), buildPut(commandKey, result)}
 	if claim != nil {
-		writes = slices.Concat(writes, []etcdclient.Op{
-			buildPut(claimKey, claim), buildPut("l/"+r.ProviderID+"/"+commandID, entry),
-		})
+		writes = slices.Concat(writes, []etcdclient.Op{buildPut(claimKey, claim), buildPut("l/"+r.ProviderID+"/"+commandID, entry)})
 	}
 	if entry.PayoutIssuedCents > 0 {
-		writes = append(writes, buildPut("o/"+commandID, payout{
-			commandID, r.ClaimID, r.MemberID, r.ProviderID, bankAccount, entry.PayoutIssuedCents,
-		}))
+		writes = append(writes, buildPut("o/"+commandID, payout{commandID, r.ClaimID, r.MemberID, r.ProviderID, bankAccount, entry.PayoutIssuedCents}))
 	}
-	outcome, err := e.client.Txn(ctx).If(etcdclient.Compare(etcdclient.ModRevision(memberKey), "=", revision)).Then(
-		writes...).Commit()
+	outcome, err := e.client.Txn(ctx).If(etcdclient.Compare(etcdclient.ModRevision(memberKey), "=", revision)).Then(writes...).Commit()
 	return result, err == nil && outcome.Succeeded, err
 }
 

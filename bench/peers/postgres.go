@@ -74,8 +74,7 @@ func startPostgres(ctx context.Context, d *deployment, connectionCount int, hasL
 		settings := []string{"-c", "synchronous_standby_names=ANY 2 (*)"}
 		if index > 0 {
 			settings = []string{
-				"-c", fmt.Sprintf("primary_conninfo=host=127.0.0.1 port=%d user=bench application_name=%s",
-					d.getPort(0, 0), name),
+				"-c", fmt.Sprintf("primary_conninfo=host=127.0.0.1 port=%d user=bench application_name=%s", d.getPort(0, 0), name),
 				"-c", "primary_slot_name=" + name,
 			}
 		}
@@ -89,8 +88,7 @@ func startPostgres(ctx context.Context, d *deployment, connectionCount int, hasL
 	}
 	err = d.waitUntil(ctx, func(ctx context.Context) error {
 		var standbyCount int
-		err := pool.QueryRow(ctx,
-			"SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'").Scan(&standbyCount)
+		err := pool.QueryRow(ctx, "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'").Scan(&standbyCount)
 		if err == nil && standbyCount != nodeCount-1 {
 			err = fmt.Errorf("%d standbys are in the quorum, expected %d", standbyCount, nodeCount-1)
 		}
@@ -107,8 +105,7 @@ func dropPrivileges(command ...string) []string {
 		return command
 	}
 	id := strconv.Itoa(unprivilegedID)
-	return slices.Concat([]string{"setpriv", "--reuid", id, "--regid", id, "--clear-groups", "--pdeathsig", "keep"},
-		command)
+	return slices.Concat([]string{"setpriv", "--reuid", id, "--regid", id, "--clear-groups", "--pdeathsig", "keep"}, command)
 }
 
 func buildPostgresCommand(d *deployment, nodeIndex int, settings ...string) []string {
@@ -168,9 +165,7 @@ func createPostgresSchema(ctx context.Context, d *deployment, url string, hasLed
 	}
 	encodedFees, _ := json.Marshal(fees) // A map of integers always encodes.
 	var schema strings.Builder
-	err = template.Must(template.New("schema").Parse(postgresSchema)).Execute(&schema, map[string]any{
-		"Fees": string(encodedFees), "HasLedgerRow": hasLedgerRow,
-	})
+	err = template.Must(template.New("schema").Parse(postgresSchema)).Execute(&schema, map[string]any{"Fees": string(encodedFees), "HasLedgerRow": hasLedgerRow})
 	if err != nil {
 		return err
 	}
@@ -186,10 +181,7 @@ func createPostgresSchema(ctx context.Context, d *deployment, url string, hasLed
 	for _, statement := range slices.Concat(
 		[]string{schema.String()},
 		slices.Repeat([]string{"SELECT pg_logical_emit_message(false, '', ''), pg_switch_wal()"}, walSegmentCount),
-		[]string{
-			"CHECKPOINT", fmt.Sprintf(
-				"SELECT pg_create_physical_replication_slot('n' || n, true) FROM generate_series(2, %d) n", nodeCount),
-		},
+		[]string{"CHECKPOINT", fmt.Sprintf("SELECT pg_create_physical_replication_slot('n' || n, true) FROM generate_series(2, %d) n", nodeCount)},
 	) {
 		if _, err := connection.Exec(ctx, statement); err != nil {
 			return fmt.Errorf("initialize the database: %w", err)
@@ -216,8 +208,7 @@ func queueStatement(batch *pgx.Batch, r *request, result *response) error {
 	}
 	amounts, ledger := &result.Amounts, &result.Ledger
 	scanAnswer := scanInto(&result.Sequence, (*string)(&result.Rejection),
-		&amounts.AllowedCents, &amounts.DeductibleCents, &amounts.CoinsuranceCents, &amounts.PlanPaidCents,
-		&amounts.ContractualCents)
+		&amounts.AllowedCents, &amounts.DeductibleCents, &amounts.CoinsuranceCents, &amounts.PlanPaidCents, &amounts.ContractualCents)
 	switch r.Handler {
 	case "submit_claim":
 		codes, billedCents := make([]string, len(r.Lines)), make([]int64, len(r.Lines))
@@ -225,11 +216,9 @@ func queueStatement(batch *pgx.Batch, r *request, result *response) error {
 			codes[index], billedCents[index] = line.ProcedureCode, line.BilledCents
 		}
 		batch.Queue("SELECT * FROM submit_claim($1, $2, $3, $4, $5, $6, $7)",
-			[16]byte(r.CommandID), r.MemberID, r.ClaimID, r.ProviderID, r.ServiceDate, codes, billedCents).QueryRow(
-			scanAnswer)
+			[16]byte(r.CommandID), r.MemberID, r.ClaimID, r.ProviderID, r.ServiceDate, codes, billedCents).QueryRow(scanAnswer)
 	case "reverse_claim":
-		batch.Queue("SELECT * FROM reverse_claim($1, $2, $3, $4)",
-			[16]byte(r.CommandID), r.MemberID, r.ClaimID, r.ProviderID).QueryRow(scanAnswer)
+		batch.Queue("SELECT * FROM reverse_claim($1, $2, $3, $4)", [16]byte(r.CommandID), r.MemberID, r.ClaimID, r.ProviderID).QueryRow(scanAnswer)
 	case "register_provider":
 		batch.Queue("INSERT INTO providers VALUES ($1, $2)", r.ProviderID, r.BankAccount)
 	case "enroll_member":
@@ -237,8 +226,7 @@ func queueStatement(batch *pgx.Batch, r *request, result *response) error {
 			FROM array_fill(0::bigint, ARRAY[(date_part('year', $6::date) - date_part('year', $5::date))::int + 1]) zeros`,
 			r.MemberID, r.DeductibleCents, r.CoinsurancePercent, r.OutOfPocketMaxCents, r.CoverageStart, r.CoverageEnd)
 	case "check_eligibility":
-		batch.Queue(
-			`SELECT $2::date BETWEEN coverage_start AND coverage_end, coalesce(deductible_met[year_index], 0), coalesce(out_of_pocket[year_index], 0)
+		batch.Queue(`SELECT $2::date BETWEEN coverage_start AND coverage_end, coalesce(deductible_met[year_index], 0), coalesce(out_of_pocket[year_index], 0)
 			FROM members, LATERAL (SELECT (date_part('year', $2::date) - date_part('year', coverage_start))::int + 1 AS year_index) years
 			WHERE member_id = $1`, r.MemberID, r.ServiceDate,
 		).QueryRow(scanInto(&result.Eligible, &result.Totals.DeductibleMetCents, &result.Totals.OutOfPocketCents))

@@ -25,8 +25,7 @@ const (
 	dispatchInterval = 50 * time.Millisecond
 )
 
-// dispatchCommand delivers PostgreSQL's outbox. It is a process of its own, so that it runs on the nodes' CPUs as
-// Quorate's executor does.
+// dispatchCommand delivers PostgreSQL's outbox. It is a process of its own, so that it runs on the nodes' CPUs as Quorate's executor does.
 type dispatchCommand struct {
 	DatabaseURL string `arg:""`
 	GatewayURL  string `arg:""`
@@ -65,11 +64,8 @@ func (c *dispatchCommand) Run(ctx context.Context) error {
 	return dispatchers.Wait()
 }
 
-// deliverBatch removes payouts from the outbox, sends them and records their results.
-// If transaction aborts, they are sent again.
-func (c *dispatchCommand) deliverBatch(
-	ctx context.Context, transaction pgx.Tx, httpClient *http.Client,
-) (payoutCount int, err error) {
+// deliverBatch removes payouts from the outbox, sends them and records their results. If transaction aborts, they are sent again.
+func (c *dispatchCommand) deliverBatch(ctx context.Context, transaction pgx.Tx, httpClient *http.Client) (payoutCount int, err error) {
 	rows, _ := transaction.Query(ctx, `DELETE FROM outbox
 		WHERE ctid = ANY (ARRAY(SELECT ctid FROM outbox ORDER BY command_id LIMIT $1 FOR UPDATE SKIP LOCKED))
 		RETURNING command_id::text, claim_id, member_id, provider_id, bank_account, amount`, dispatchBatchSize)

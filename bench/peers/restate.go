@@ -54,8 +54,7 @@ func startRestate(ctx context.Context, d *deployment, workerCount int) (system, 
 		if err := os.WriteFile(configPath, config, 0o600); err != nil {
 			return nil, err
 		}
-		_, err := d.startProcess(name, "env", "DO_NOT_TRACK=true", "AWS_EC2_METADATA_DISABLED=true", "restate-server",
-			"--no-logo", "--config-file", configPath)
+		_, err := d.startProcess(name, "env", "DO_NOT_TRACK=true", "AWS_EC2_METADATA_DISABLED=true", "restate-server", "--no-logo", "--config-file", configPath)
 		if err != nil {
 			return nil, err
 		}
@@ -66,8 +65,7 @@ func startRestate(ctx context.Context, d *deployment, workerCount int) (system, 
 		return nil, err
 	}
 	err := d.waitUntil(ctx, func(ctx context.Context) error {
-		return cluster.postJSON(ctx, "http://"+d.getAddress(0, 1)+"/deployments", "",
-			map[string]string{"uri": "http://" + handlerAddress}, &struct{}{})
+		return cluster.postJSON(ctx, "http://"+d.getAddress(0, 1)+"/deployments", "", map[string]string{"uri": "http://" + handlerAddress}, &struct{}{})
 	})
 	if err != nil {
 		return nil, err
@@ -76,9 +74,7 @@ func startRestate(ctx context.Context, d *deployment, workerCount int) (system, 
 	const probeCount = 200
 	return cluster, d.waitUntil(ctx, func(ctx context.Context) (err error) {
 		for index := 0; index < probeCount && err == nil; index++ {
-			err = cluster.executeCalls(ctx, []*call{
-				{request: request{Handler: "get_ledger", ProviderID: fmt.Sprint(index)}},
-			})
+			err = cluster.executeCalls(ctx, []*call{{request: request{Handler: "get_ledger", ProviderID: fmt.Sprint(index)}}})
 		}
 		return err
 	})

@@ -70,9 +70,7 @@ func (c *serveCommand) executeOnMember(ctx restate.ObjectContext, r request) (re
 	restate.Set(ctx, "member", stored)
 	if claim != nil {
 		restate.Set(ctx, r.ClaimID, claim)
-		queued := payout{
-			ClaimID: r.ClaimID, MemberID: r.MemberID, ProviderID: r.ProviderID, AmountCents: entry.PayoutIssuedCents,
-		}
+		queued := payout{ClaimID: r.ClaimID, MemberID: r.MemberID, ProviderID: r.ProviderID, AmountCents: entry.PayoutIssuedCents}
 		restate.ObjectSend(ctx, "provider", r.ProviderID, "post").Send(posting{entry, queued})
 	}
 	return result, nil

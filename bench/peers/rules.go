@@ -35,26 +35,18 @@ func (m *member) checkEligibility(serviceDate string) response {
 
 // executeCommand applies submit_claim or reverse_claim to m. claim is nil if none is stored under the request's
 // claim ID. Unless the command is rejected, it returns the claim to store and the entry for the provider's ledger.
-func (m *member) executeCommand(
-	fees model.FeeSchedule, r *request, claim *storedClaim,
-) (result response, updated *storedClaim, entry model.Ledger) {
+func (m *member) executeCommand(fees model.FeeSchedule, r *request, claim *storedClaim) (result response, updated *storedClaim, entry model.Ledger) {
 	m.Sequence++
 	result.Sequence = m.Sequence
 	if result.Rejection = m.findRejection(fees, r, claim); result.Rejection != "" {
 		return result, nil, entry
 	}
 	if claim == nil {
-		claim = &storedClaim{
-			ProviderID: r.ProviderID, Year: getYear(r.ServiceDate), Amounts: m.adjudicateClaim(fees, r),
-		}
-		entry = model.Ledger{
-			ClaimCount: 1, PayableCents: claim.Amounts.PlanPaidCents, PayoutIssuedCents: claim.Amounts.PlanPaidCents,
-		}
+		claim = &storedClaim{ProviderID: r.ProviderID, Year: getYear(r.ServiceDate), Amounts: m.adjudicateClaim(fees, r)}
+		entry = model.Ledger{ClaimCount: 1, PayableCents: claim.Amounts.PlanPaidCents, PayoutIssuedCents: claim.Amounts.PlanPaidCents}
 	} else {
 		claim.IsReversed = true
-		entry = model.Ledger{
-			ClaimCount: -1, PayableCents: -claim.Amounts.PlanPaidCents, OverpaymentCents: claim.Amounts.PlanPaidCents,
-		}
+		entry = model.Ledger{ClaimCount: -1, PayableCents: -claim.Amounts.PlanPaidCents, OverpaymentCents: claim.Amounts.PlanPaidCents}
 	}
 	result.Amounts = claim.Amounts
 	totals := m.TotalsByYear[claim.Year]
@@ -96,8 +88,7 @@ func (m *member) adjudicateClaim(fees model.FeeSchedule, r *request) (amounts mo
 	remainingCents := max(0, m.Plan.OutOfPocketMaxCents-totals.OutOfPocketCents)
 	deductibleCents := min(amounts.AllowedCents, max(0, m.Plan.DeductibleCents-totals.DeductibleMetCents))
 	amounts.DeductibleCents = min(deductibleCents, remainingCents)
-	amounts.CoinsuranceCents = min((amounts.AllowedCents-deductibleCents)*m.Plan.CoinsurancePercent/100,
-		remainingCents-amounts.DeductibleCents)
+	amounts.CoinsuranceCents = min((amounts.AllowedCents-deductibleCents)*m.Plan.CoinsurancePercent/100, remainingCents-amounts.DeductibleCents)
 	amounts.PlanPaidCents = amounts.AllowedCents - amounts.DeductibleCents - amounts.CoinsuranceCents
 	return amounts
 }

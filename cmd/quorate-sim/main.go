@@ -45,15 +45,14 @@ func (c *exploreCommand) Run(module *sim.Module) error {
 	var runCount, failureCount int
 	var simulatedTime time.Duration
 	startTime := time.Now()
-	counts := sim.RunSeeds(ctx, module, firstSeed, c.SeedCount, cmp.Or(int(c.WorkerCount), runtime.GOMAXPROCS(0)),
-		func(result sim.Result) {
-			runCount++
-			simulatedTime += result.Elapsed
-			if result.Err != nil {
-				failureCount++
-				fmt.Println(describeResult(result))
-			}
-		})
+	counts := sim.RunSeeds(ctx, module, firstSeed, c.SeedCount, cmp.Or(int(c.WorkerCount), runtime.GOMAXPROCS(0)), func(result sim.Result) {
+		runCount++
+		simulatedTime += result.Elapsed
+		if result.Err != nil {
+			failureCount++
+			fmt.Println(describeResult(result))
+		}
+	})
 	maps.Copy(counts, probe.GetCounts())
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		fmt.Printf("%12d %s\n", counts[name], name)
@@ -84,14 +83,12 @@ func describeResult(result sim.Result) string {
 	if result.Err != nil {
 		verdict = result.Err.Error()
 	}
-	return fmt.Sprintf("seed %d (%s, digest %016x, at %s): %s",
-		result.Seed, sim.GetMode(result.Seed), result.Digest, result.Elapsed.Round(time.Millisecond), verdict)
+	return fmt.Sprintf("seed %d (%s, digest %016x, at %s): %s", result.Seed, sim.GetMode(result.Seed), result.Digest, result.Elapsed.Round(time.Millisecond), verdict)
 }
 
 func main() {
 	var arguments commandLine
-	parsed := kong.Parse(&arguments, kong.Name("quorate-sim"),
-		kong.Description("Deterministic simulator of a Quorate cluster."))
+	parsed := kong.Parse(&arguments, kong.Name("quorate-sim"), kong.Description("Deterministic simulator of a Quorate cluster."))
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(garbagePercent)
 	}

@@ -152,8 +152,7 @@ type archiveAddKeyCommand struct {
 func (c *archiveAddKeyCommand) Run() error {
 	keyID, err := blobstore.AddKey(c.File)
 	if err == nil {
-		fmt.Printf("Key %s now encrypts. Copy %s to every node, and keep a copy apart from the archive.\n",
-			keyID, c.File)
+		fmt.Printf("Key %s now encrypts. Copy %s to every node, and keep a copy apart from the archive.\n", keyID, c.File)
 	}
 	return err
 }

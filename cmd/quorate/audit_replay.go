@@ -73,8 +73,7 @@ func (c *auditReplayCommand) Run(ctx context.Context) (err error) {
 func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Report, elapsed time.Duration) error {
 	var total replay.Report
 	for _, report := range reports {
-		fmt.Fprintf(output, "Partition %d: matches the archive up to log index %d, tree size %d, root %x\n",
-			report.Partition, report.LogIndex, report.TreeSize, report.AuditRoot)
+		fmt.Fprintf(output, "Partition %d: matches the archive up to log index %d, tree size %d, root %x\n", report.Partition, report.LogIndex, report.TreeSize, report.AuditRoot)
 		fmt.Fprintf(output, "Partition %d: %s\n", report.Partition, describeCheckpoint(report))
 		if report.Err == nil && !report.HasRecordedEnd {
 			fmt.Fprintf(output,
@@ -95,8 +94,7 @@ func (c *auditReplayCommand) printReports(output *os.File, reports []replay.Repo
 	}
 	fmt.Fprintf(output, "Replayed %d leaves in %.1f s.\n", total.TreeSize, elapsed.Seconds())
 	if c.Module != "" {
-		fmt.Fprintf(output, "The candidate would change %d of %d outcomes; %d are undetermined.\n",
-			total.ChangedCount, total.ComparedCount, total.UndeterminedCount)
+		fmt.Fprintf(output, "The candidate would change %d of %d outcomes; %d are undetermined.\n", total.ChangedCount, total.ComparedCount, total.UndeterminedCount)
 	}
 	return total.Err
 }

@@ -71,19 +71,14 @@ func (c *backupCreateCommand) Run(ctx context.Context) error {
 	}
 	return c.useWritableStore(ctx, func(store *blobstore.Store) error {
 		start := time.Now()
-		options := backup.CreateOptions{
-			Store: store, Concurrency: c.Concurrency, MaxBytesPerSecond: int64(c.MaxRate) * bytesPerMiB,
-		}
-		manifest, err := backup.CreateFromCluster(ctx, file, options, func(err error) {
-			fmt.Fprintf(os.Stderr, "Starting again: %v\n", err)
-		})
+		options := backup.CreateOptions{Store: store, Concurrency: c.Concurrency, MaxBytesPerSecond: int64(c.MaxRate) * bytesPerMiB}
+		manifest, err := backup.CreateFromCluster(ctx, file, options, func(err error) { fmt.Fprintf(os.Stderr, "Starting again: %v\n", err) })
 		if err != nil {
 			return err
 		}
 		fmt.Println(manifest.Name)
 		fmt.Fprintf(os.Stderr, "Read %.1f MiB in %.1f s. The backup holds every command acknowledged before %s.\n",
-			float64(manifest.GetByteCount())/bytesPerMiB, time.Since(start).Seconds(),
-			manifest.GetCutTime().Format(time.RFC3339Nano))
+			float64(manifest.GetByteCount())/bytesPerMiB, time.Since(start).Seconds(), manifest.GetCutTime().Format(time.RFC3339Nano))
 		return nil
 	})
 }

@@ -66,13 +66,10 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			return err
 		}
 		options := daemon.RestoreOptions{
-			Cut: backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
-			Cluster: daemon.ClusterOptions{
-				Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways,
-				AuditAuthorityKey: string(authorityKey),
-			},
-			Archive:     config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys},
-			RollForward: !c.NoRollForward, DryRun: c.DryRun, NewArchive: c.NewArchive,
+			Cut:     backup.CutOptions{Store: store, Manifest: manifest, Until: c.Until, KeepTokens: c.KeepTokens},
+			Cluster: daemon.ClusterOptions{Directory: c.Directory, NodeURLs: c.NodeURL, NodeZones: c.NodeZone, Gateways: manifest.Cluster.Gateways, AuditAuthorityKey: string(authorityKey)},
+			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
+			NewArchive: c.NewArchive,
 		}
 		err = c.restoreCluster(ctx, options)
 		if errors.Is(err, backup.ErrArchive) || errors.Is(err, backup.ErrNoConsistentCut) {
@@ -92,8 +89,7 @@ func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemo
 	if err := copyPositive("replicas", c.Replicas, &options.Cluster.ReplicaCount); err != nil {
 		return err
 	}
-	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount,
-		min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
+	options.Cluster.ReplicaCount = cmp.Or(options.Cluster.ReplicaCount, min(len(options.Cluster.NodeURLs), localcluster.DefaultReplicaCount))
 	created, report, err := daemon.RestoreCluster(ctx, options)
 	if err != nil {
 		return err
@@ -127,15 +123,12 @@ func setListURLs(gateways []config.Gateway, listURLs map[string]string) error {
 
 func printRestoreReport(report *backup.Report) error {
 	fmt.Printf("Backup %s of cluster %s\n", report.Backup, report.ClusterID)
-	rows := newTable("PARTITION", "EPOCH", "LAST INDEX", "TREE SIZE", "ROLLED FORWARD", "DISCARDED",
-		"IN FLIGHT", "LOST AFTER")
+	rows := newTable("PARTITION", "EPOCH", "LAST INDEX", "TREE SIZE", "ROLLED FORWARD", "DISCARDED", "IN FLIGHT", "LOST AFTER")
 	for _, kept := range report.Partitions {
-		rows.addRow(kept.Partition, kept.Epoch, kept.LogIndex, kept.TreeSize, kept.RolledForwardLeafCount,
-			kept.DiscardedLeafCount,
+		rows.addRow(kept.Partition, kept.Epoch, kept.LogIndex, kept.TreeSize, kept.RolledForwardLeafCount, kept.DiscardedLeafCount,
 			kept.PendingAttemptCount, kept.LostAfter.Format(time.RFC3339Nano))
 	}
 	err := rows.Flush()
-	fmt.Printf("Receipts with a log_index above their partition's last index are void. None was issued before %s.\n",
-		report.LostAfter.Format(time.RFC3339Nano))
+	fmt.Printf("Receipts with a log_index above their partition's last index are void. None was issued before %s.\n", report.LostAfter.Format(time.RFC3339Nano))
 	return err
 }

@@ -90,8 +90,8 @@ func (c *benchCommand) configureScenario(options *bench.Options) error {
 		return bench.Interfaces{Rate: rate}.Configure(options)
 	case "outage":
 		return bench.Outage{
-			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency,
-			KillInterval: f.KillInterval, DropPercent: f.DropPercent,
+			Rate: rate, PayoutCount: f.QueuedPayouts, GatewayRate: f.GatewayRate, GatewayLatency: f.GatewayLatency, KillInterval: f.KillInterval,
+			DropPercent: f.DropPercent,
 		}.Configure(options)
 	case "stranded":
 		return bench.Stranded{Rate: rate, FaultDuration: f.FaultDuration}.Configure(options)
@@ -208,9 +208,7 @@ func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 	if c.Cluster == "" {
 		options.LocalCluster.Directory, options.LocalCluster.UseTLS = c.DataDir, c.TLS
 		options.LocalCluster.UseBulkCalls = c.Payouts == "bulk"
-		options.LocalCluster.ConfigureNode = func(node *config.Node) {
-			node.EnableProfiling, node.UseHugePages = c.Profiling, true
-		}
+		options.LocalCluster.ConfigureNode = func(node *config.Node) { node.EnableProfiling, node.UseHugePages = c.Profiling, true }
 		options.LocalCluster.NodeCPUs, err = parseCPUList(c.NodeCPUs)
 		return errors.Join(err, c.Size.fillOptions(&options.LocalCluster))
 	}
@@ -218,8 +216,7 @@ func (c *benchCommand) selectCluster(options *bench.Options) (err error) {
 		return newUsageError("--cluster cannot be combined with the flags of a temporary cluster")
 	}
 	if c.Payouts == "bulk" {
-		return newUsageError(
-			"--payouts bulk cannot be combined with --cluster, whose bulk_url selects the form of its calls")
+		return newUsageError("--payouts bulk cannot be combined with --cluster, whose bulk_url selects the form of its calls")
 	}
 	options.ClusterFile, err = c.loadClusterFile()
 	return err
@@ -254,8 +251,7 @@ func parseCPUList(list string) (cpus []int, err error) {
 		first, firstErr := strconv.Atoi(firstText)
 		last, lastErr := strconv.Atoi(lastText)
 		if firstErr != nil || lastErr != nil || first > last || last > maxCPUNumber {
-			return nil, newUsageError(
-				"--node-cpus has the item %q, expected a CPU from 0 to %d or a range such as 0-11", item, maxCPUNumber)
+			return nil, newUsageError("--node-cpus has the item %q, expected a CPU from 0 to %d or a range such as 0-11", item, maxCPUNumber)
 		}
 		for cpu := first; cpu <= last; cpu++ {
 			cpus = append(cpus, cpu)

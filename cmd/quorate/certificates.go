@@ -51,11 +51,9 @@ func (c *clusterCertificatesCommand) Run() error {
 		}
 		fmt.Printf("Wrote %s. Copy it to every node and client before any node's certificate.\n", authorityPath)
 	}
-	if err := daemon.IssueCertificates(c.Directory, clusterID, peers,
-		cmp.Or(c.Validity, certificate.DefaultValidity)); err != nil {
+	if err := daemon.IssueCertificates(c.Directory, clusterID, peers, cmp.Or(c.Validity, certificate.DefaultValidity)); err != nil {
 		return err
 	}
-	fmt.Printf("Wrote the certificates of %d nodes to %s. Copy nN.pem to node nN, which reloads it within a second.\n",
-		len(peers), directory)
+	fmt.Printf("Wrote the certificates of %d nodes to %s. Copy nN.pem to node nN, which reloads it within a second.\n", len(peers), directory)
 	return nil
 }

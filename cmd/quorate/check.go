@@ -79,8 +79,7 @@ func (c *checkCommand) Run(ctx context.Context) (err error) {
 func (c *checkCommand) buildOptions() checker.Options {
 	options := checker.Options{
 		Seed: c.chooseSeed(), Duration: c.Duration, Rate: c.Rate, Faults: c.Faults, FaultDuration: c.FaultDuration,
-		RefusalTimeout: c.RefusalTimeout, DedupRetention: c.DedupRetention,
-		Directory: c.DataDirectory, Output: os.Stdout,
+		RefusalTimeout: c.RefusalTimeout, DedupRetention: c.DedupRetention, Directory: c.DataDirectory, Output: os.Stdout,
 	}
 	isDefault := slices.Equal(c.Faults, []string{"all"})
 	if slices.Equal(c.Faults, []string{"none"}) || isDefault && c.Cluster != "" {

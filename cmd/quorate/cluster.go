@@ -38,12 +38,11 @@ type clusterCreateCommand struct {
 	NodeURL   []string `required:"" xor:"nodes" placeholder:"URL" help:"URLs of the nodes n1, n2 and so on, such as https://10.0.0.1:7100. http is allowed only on loopback."`
 	NodeZone  []string `placeholder:"NAME" help:"The zone of each of --node-url."`
 	replicationFlags
-	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect; requires --gateway-key-retention. Without it the cluster has no gateway."`
+	GatewayURL       string `placeholder:"URL" help:"URL that receives each effect. Without it the cluster has no gateway."`
 	GatewayBulkURL   string `placeholder:"URL" help:"URL that receives many effects in one call."`
 	GatewayLookupURL string `placeholder:"URL" help:"URL that finds an effect by its idempotency_key parameter."`
 	GatewayListURL   string `placeholder:"URL" help:"URL that lists the payments of a period, for matching after a cold start or a restore."`
-	// The key retention has no default here, so its placeholder shows none.
-	gatewayFlags `set:"gateway_key_retention=DURATION"`
+	gatewayFlags
 	archiveFlags
 }
 
@@ -82,8 +81,7 @@ func (c *clusterCreateCommand) createFromFlags() error {
 		return err
 	}
 	return c.createCluster(daemon.ClusterOptions{
-		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount,
-		ReplicaCount:   options.ReplicaCount,
+		NodeURLs: c.NodeURL, NodeZones: c.NodeZone, PartitionCount: options.PartitionCount, ReplicaCount: options.ReplicaCount,
 		DedupRetention: options.DedupRetention, ReplaceAfter: options.ReplaceAfter, Gateways: gateways,
 		Archive: config.Archive{BlobStore: archive},
 	})
@@ -92,8 +90,7 @@ func (c *clusterCreateCommand) createFromFlags() error {
 func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) error {
 	options.UseHugePages = true
 	if options.Archive.URL == "" && countHosts(options.NodeURLs) > 1 {
-		return newUsageError("nodes on several hosts require --archive, or archive.url in --config: an S3 bucket, " +
-			"or a directory that all of them mount")
+		return newUsageError("nodes on several hosts require --archive, or archive.url in --config: an S3 bucket, or a directory that all of them mount")
 	}
 	options.Directory = c.Directory
 	options.PartitionCount = cmp.Or(options.PartitionCount, localcluster.DefaultPartitionCount)
@@ -116,17 +113,14 @@ func writeClusterFile(directory string, created *daemon.CreatedCluster, gatewayU
 	if err != nil {
 		return err
 	}
-	file := client.ClusterFile{
-		Token: created.Token, TrustRoot: created.TrustRootPath, Gateway: client.ClusterGateway{URL: gatewayURL},
-	}
+	file := client.ClusterFile{Token: created.Token, TrustRoot: created.TrustRootPath, Gateway: client.ClusterGateway{URL: gatewayURL}}
 	if created.AuthorityPath != "" {
 		// A relative path stays valid when the directory is copied to another machine.
 		file.CertificateAuthority = filepath.Join(daemon.CertificateDirectoryName, filepath.Base(created.AuthorityPath))
 	}
 	for _, node := range created.Nodes {
 		file.Nodes = append(file.Nodes, client.ClusterNode{
-			ID: node.ID.String(), URL: node.URL, DataDirectory: node.DataDirectory,
-			Command: []string{executable, "node", "--config", node.ConfigPath},
+			ID: node.ID.String(), URL: node.URL, DataDirectory: node.DataDirectory, Command: []string{executable, "node", "--config", node.ConfigPath},
 		})
 	}
 	path := filepath.Join(directory, localcluster.ClusterFileName)
@@ -149,9 +143,8 @@ type clusterRecoverCommand struct {
 
 func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 	if !c.AcceptDataLoss {
-		return newUsageError(
-			"recovery from a bare majority loses acknowledged commands if one of those replicas has an old disk; " +
-				"start another replica instead, or add --accept-data-loss")
+		return newUsageError("recovery from a bare majority loses acknowledged commands if one of those replicas has an old disk; " +
+			"start another replica instead, or add --accept-data-loss")
 	}
 	nodeURL, err := c.findNodeURL(c.Node)
 	if err != nil {

@@ -66,8 +66,7 @@ func (c *clusterSetURLCommand) Run(ctx context.Context) error {
 	return c.useClient(func(clusterClient *client.Client) error {
 		err := membership.SetNodeURL(ctx, clusterClient, c.Cluster, c.Node, c.URL)
 		if err == nil {
-			fmt.Printf("%s has the URL %s. Copy its config and certificate to its machine, and start it.\n",
-				c.Node, c.URL)
+			fmt.Printf("%s has the URL %s. Copy its config and certificate to its machine, and start it.\n", c.Node, c.URL)
 		}
 		return err
 	})
@@ -80,9 +79,7 @@ type evacuationFlags struct {
 }
 
 // evacuateNodes calls begin for each node, and then finish, unless NoWait is set.
-func (f *evacuationFlags) evacuateNodes(
-	ctx context.Context, begin func(*client.Client, context.Context, string) error, finish func() error,
-) error {
+func (f *evacuationFlags) evacuateNodes(ctx context.Context, begin func(*client.Client, context.Context, string) error, finish func() error) error {
 	return f.useClient(func(clusterClient *client.Client) error {
 		for _, name := range f.Nodes {
 			if err := begin(clusterClient, ctx, name); err != nil {
@@ -93,10 +90,7 @@ func (f *evacuationFlags) evacuateNodes(
 			fmt.Println("Follow the moves with 'quorate cluster nodes'.")
 			return nil
 		}
-		err := membership.WaitUntilEmpty(ctx, clusterClient, f.Nodes, func(count int) {
-			fmt.Printf("%d replicas remain.\n", count)
-		})
-		if err != nil {
+		if err := membership.WaitUntilEmpty(ctx, clusterClient, f.Nodes, func(count int) { fmt.Printf("%d replicas remain.\n", count) }); err != nil {
 			return err
 		}
 		return finish()

@@ -36,8 +36,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		LogHandlers:      c.Module != "",
 		OnUnexpectedExit: func(err error) { fmt.Fprintln(os.Stderr, err) },
 	}
-	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway),
-		copyPositive("base-port", c.BasePort, &options.BasePort)); err != nil {
+	if err := errors.Join(c.fillOptions(&options), c.fillGateway(&options.Gateway), copyPositive("base-port", c.BasePort, &options.BasePort)); err != nil {
 		return err
 	}
 	fmt.Println("Starting the cluster in", c.DataDir)
@@ -57,8 +56,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 	processes.addRow(cluster.Gateway.Name, cluster.GetGatewayURL(), cluster.Gateway.GetPID(), cluster.Gateway.LogPath)
 	_ = processes.Flush() // The cluster serves even if nobody reads the output.
 	fmt.Printf("Console: %s%s (sign in with %s)\n", cluster.Nodes[0].URL, console.Path, cluster.GetClusterFilePath())
-	fmt.Printf(
-		"All %d partitions serve. Press Ctrl-C to stop. In another terminal, try:\n  quorate status --cluster %s\n",
+	fmt.Printf("All %d partitions serve. Press Ctrl-C to stop. In another terminal, try:\n  quorate status --cluster %s\n",
 		cluster.PartitionCount, cluster.GetClusterFilePath())
 	if watcher != nil {
 		go printHandlerLogs(ctx, cluster, start)
@@ -71,8 +69,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 
 func printHandlerLogs(ctx context.Context, cluster *localcluster.Cluster, start time.Time) {
 	err := cluster.FollowHandlerLogs(ctx, start, func(record handlerlog.Record) {
-		fmt.Printf("%s %s: %s\n", record.Time.Local().Format("15:04:05.000"), record.Handler,
-			strings.Map(replaceControlCharacter, record.Message))
+		fmt.Printf("%s %s: %s\n", record.Time.Local().Format("15:04:05.000"), record.Handler, strings.Map(replaceControlCharacter, record.Message))
 	})
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "Handler logs are no longer shown:", err)

@@ -53,9 +53,7 @@ func (f *outboxFlags) useOutboxes(ctx context.Context, action func(*client.Clien
 }
 
 // iterateIntents yields an error for each partition that does not answer, and continues with the next.
-func (f *outboxFlags) iterateIntents(
-	ctx context.Context, clusterClient *client.Client, partitions []int, pending bool,
-) iter.Seq2[client.Intent, error] {
+func (f *outboxFlags) iterateIntents(ctx context.Context, clusterClient *client.Client, partitions []int, pending bool) iter.Seq2[client.Intent, error] {
 	return func(yield func(client.Intent, error) bool) {
 		// status is fetched after the first failure, so that one timeout covers all partitions that are down.
 		var status *client.Status
@@ -64,9 +62,7 @@ func (f *outboxFlags) iterateIntents(
 			if status != nil && status.Partitions[partition].Error != "" {
 				err = errors.New(status.Partitions[partition].Error)
 			}
-			filter := client.EffectFilter{
-				Partition: partition, Gateway: f.Gateway, Pending: pending, Limit: effectPageSize,
-			}
+			filter := client.EffectFilter{Partition: partition, Gateway: f.Gateway, Pending: pending, Limit: effectPageSize}
 			for err == nil {
 				var intents []client.Intent
 				if intents, err = clusterClient.ListEffects(ctx, filter); err != nil {
@@ -82,8 +78,7 @@ func (f *outboxFlags) iterateIntents(
 					filter.FirstSequence = intent.Sequence + 1
 				}
 			}
-			if err != nil && !yield(client.Intent{},
-				fmt.Errorf("the effects of partition %d are unknown: %w", partition, err)) {
+			if err != nil && !yield(client.Intent{}, fmt.Errorf("the effects of partition %d are unknown: %w", partition, err)) {
 				return
 			}
 		}
@@ -146,8 +141,7 @@ func (f *operationFlags) operateOutboxes(ctx context.Context, action client.Effe
 				failures = append(failures, fmt.Errorf("partition %d: %w", partition, err))
 			}
 		}
-		fmt.Printf("%s gateway %s on %d of %d partitions.\n",
-			description, f.Gateway, len(partitions)-len(failures), len(partitions))
+		fmt.Printf("%s gateway %s on %d of %d partitions.\n", description, f.Gateway, len(partitions)-len(failures), len(partitions))
 		return errors.Join(failures...)
 	})
 }
@@ -184,8 +178,8 @@ type effectsResolveCommand struct {
 
 func (c *effectsResolveCommand) Run(ctx context.Context) error {
 	action := map[string]client.EffectAction{
-		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined,
-		"retry-callback": client.EffectRetryCallback, "resend": client.EffectResend,
+		"applied": client.EffectResolveApplied, "declined": client.EffectResolveDeclined, "retry-callback": client.EffectRetryCallback,
+		"resend": client.EffectResend,
 	}[c.Resolution]
 	return c.useOutboxes(ctx, func(clusterClient *client.Client, partitions []int) error {
 		var failures []error
@@ -198,15 +192,13 @@ func (c *effectsResolveCommand) Run(ctx context.Context) error {
 				continue
 			}
 			if err := clusterClient.OperateEffects(ctx, client.EffectOperation{
-				Partition: intent.Partition, Gateway: c.Gateway, Action: action, Sequence: intent.Sequence,
-				Key: c.Key, Note: c.Note,
+				Partition: intent.Partition, Gateway: c.Gateway, Action: action, Sequence: intent.Sequence, Key: c.Key, Note: c.Note,
 			}); err != nil {
 				return err
 			}
 			fmt.Printf("Recorded %s for effect %s on partition %d.\n", c.Resolution, c.Key, intent.Partition)
 			return nil
 		}
-		return cmp.Or(errors.Join(failures...),
-			fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key))
+		return cmp.Or(errors.Join(failures...), fmt.Errorf("no effect with key %q needs an operator; see 'quorate effects list'", c.Key))
 	})
 }

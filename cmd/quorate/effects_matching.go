@@ -64,7 +64,7 @@ func (s *holdSummary) addOutbox(outbox client.Outbox) {
 	}
 }
 
-func (s *holdSummary) describeHold() string {
+func (s *holdSummary) describe() string {
 	if s.hold == nil {
 		return "payments are not held"
 	}
@@ -91,7 +91,7 @@ func waitForRelease(
 			return err
 		}
 		if isFinal(summary) || time.Now().After(deadline) || !delay.SleepFor(ctx, holdPollPeriod) {
-			return errors.New(summary.describeHold())
+			return errors.New(summary.describe())
 		}
 	}
 }
@@ -156,7 +156,7 @@ func (c *effectsLostCommand) Run(ctx context.Context) error {
 		}
 		summary, err := readHolds(ctx, clusterClient, c.Gateway)
 		if err == nil {
-			fmt.Fprintf(os.Stderr, "Gateway %s: %s.\n", c.Gateway, summary.describeHold())
+			fmt.Fprintf(os.Stderr, "Gateway %s: %s.\n", c.Gateway, summary.describe())
 		}
 		return err
 	})

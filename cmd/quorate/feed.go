@@ -53,8 +53,7 @@ func (f *clientFlags) setFeedEnabled(ctx context.Context, isEnabled bool, stateN
 		}
 		for _, partition := range partitions {
 			if err := clusterClient.SetFeedEnabled(ctx, partition, isEnabled); err != nil {
-				return fmt.Errorf("partition %d, after %d of %d were %s: %w",
-					partition, partition, len(partitions), stateName, err)
+				return fmt.Errorf("partition %d, after %d of %d were %s: %w", partition, partition, len(partitions), stateName, err)
 			}
 		}
 		fmt.Printf("The change feed is %s on %d partitions.\n", stateName, len(partitions))

@@ -129,8 +129,7 @@ type gatewayFlags struct {
 }
 
 func (f *sizeFlags) fillOptions(options *localcluster.Options) error {
-	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount),
-		copyPositive("zones", f.Zones, &options.ZoneCount), f.replicationFlags.fillOptions(options))
+	return errors.Join(copyPositive("nodes", f.Nodes, &options.NodeCount), copyPositive("zones", f.Zones, &options.ZoneCount), f.replicationFlags.fillOptions(options))
 }
 
 func (f *replicationFlags) fillOptions(options *localcluster.Options) error {

@@ -16,7 +16,6 @@ type gatewayStubCommand struct {
 
 func (c *gatewayStubCommand) Run(ctx context.Context) error {
 	return gatewaystub.Run(ctx, gatewaystub.Options{
-		Address: c.Listen, DataDirectory: c.DataDir, ShardURLs: c.Shards, ShardIndex: c.ShardIndex,
-		Logger: c.newLogger(),
+		Address: c.Listen, DataDirectory: c.DataDir, ShardURLs: c.Shards, ShardIndex: c.ShardIndex, Logger: c.newLogger(),
 	})
 }

@@ -82,8 +82,7 @@ func (c *moduleDeployCommand) loadArtifact(ctx context.Context) (compressed []by
 	case err != nil:
 		return nil, err
 	case !info.IsDir() && info.Size() > execution.MaxCompressedArtifactBytes:
-		return nil, fmt.Errorf("%s has %d bytes, expected at most %d",
-			c.Path, info.Size(), execution.MaxCompressedArtifactBytes)
+		return nil, fmt.Errorf("%s has %d bytes, expected at most %d", c.Path, info.Size(), execution.MaxCompressedArtifactBytes)
 	case !info.IsDir():
 		return os.ReadFile(c.Path)
 	}

@@ -21,8 +21,7 @@ func (c *moduleNewCommand) Run() error {
 	if err := modulebuild.CreateProject(c.Directory, name); err != nil {
 		return err
 	}
-	fmt.Printf("Created module %s in %s. In that directory, try:\n  go test\n  quorate dev --module . "+
-		"--data-dir .quorate\n", name, c.Directory)
+	fmt.Printf("Created module %s in %s. In that directory, try:\n  go test\n  quorate dev --module . --data-dir .quorate\n", name, c.Directory)
 	return nil
 }
 

@@ -29,15 +29,13 @@ func (c *moduleRollbackCommand) Run(ctx context.Context) error {
 		var matches []client.Hash
 		for _, module := range modules {
 			for _, version := range module.Versions {
-				if module.Name == c.Module &&
-					strings.HasPrefix(version.CodeHash.String(), strings.ToLower(c.CodeHash)) {
+				if module.Name == c.Module && strings.HasPrefix(version.CodeHash.String(), strings.ToLower(c.CodeHash)) {
 					matches = append(matches, version.CodeHash)
 				}
 			}
 		}
 		if len(matches) != 1 {
-			return fmt.Errorf("%d versions of module %s match %s, expected 1; see 'quorate module list'",
-				len(matches), c.Module, c.CodeHash)
+			return fmt.Errorf("%d versions of module %s match %s, expected 1; see 'quorate module list'", len(matches), c.Module, c.CodeHash)
 		}
 		return activateVersion(ctx, clusterClient, matches[0], func() error {
 			return clusterClient.RollBack(ctx, c.Module, matches[0])

@@ -28,9 +28,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	// Unlike os.Executable, this does not resolve a symbolic link, which an upgrade may change.
 	executable, _ := exec.LookPath(os.Args[0])
 	logger := c.newLogger()
-	options := daemon.Options{
-		ConfigPath: c.Config, Executable: executable, CompilerArguments: []string{"compiler"}, Logger: logger,
-	}
+	options := daemon.Options{ConfigPath: c.Config, Executable: executable, CompilerArguments: []string{"compiler"}, Logger: logger}
 	options.AllowFaultInjection = c.AllowFaultInjection
 	if c.HandlerLog != "" {
 		file, err := os.OpenFile(c.HandlerLog, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

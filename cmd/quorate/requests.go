@@ -23,9 +23,7 @@ type requestFlags struct {
 }
 
 // requestSender sends one request of submit or query.
-type requestSender func(
-	clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error),
-)
+type requestSender func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error))
 
 // useSession calls action with a connected client, and the session of --session-token.
 func (f *requestFlags) useSession(ctx context.Context, action func(*client.Client, *client.Session) error) error {
@@ -69,9 +67,7 @@ func sendOneRequest(request []byte, send requestfile.SendFunc) error {
 	case counts.Unknown > 0:
 		return exitError{fmt.Errorf("%w; retry with --id %s", answer.Err, clientError.CommandID), exitOutcomeUnknown}
 	case counts.Rejected > 0:
-		return exitError{
-			fmt.Errorf("the handler rejected the request with %s", answer.Result.Rejection.Code), exitRejected,
-		}
+		return exitError{fmt.Errorf("the handler rejected the request with %s", answer.Result.Rejection.Code), exitRejected}
 	}
 	return answer.Err
 }

@@ -28,7 +28,7 @@ type clusterRestartCommand struct {
 	Node        []string      `placeholder:"NAME" help:"Nodes to restart, such as n1; by default all."`
 	Skip        []string      `placeholder:"NAME" help:"Nodes to leave out, such as one that is down."`
 	NodeTimeout time.Duration `default:"15m" help:"Time limit of the wait for a spare voter, and for a restarted node to be ready."`
-	Concurrency uint16        `placeholder:"N" help:"Most nodes that restart at once; by default an eighth of the cluster, at most 8. They never share a group."`
+	Concurrency uint16        `placeholder:"N" help:"Most nodes that restart at once; by default an eighth of the cluster. They never share a group."`
 	clientFlags
 }
 
@@ -44,8 +44,7 @@ func (c *clusterRestartCommand) Run(ctx context.Context) error {
 			}
 		}
 		restarter := rolling.Restarter{
-			Client: clusterClient, NodeTimeout: c.NodeTimeout, Concurrency: int(c.Concurrency),
-			ReportProgress: func(message string) { fmt.Println(message) },
+			Client: clusterClient, NodeTimeout: c.NodeTimeout, Concurrency: int(c.Concurrency), ReportProgress: func(message string) { fmt.Println(message) },
 		}
 		return restarter.RestartNodes(ctx, slices.DeleteFunc(status.Nodes, func(node client.NodeStatus) bool {
 			return slices.Contains(c.Skip, node.ID) || len(c.Node) > 0 && !slices.Contains(c.Node, node.ID)
@@ -64,8 +63,7 @@ func (c *clusterFinalizeUpgradeCommand) Run(ctx context.Context) error {
 		if current == previous {
 			fmt.Printf("The cluster stays at protocol version %d, the newest that every node implements.\n", current)
 		} else {
-			fmt.Printf("Raised the protocol version from %d to %d. "+
-				"Builds without it can no longer run in this cluster.\n", previous, current)
+			fmt.Printf("Raised the protocol version from %d to %d. Builds without it can no longer run in this cluster.\n", previous, current)
 		}
 		return nil
 	})

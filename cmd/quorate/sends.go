@@ -66,8 +66,7 @@ func (c *sendsListCommand) Run(ctx context.Context) error {
 			case c.JSON:
 				err = printJSON(send)
 			default:
-				sends.addRow(send.Partition, send.CommandID, send.SenderModule,
-					send.Module+"/"+send.Handler, send.TryCount,
+				sends.addRow(send.Partition, send.CommandID, send.SenderModule, send.Module+"/"+send.Handler, send.TryCount,
 					send.NextTryAt.Format(time.RFC3339), send.Code, strconv.Quote(send.Message))
 			}
 			if err != nil {

@@ -35,8 +35,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 			}
 		}
 		if c.Node == "" && stoppedCount > 0 {
-			return errors.Join(err,
-				fmt.Errorf("%d of %d partitions do not serve", stoppedCount, len(status.Partitions)))
+			return errors.Join(err, fmt.Errorf("%d of %d partitions do not serve", stoppedCount, len(status.Partitions)))
 		}
 		return err
 	})
@@ -136,8 +135,7 @@ func describePartitionState(partition client.PartitionStatus) string {
 			state += fmt.Sprintf("; %s is reconciling", outbox.Gateway)
 		}
 		if outbox.LastError != "" && outbox.PendingCount > 0 {
-			state += fmt.Sprintf("; last error of %s at %s: %s",
-				outbox.Gateway, outbox.LastErrorAt.Format(time.RFC3339), outbox.LastError)
+			state += fmt.Sprintf("; last error of %s at %s: %s", outbox.Gateway, outbox.LastErrorAt.Format(time.RFC3339), outbox.LastError)
 		}
 		if count := outbox.NeedsReviewCount + outbox.CallbackFailedCount; count > 0 {
 			state += fmt.Sprintf("; %d effects need an operator", count)

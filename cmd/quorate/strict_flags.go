@@ -14,19 +14,18 @@ import (
 var creatingCommands = []string{"dev", "cluster create", "backup restore"}
 
 // decimalMapper replaces the parser's own, which reads 010 as 8.
-var decimalMapper = kong.KindMapper(reflect.Int,
-	kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
-		token, err := ctx.Scan.PopValue("int")
-		if err != nil {
-			return err
-		}
-		number, err := strconv.Atoi(token.String())
-		if err != nil {
-			return fmt.Errorf("expected a decimal integer but got %q", token.String())
-		}
-		target.SetInt(int64(number))
-		return nil
-	}))
+var decimalMapper = kong.KindMapper(reflect.Int, kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("int")
+	if err != nil {
+		return err
+	}
+	number, err := strconv.Atoi(token.String())
+	if err != nil {
+		return fmt.Errorf("expected a decimal integer but got %q", token.String())
+	}
+	target.SetInt(int64(number))
+	return nil
+}))
 
 // checkCreationFlags refuses the flags for which one of creatingCommands would choose a value silently:
 // the last of several, or the default for an empty one.

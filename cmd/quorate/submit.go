@@ -41,20 +41,15 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		}
 	}
 	if c.IDLog != "" || c.Results != "" && c.Results != "-" {
-		return newUsageError(
-			"--results and --id-log need a regular file as --file; other answers go to standard output")
+		return newUsageError("--results and --id-log need a regular file as --file; other answers go to standard output")
 	}
-	return c.sendRequests(ctx,
-		func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
-			c.submitRequest(ctx, clusterClient, client.Command{ID: c.ID, Session: session}, request, done)
-		})
+	return c.sendRequests(ctx, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
+		c.submitRequest(ctx, clusterClient, client.Command{ID: c.ID, Session: session}, request, done)
+	})
 }
 
 // submitRequest completes command from the flags and from request.
-func (c *submitCommand) submitRequest(
-	ctx context.Context, clusterClient *client.Client, command client.Command, request []byte,
-	done func(*client.Result, error),
-) {
+func (c *submitCommand) submitRequest(ctx context.Context, clusterClient *client.Client, command client.Command, request []byte, done func(*client.Result, error)) {
 	command.Module, command.Name, command.Request, command.BatchPriority = c.Module, c.Handler, request, c.File != ""
 	if c.Batch != nil {
 		command.BatchPriority = *c.Batch
@@ -99,10 +94,8 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 	}
 	defer job.Close()
 	answeredCount := job.Counts.GetTotal()
-	fmt.Fprintf(os.Stderr, "%d requests, %d answered in earlier runs. Results: %s\n",
-		job.RequestCount, answeredCount, cmp.Or(options.ResultsPath, "standard output"))
-	display := progress.NewDisplay(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())), "Submitted",
-		max(job.RequestCount-answeredCount, 1))
+	fmt.Fprintf(os.Stderr, "%d requests, %d answered in earlier runs. Results: %s\n", job.RequestCount, answeredCount, cmp.Or(options.ResultsPath, "standard output"))
+	display := progress.NewDisplay(os.Stderr, term.IsTerminal(int(os.Stderr.Fd())), "Submitted", max(job.RequestCount-answeredCount, 1))
 	err = job.Run(ctx, func(answer requestfile.Answer) {
 		if answer.Err != nil {
 			display.PrintLine("line %d: %v", answer.LineNumber, answer.Err)
@@ -116,8 +109,7 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 	if ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
-	err = reportCounts(job.Counts,
-		fmt.Errorf("%w\nRun the same command again to resume; it executes nothing twice", err))
+	err = reportCounts(job.Counts, fmt.Errorf("%w\nRun the same command again to resume; it executes nothing twice", err))
 	if client.GetCode(err) == client.CodeOutcomeUnknown {
 		return exitError{err, exitOutcomeUnknown}
 	}

@@ -79,8 +79,7 @@ func (c *tokenListCommand) Run(ctx context.Context) error {
 		}
 		rows := newTable("ID", "NAME", "ROLES", "MODULES", "STATE")
 		for _, token := range tokens {
-			rows.addRow(token.ID, token.Name, strings.Join(token.Roles, ","),
-				cmp.Or(strings.Join(token.Modules, ","), "all"), formatTokenState(token))
+			rows.addRow(token.ID, token.Name, strings.Join(token.Roles, ","), cmp.Or(strings.Join(token.Modules, ","), "all"), formatTokenState(token))
 		}
 		return rows.Flush()
 	})
@@ -145,8 +144,7 @@ func (c *clusterActionsCommand) Run(ctx context.Context) error {
 		}
 		rows := newTable("TIME", "NODE", "TOKEN", "REQUEST", "STATUS", "LEAF", "DETAIL")
 		for _, action := range actions {
-			rows.addRow(action.Time.Format(time.RFC3339), action.Node, action.TokenName, action.Request, action.Status,
-				action.LeafIndex, action.Detail)
+			rows.addRow(action.Time.Format(time.RFC3339), action.Node, action.TokenName, action.Request, action.Status, action.LeafIndex, action.Detail)
 		}
 		return rows.Flush()
 	})

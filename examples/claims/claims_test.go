@@ -50,11 +50,8 @@ func TestCostSharing(t *testing.T) {
 			expected := eligibility.CheckEligibilityResult{Eligible: true}
 			for index, expectedStep := range test.steps {
 				result := f.submitClaim(newClaim(strings.Repeat("C", index+1), expectedStep.billed))
-				require.Equal(t, expectedStep, step{
-					result.AllowedCents, result.DeductibleCents, result.CoinsuranceCents,
-				})
-				require.Equal(t, expectedStep.billed-expectedStep.deductible-expectedStep.coinsurance,
-					result.PlanPaidCents)
+				require.Equal(t, expectedStep, step{result.AllowedCents, result.DeductibleCents, result.CoinsuranceCents})
+				require.Equal(t, expectedStep.billed-expectedStep.deductible-expectedStep.coinsurance, result.PlanPaidCents)
 				expected.DeductibleMetCents += expectedStep.deductible
 				expected.OutOfPocketCents += expectedStep.deductible + expectedStep.coinsurance
 				require.Equal(t, expected, f.checkEligibility("2027-12-31"))
@@ -66,8 +63,7 @@ func TestCostSharing(t *testing.T) {
 func TestCoverageAndCalendarYears(t *testing.T) {
 	f := newFixture(t, newPlan(1000, 0, 5000))
 	for date, isCovered := range map[string]bool{
-		"2027-01-31": false, "2027-02-01": true, "2028-02-29": true, "2028-11-30": true,
-		"2028-12-01": false, "2000-02-29": false,
+		"2027-01-31": false, "2027-02-01": true, "2028-02-29": true, "2028-11-30": true, "2028-12-01": false, "2000-02-29": false,
 	} {
 		require.Equal(t, isCovered, f.checkEligibility(date).Eligible, date)
 		claim := newClaim(date, 600)
@@ -78,8 +74,7 @@ func TestCoverageAndCalendarYears(t *testing.T) {
 			requireRejection[adjudication.Result](f, "not_covered", "submit_claim", claim)
 		}
 	}
-	require.Equal(t, eligibility.CheckEligibilityResult{DeductibleMetCents: 600, OutOfPocketCents: 600},
-		f.checkEligibility("2027-01-01"))
+	require.Equal(t, eligibility.CheckEligibilityResult{DeductibleMetCents: 600, OutOfPocketCents: 600}, f.checkEligibility("2027-01-01"))
 	require.EqualValues(t, 1000, f.checkEligibility("2028-01-01").DeductibleMetCents)
 
 	f.reverseClaim("2027-02-01")
@@ -124,12 +119,8 @@ func TestClaimIDIsScopedToMember(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	// Concatenated, both members' IDs and claim IDs are equal.
 	const otherMemberID = memberID + "C"
-	requireResult[sdk.Empty](f, "enroll_member", eligibility.EnrollMemberRequest{
-		MemberID: otherMemberID, Plan: newPlan(0, 0, 0),
-	})
-	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{
-		ProviderID: "other", BankAccount: "account-2",
-	})
+	requireResult[sdk.Empty](f, "enroll_member", eligibility.EnrollMemberRequest{MemberID: otherMemberID, Plan: newPlan(0, 0, 0)})
+	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: "other", BankAccount: "account-2"})
 	f.submitClaim(newClaim("C1", 10))
 	for _, claimID := range []string{"1", "C1"} {
 		claim := newClaim(claimID, 10)
@@ -146,12 +137,8 @@ func TestClaimIDIsScopedToMember(t *testing.T) {
 func TestLongestIDsFitRowKeys(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	longestID := strings.Repeat("x", 256)
-	requireResult[sdk.Empty](f, "enroll_member", eligibility.EnrollMemberRequest{
-		MemberID: longestID, Plan: newPlan(0, 0, 0),
-	})
-	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{
-		ProviderID: longestID, BankAccount: longestID,
-	})
+	requireResult[sdk.Empty](f, "enroll_member", eligibility.EnrollMemberRequest{MemberID: longestID, Plan: newPlan(0, 0, 0)})
+	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: longestID, BankAccount: longestID})
 	claim := newClaim(longestID[:200], 10)
 	claim.MemberID, claim.ProviderID = longestID, longestID
 	f.submitClaim(claim)
@@ -161,13 +148,10 @@ func TestLongestIDsFitRowKeys(t *testing.T) {
 
 func TestReverseClaim(t *testing.T) {
 	f := newFixture(t, newPlan(1000, 20, 5000))
-	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{
-		ProviderID: "other", BankAccount: "account-2",
-	})
+	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: "other", BankAccount: "account-2"})
 	submitted := f.submitClaim(newClaim("C1", 3000))
 	query := adjudication.GetClaimRequest{ClaimID: "C1", MemberID: memberID}
-	require.Equal(t, adjudication.GetClaimResult{Result: submitted, Status: "adjudicated"},
-		requireResult[adjudication.GetClaimResult](f, "get_claim", query))
+	require.Equal(t, adjudication.GetClaimResult{Result: submitted, Status: "adjudicated"}, requireResult[adjudication.GetClaimResult](f, "get_claim", query))
 
 	for reference, expectedCode := range map[payout.ClaimReference]string{
 		newReference(""):   "invalid_claim",
@@ -178,12 +162,10 @@ func TestReverseClaim(t *testing.T) {
 	} {
 		requireRejection[adjudication.Result](f, expectedCode, "reverse_claim", reference)
 	}
-	requireRejection[adjudication.GetClaimResult](f, "unknown_claim", "get_claim",
-		adjudication.GetClaimRequest{ClaimID: "C2", MemberID: memberID})
+	requireRejection[adjudication.GetClaimResult](f, "unknown_claim", "get_claim", adjudication.GetClaimRequest{ClaimID: "C2", MemberID: memberID})
 
 	require.Equal(t, submitted, f.reverseClaim("C1"))
-	require.Equal(t, adjudication.GetClaimResult{Result: submitted, Status: "reversed"},
-		requireResult[adjudication.GetClaimResult](f, "get_claim", query))
+	require.Equal(t, adjudication.GetClaimResult{Result: submitted, Status: "reversed"}, requireResult[adjudication.GetClaimResult](f, "get_claim", query))
 	require.Equal(t, eligibility.CheckEligibilityResult{Eligible: true}, f.checkEligibility("2027-06-15"))
 	require.Equal(t, payout.Ledger{PayoutIssuedCents: 1600, OverpaymentCents: 1600}, f.getLedger())
 	requireRejection[adjudication.Result](f, "already_reversed", "reverse_claim", newReference("C1"))
@@ -195,31 +177,19 @@ func TestRegistrationRejections(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	for _, plan := range []eligibility.Plan{
 		newPlan(-1, 0, 0), newPlan(0, -1, 0), newPlan(0, 101, 0), newPlan(0, 0, -1),
-		{CoverageStart: "2027-01-02", CoverageEnd: "2027-01-01"}, {CoverageEnd: "2027-01-01"},
-		{CoverageStart: "2027-01-01", CoverageEnd: "never"},
+		{CoverageStart: "2027-01-02", CoverageEnd: "2027-01-01"}, {CoverageEnd: "2027-01-01"}, {CoverageStart: "2027-01-01", CoverageEnd: "never"},
 	} {
-		requireRejection[sdk.Empty](f, "invalid_claim", "enroll_member",
-			eligibility.EnrollMemberRequest{MemberID: "new", Plan: plan})
+		requireRejection[sdk.Empty](f, "invalid_claim", "enroll_member", eligibility.EnrollMemberRequest{MemberID: "new", Plan: plan})
 	}
-	requireRejection[sdk.Empty](f, "already_exists", "enroll_member", eligibility.EnrollMemberRequest{
-		MemberID: memberID, Plan: newPlan(1, 1, 1),
-	})
+	requireRejection[sdk.Empty](f, "already_exists", "enroll_member", eligibility.EnrollMemberRequest{MemberID: memberID, Plan: newPlan(1, 1, 1)})
 	requireRejection[eligibility.CheckEligibilityResult](f, "unknown_member", "check_eligibility",
 		eligibility.CheckEligibilityRequest{MemberID: "absent", ServiceDate: "2027-01-01"})
 
-	requireRejection[sdk.Empty](f, "already_exists", "register_provider", payout.AccountRequest{
-		ProviderID: providerID, BankAccount: "x",
-	})
+	requireRejection[sdk.Empty](f, "already_exists", "register_provider", payout.AccountRequest{ProviderID: providerID, BankAccount: "x"})
 	requireRejection[sdk.Empty](f, "invalid_claim", "register_provider", payout.AccountRequest{ProviderID: "new"})
-	requireRejection[sdk.Empty](f, "invalid_claim", "update_provider", payout.AccountRequest{
-		ProviderID: providerID, BankAccount: strings.Repeat("x", 257),
-	})
-	requireRejection[sdk.Empty](f, "unknown_provider", "update_provider", payout.AccountRequest{
-		ProviderID: "absent", BankAccount: "x",
-	})
+	requireRejection[sdk.Empty](f, "invalid_claim", "update_provider", payout.AccountRequest{ProviderID: providerID, BankAccount: strings.Repeat("x", 257)})
+	requireRejection[sdk.Empty](f, "unknown_provider", "update_provider", payout.AccountRequest{ProviderID: "absent", BankAccount: "x"})
 	requireRejection[payout.Ledger](f, "unknown_provider", "get_ledger", payout.ProviderRequest{ProviderID: "absent"})
-	requireRejection[payout.ReissueResult](f, "unknown_provider", "reissue_payouts",
-		payout.ProviderRequest{ProviderID: "absent"})
-	requireRejection[payout.ClaimPage](f, "unknown_provider", "list_claims",
-		payout.ListClaimsRequest{ProviderID: "absent"})
+	requireRejection[payout.ReissueResult](f, "unknown_provider", "reissue_payouts", payout.ProviderRequest{ProviderID: "absent"})
+	requireRejection[payout.ClaimPage](f, "unknown_provider", "list_claims", payout.ListClaimsRequest{ProviderID: "absent"})
 }

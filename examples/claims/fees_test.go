@@ -25,8 +25,7 @@ func TestSetFeesAppliesToLaterClaimsOnly(t *testing.T) {
 	requireResult[sdk.Empty](f, "set_fees", newFeeRequest(newFee("99214", 0)))
 
 	claim := newClaim("after", 10_000, 10_000, 10_000, 10_000)
-	claim.Lines[1].ProcedureCode, claim.Lines[2].ProcedureCode, claim.Lines[3].ProcedureCode =
-		"NEW-25", "99213", "99214"
+	claim.Lines[1].ProcedureCode, claim.Lines[2].ProcedureCode, claim.Lines[3].ProcedureCode = "NEW-25", "99213", "99214"
 	require.EqualValues(t, 500+70+9200+0, f.submitClaim(claim).AllowedCents)
 	require.EqualValues(t, 900, f.reverseClaim("before").AllowedCents)
 	require.Equal(t, newFee("NEW", 70),

@@ -25,17 +25,15 @@ type fixture struct {
 
 func newPlan(deductibleCents, coinsurancePercent, outOfPocketMaxCents int64) eligibility.Plan {
 	return eligibility.Plan{
-		DeductibleCents: deductibleCents, CoinsurancePercent: coinsurancePercent,
-		OutOfPocketMaxCents: outOfPocketMaxCents, CoverageStart: "2027-02-01", CoverageEnd: "2028-11-30",
+		DeductibleCents: deductibleCents, CoinsurancePercent: coinsurancePercent, OutOfPocketMaxCents: outOfPocketMaxCents,
+		CoverageStart: "2027-02-01", CoverageEnd: "2028-11-30",
 	}
 }
 
 func newFixture(t *testing.T, plan eligibility.Plan) *fixture {
 	f := &fixture{Harness: sdktest.New(t, module), t: t}
 	requireResult[sdk.Empty](f, "enroll_member", eligibility.EnrollMemberRequest{MemberID: memberID, Plan: plan})
-	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{
-		ProviderID: providerID, BankAccount: "account-1",
-	})
+	requireResult[sdk.Empty](f, "register_provider", payout.AccountRequest{ProviderID: providerID, BankAccount: "account-1"})
 	return f
 }
 
@@ -60,9 +58,7 @@ func requireRejection[Result, Request any](f *fixture, expectedCode, name string
 
 // newClaim returns a claim with one line per amount, for the code with the fee of 10,000,000 cents.
 func newClaim(claimID string, billedCents ...int64) adjudication.SubmitClaimRequest {
-	claim := adjudication.SubmitClaimRequest{
-		ClaimID: claimID, MemberID: memberID, ProviderID: providerID, ServiceDate: "2027-06-15",
-	}
+	claim := adjudication.SubmitClaimRequest{ClaimID: claimID, MemberID: memberID, ProviderID: providerID, ServiceDate: "2027-06-15"}
 	for _, amount := range billedCents {
 		claim.Lines = append(claim.Lines, adjudication.Line{ProcedureCode: "TEST", BilledCents: amount})
 	}

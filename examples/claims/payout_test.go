@@ -19,15 +19,13 @@ func TestClaimEmitsOnePayout(t *testing.T) {
 	f.submitClaim(newClaim("C1", 100))
 	require.Empty(t, f.GetPendingIntents(), "the plan pays nothing")
 	f.submitClaim(newClaim("C2", 300, 400))
-	require.Equal(t, []payout.Payout{{ClaimReference: newReference("C2"), BankAccount: "account-1", AmountCents: 700}},
-		f.getPendingPayouts())
+	require.Equal(t, []payout.Payout{{ClaimReference: newReference("C2"), BankAccount: "account-1", AmountCents: 700}}, f.getPendingPayouts())
 	// A change to the effect's name, entity or business key would pay resubmitted claims twice.
 	intent := f.GetPendingIntents()[0]
 	require.Equal(t, []string{"payout", "bank", "provider", providerID, "7:r05/M172:C2"},
 		[]string{intent.Effect, intent.Gateway, intent.EntityType, intent.EntityID, intent.BusinessKey})
 	f.settleOldestPayout()
-	require.Equal(t, payout.Ledger{ClaimCount: 2, PayableCents: 700, PayoutIssuedCents: 700, PayoutSettledCents: 700},
-		f.getLedger())
+	require.Equal(t, payout.Ledger{ClaimCount: 2, PayableCents: 700, PayoutIssuedCents: 700, PayoutSettledCents: 700}, f.getLedger())
 }
 
 func TestRecoveryTakesOnlyOverpaymentAboveFailedPayouts(t *testing.T) {
@@ -43,14 +41,12 @@ func TestRecoveryTakesOnlyOverpaymentAboveFailedPayouts(t *testing.T) {
 	f.submitClaim(newClaim("C4", 1000))
 	require.EqualValues(t, 800, f.getPendingPayouts()[0].AmountCents)
 	require.Equal(t, payout.Ledger{
-		ClaimCount: 3, PayableCents: 1300, PayoutIssuedCents: 1500, PayoutSettledCents: 500, PayoutFailedCents: 200,
-		OverpaymentCents: 200,
+		ClaimCount: 3, PayableCents: 1300, PayoutIssuedCents: 1500, PayoutSettledCents: 500, PayoutFailedCents: 200, OverpaymentCents: 200,
 	}, f.getLedger())
 
 	require.Equal(t, payout.ReissueResult{NettedCents: 200}, f.reissuePayouts())
 	require.Len(t, f.GetPendingIntents(), 1)
-	require.Equal(t, payout.Ledger{ClaimCount: 3, PayableCents: 1300, PayoutIssuedCents: 1300, PayoutSettledCents: 500},
-		f.getLedger())
+	require.Equal(t, payout.Ledger{ClaimCount: 3, PayableCents: 1300, PayoutIssuedCents: 1300, PayoutSettledCents: 500}, f.getLedger())
 }
 
 func TestReissuePaysRemainderToCurrentAccount(t *testing.T) {
@@ -61,23 +57,19 @@ func TestReissuePaysRemainderToCurrentAccount(t *testing.T) {
 	f.declineOldestPayout()
 	f.declineOldestPayout()
 	f.reverseClaim("C2")
-	requireResult[sdk.Empty](f, "update_provider", payout.AccountRequest{
-		ProviderID: providerID, BankAccount: "account-2",
-	})
+	requireResult[sdk.Empty](f, "update_provider", payout.AccountRequest{ProviderID: providerID, BankAccount: "account-2"})
 
 	require.Equal(t, payout.ReissueResult{NettedCents: 200, ReissuedCents: 500}, f.reissuePayouts())
 	require.Zero(t, f.reissuePayouts())
 	require.Equal(t, []payout.Payout{{
-		ClaimReference: payout.ClaimReference{ClaimID: "reissue/r09/P3/1", ProviderID: providerID},
-		BankAccount:    "account-2", AmountCents: 500,
+		ClaimReference: payout.ClaimReference{ClaimID: "reissue/r09/P3/1", ProviderID: providerID}, BankAccount: "account-2", AmountCents: 500,
 	}}, f.getPendingPayouts())
 
 	f.declineOldestPayout()
 	require.Equal(t, payout.ReissueResult{ReissuedCents: 500}, f.reissuePayouts())
 	require.Equal(t, "0:16:reissue/r09/P3/2", f.GetPendingIntents()[0].BusinessKey)
 	f.settleOldestPayout()
-	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 500, PayoutIssuedCents: 500, PayoutSettledCents: 500},
-		f.getLedger())
+	require.Equal(t, payout.Ledger{ClaimCount: 1, PayableCents: 500, PayoutIssuedCents: 500, PayoutSettledCents: 500}, f.getLedger())
 }
 
 func TestReissueAfterLostHistoryUsesNoNewKey(t *testing.T) {
@@ -95,8 +87,7 @@ func TestReissueAfterLostHistoryUsesNoNewKey(t *testing.T) {
 	require.Equal(t, lost.GetPendingIntents()[0].Key, restored.GetPendingIntents()[0].Key)
 	restored.submitClaim(newClaim("C2", 50))
 	require.NoError(t, restored.Decline(restored.GetPendingIntents()[1], ""))
-	requireRejection[payout.ReissueResult](restored, "reissue_pending", "reissue_payouts",
-		payout.ProviderRequest{ProviderID: providerID})
+	requireRejection[payout.ReissueResult](restored, "reissue_pending", "reissue_payouts", payout.ProviderRequest{ProviderID: providerID})
 }
 
 func TestListClaims(t *testing.T) {
@@ -122,8 +113,7 @@ func TestListClaims(t *testing.T) {
 	}
 	require.Empty(t, request.Cursor)
 	require.Equal(t, []string{
-		"C1 adjudicated none", "C2 reversed settled", "C3 adjudicated reissued", "C4 adjudicated failed",
-		"C5 adjudicated pending",
+		"C1 adjudicated none", "C2 reversed settled", "C3 adjudicated reissued", "C4 adjudicated failed", "C5 adjudicated pending",
 	}, summaries)
 
 	for _, request := range []payout.ListClaimsRequest{{Limit: -1}, {Limit: 1001}, {Cursor: strings.Repeat("x", 513)}} {
@@ -153,8 +143,7 @@ func (m *ledgerModel) runRandomOperation(claimID string) {
 	case choice < 6 && len(intents) > 0:
 		m.settlePayout(intents[m.random.IntN(len(intents))])
 	case choice == 6:
-		_, err := sdktest.Call[payout.ReissueResult](m.Harness, "reissue_payouts",
-			payout.ProviderRequest{ProviderID: providerID})
+		_, err := sdktest.Call[payout.ReissueResult](m.Harness, "reissue_payouts", payout.ProviderRequest{ProviderID: providerID})
 		require.Contains(m.t, []string{"", "reissue_pending"}, sdktest.GetRejectionCode(err))
 	default:
 		claim := newClaim(claimID, m.random.Int64N(1000), m.random.Int64N(1000))
@@ -202,9 +191,7 @@ func TestLedgerInvariantsUnderRandomOperations(t *testing.T) {
 		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			plan := newPlan(random.Int64N(3000), random.Int64N(101), random.Int64N(10000))
-			model := &ledgerModel{
-				fixture: newFixture(t, plan), random: random, results: map[string]adjudication.Result{},
-			}
+			model := &ledgerModel{fixture: newFixture(t, plan), random: random, results: map[string]adjudication.Result{}}
 			for step := range 150 {
 				model.runRandomOperation("C" + strconv.Itoa(step))
 				model.requireInvariants()

@@ -19,12 +19,9 @@ func TestProcedureCodeIsPricedByItsBaseCode(t *testing.T) {
 	f := newFixture(t, newPlan(0, 0, 0))
 	for code, expectedRejection := range map[string]string{
 		"99213": "", "99213-25": "", "99213-25-GT": "",
-		"99213 ": "invalid_claim", "99213-2 ": "invalid_claim", "99213\u00a0": "invalid_claim",
-		"99213\x7f": "invalid_claim",
-		"99999":     "unknown_procedure", "99999-25": "unknown_procedure", "test": "unknown_procedure",
-		"-25":    "unknown_procedure",
-		"99213-": "unknown_procedure", "99213-2": "unknown_procedure", "99213-255": "unknown_procedure",
-		"99213---": "unknown_procedure",
+		"99213 ": "invalid_claim", "99213-2 ": "invalid_claim", "99213\u00a0": "invalid_claim", "99213\x7f": "invalid_claim",
+		"99999": "unknown_procedure", "99999-25": "unknown_procedure", "test": "unknown_procedure", "-25": "unknown_procedure",
+		"99213-": "unknown_procedure", "99213-2": "unknown_procedure", "99213-255": "unknown_procedure", "99213---": "unknown_procedure",
 	} {
 		claim := newClaim(fmt.Sprintf("%X", code), 5_000_000)
 		claim.Lines[0].ProcedureCode = code
@@ -46,14 +43,10 @@ func TestIDsArePrintableASCIIWithoutSpaces(t *testing.T) {
 			requireRejection[adjudication.Result](f, "invalid_claim", "submit_claim", claim)
 		}
 		for _, handler := range []string{"enroll_member", "update_member"} {
-			requireRejection[sdk.Empty](f, "invalid_claim", handler, eligibility.EnrollMemberRequest{
-				MemberID: id, Plan: newPlan(0, 0, 0),
-			})
+			requireRejection[sdk.Empty](f, "invalid_claim", handler, eligibility.EnrollMemberRequest{MemberID: id, Plan: newPlan(0, 0, 0)})
 		}
 		for _, handler := range []string{"register_provider", "update_provider"} {
-			requireRejection[sdk.Empty](f, "invalid_claim", handler, payout.AccountRequest{
-				ProviderID: id, BankAccount: "account",
-			})
+			requireRejection[sdk.Empty](f, "invalid_claim", handler, payout.AccountRequest{ProviderID: id, BankAccount: "account"})
 		}
 		requireRejection[adjudication.Result](f, "invalid_claim", "reverse_claim", newReference(id))
 	}
@@ -83,9 +76,7 @@ func (f *fixture) storeUncheckedClaims(paidCents int64, claimIDs ...string) {
 			member.ClaimIDCases = eligibility.ClaimIDCases{}
 			eligibility.Members.Put(ctx, memberID, member)
 			amounts := adjudication.Amounts{BilledCents: paidCents, AllowedCents: paidCents}
-			claimTable.Put(ctx, memberID, claimID, adjudication.Claim{
-				Amounts: amounts, ProviderID: providerID, Year: 2027,
-			})
+			claimTable.Put(ctx, memberID, claimID, adjudication.Claim{Amounts: amounts, ProviderID: providerID, Year: 2027})
 			provider, _ := payout.Providers.Get(ctx, providerID)
 			return payout.PayClaim(ctx, provider, newReference(claimID), paidCents)
 		}))
@@ -109,9 +100,7 @@ func TestUncheckedClaimsStayReversibleAndCountAsDuplicates(t *testing.T) {
 			require.Equal(t, "adjudicated", requireResult[adjudication.GetClaimResult](f, "get_claim", query).Status)
 			require.EqualValues(t, 100, f.reverseClaim(claimID).PlanPaidCents)
 		}
-		require.Equal(t, payout.Ledger{
-			ClaimCount: int64(otherCount + 1), PayoutIssuedCents: 500, OverpaymentCents: 500,
-		}, f.getLedger())
+		require.Equal(t, payout.Ledger{ClaimCount: int64(otherCount + 1), PayoutIssuedCents: 500, OverpaymentCents: 500}, f.getLedger())
 	}
 }
 

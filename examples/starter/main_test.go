@@ -9,8 +9,7 @@ import (
 func TestDepositsAccumulate(t *testing.T) {
 	harness := sdktest.New(t, module)
 	for _, amountCents := range []int64{500, 250} {
-		if _, err := sdktest.Call[Account](harness, "deposit",
-			DepositRequest{AccountID: "r01/A", AmountCents: amountCents}); err != nil {
+		if _, err := sdktest.Call[Account](harness, "deposit", DepositRequest{AccountID: "r01/A", AmountCents: amountCents}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -21,9 +20,7 @@ func TestDepositsAccumulate(t *testing.T) {
 }
 
 func TestNegativeDepositIsRejected(t *testing.T) {
-	_, err := sdktest.Call[Account](sdktest.New(t, module), "deposit", DepositRequest{
-		AccountID: "r01/A", AmountCents: -1,
-	})
+	_, err := sdktest.Call[Account](sdktest.New(t, module), "deposit", DepositRequest{AccountID: "r01/A", AmountCents: -1})
 	if code := sdktest.GetRejectionCode(err); code != "invalid_amount" {
 		t.Fatalf("rejection code is %q, expected invalid_amount", code)
 	}

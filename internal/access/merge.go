@@ -33,8 +33,7 @@ func Merge(set, updates []*wire.Credential) (merged, changed []*wire.Credential)
 			continue
 		}
 		existing := merged[index]
-		expiresEarlier := update.ExpiresUnixNanos != 0 &&
-			(existing.ExpiresUnixNanos == 0 || update.ExpiresUnixNanos < existing.ExpiresUnixNanos)
+		expiresEarlier := update.ExpiresUnixNanos != 0 && (existing.ExpiresUnixNanos == 0 || update.ExpiresUnixNanos < existing.ExpiresUnixNanos)
 		if !expiresEarlier && (existing.Revoked || !update.Revoked) {
 			continue
 		}
@@ -52,7 +51,6 @@ func Merge(set, updates []*wire.Credential) (merged, changed []*wire.Credential)
 func Clone(credential *wire.Credential) *wire.Credential {
 	return &wire.Credential{
 		TokenHash: credential.TokenHash, Name: credential.Name, Roles: credential.Roles, Modules: credential.Modules,
-		CreatedUnixNanos: credential.CreatedUnixNanos, ExpiresUnixNanos: credential.ExpiresUnixNanos,
-		Revoked: credential.Revoked,
+		CreatedUnixNanos: credential.CreatedUnixNanos, ExpiresUnixNanos: credential.ExpiresUnixNanos, Revoked: credential.Revoked,
 	}
 }

@@ -13,8 +13,7 @@ func TestMergeAcceptsTokenOnlyIfEveryCopyDoes(t *testing.T) {
 	generator := rapid.Custom(func(t *rapid.T) *wire.Credential {
 		return &wire.Credential{
 			TokenHash:        []byte{rapid.ByteMax(3).Draw(t, "hash")},
-			ExpiresUnixNanos: rapid.Int64Range(0, 4).Draw(t, "expiry"),
-			Revoked:          rapid.IntRange(0, 5).Draw(t, "revoked") == 5,
+			ExpiresUnixNanos: rapid.Int64Range(0, 4).Draw(t, "expiry"), Revoked: rapid.IntRange(0, 5).Draw(t, "revoked") == 5,
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {

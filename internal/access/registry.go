@@ -21,9 +21,7 @@ type Registry struct {
 
 // NewRegistry returns a Registry with one administrator's token.
 func NewRegistry(initialTokenHash []byte) *Registry {
-	return &Registry{initial: &wire.Credential{
-		TokenHash: initialTokenHash, Name: InitialTokenName, Roles: []string{string(RoleAdmin)},
-	}}
+	return &Registry{initial: &wire.Credential{TokenHash: initialTokenHash, Name: InitialTokenName, Roles: []string{string(RoleAdmin)}}}
 }
 
 // Merge adds updates, which may be empty, to the set.

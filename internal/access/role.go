@@ -46,8 +46,7 @@ func GetTokenID(credential *wire.Credential) string {
 
 // HasRole reports whether credential has role, for at least one module.
 func HasRole(credential *wire.Credential, role Role) bool {
-	return role == RoleAny || slices.Contains(credential.Roles, string(role)) ||
-		slices.Contains(credential.Roles, string(RoleAdmin))
+	return role == RoleAny || slices.Contains(credential.Roles, string(role)) || slices.Contains(credential.Roles, string(RoleAdmin))
 }
 
 // IsScoped reports whether credential is limited to some modules.

@@ -55,8 +55,7 @@ func ParseCheckpoint(text string) (*Checkpoint, error) {
 		return number
 	}
 	checkpoint := &Checkpoint{TreeSize: parseNumber(lines[1]), Origin: Origin{
-		Authority: authority, Partition: group.ID(parseNumber(fields[0])), Epoch: parseNumber(fields[1]),
-		ParentSize: parseNumber(fields[2]),
+		Authority: authority, Partition: group.ID(parseNumber(fields[0])), Epoch: parseNumber(fields[1]), ParentSize: parseNumber(fields[2]),
 	}}
 	parentRoot, _ := hex.DecodeString(fields[3])
 	root, _ := base64.StdEncoding.DecodeString(lines[2])
@@ -77,9 +76,7 @@ type VerifiedCheckpoint struct {
 
 // VerifyCheckpoint checks that chain leads from the trust root to a membership
 // of partition, and that a majority of that membership has signed signedNote.
-func (t *TrustRoot) VerifyCheckpoint(
-	signedNote string, chain []string, partition group.ID,
-) (*VerifiedCheckpoint, error) {
+func (t *TrustRoot) VerifyCheckpoint(signedNote string, chain []string, partition group.ID) (*VerifiedCheckpoint, error) {
 	membership, err := t.verifyChain(chain, partition)
 	if err != nil {
 		return nil, err
@@ -92,8 +89,7 @@ func (t *TrustRoot) VerifyCheckpoint(
 		return nil, fmt.Errorf("checkpoint: %w", err)
 	}
 	if origin := verified.Origin; origin.Authority != membership.Authority || origin.Partition != partition {
-		return nil, fmt.Errorf("checkpoint is of partition %d of %.80q, expected partition %d of %q",
-			origin.Partition, origin.Authority, partition, membership.Authority)
+		return nil, fmt.Errorf("checkpoint is of partition %d of %.80q, expected partition %d of %q", origin.Partition, origin.Authority, partition, membership.Authority)
 	}
 	return verified, nil
 }

@@ -20,8 +20,7 @@ func (d *Digester) DigestRequest(leaf *Leaf, requestHash *Hash) Hash {
 
 // DigestResult returns the value of Leaf.ResultDigest. rejection may be nil.
 func (d *Digester) DigestResult(leaf *Leaf, result []byte, rejection *wire.Rejection) Hash {
-	return d.AddBytes(leaf.Salt[:]).AddBytes(result).AddString(rejection.GetCode()).AddString(
-		rejection.GetMessage()).Sum()
+	return d.AddBytes(leaf.Salt[:]).AddBytes(result).AddString(rejection.GetCode()).AddString(rejection.GetMessage()).Sum()
 }
 
 // ConfirmRequest returns the handler that, according to the leaf, received
@@ -39,8 +38,7 @@ func (v *VerifiedLeaf) ConfirmRequest(requestJSON []byte) (*wire.Handler, error)
 		if err != nil {
 			continue
 		}
-		requestHash := digester.HashCommand(v.Manifest.Module, handler.Name, payload)
-		if digester.DigestRequest(v.Leaf, &requestHash) == v.RequestDigest {
+		if requestHash := digester.HashCommand(v.Manifest.Module, handler.Name, payload); digester.DigestRequest(v.Leaf, &requestHash) == v.RequestDigest {
 			return handler, nil
 		}
 	}

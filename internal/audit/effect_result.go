@@ -23,8 +23,7 @@ const (
 func MakeEffectResultID(intent *wire.Intent) (id [16]byte) {
 	binary.BigEndian.PutUint64(id[:], intent.LeafIndex<<8|uint64(intent.Outcome))
 	var keyBytes [10]byte
-	// The key comes from this encoding.
-	_, _ = EffectKeyEncoding.Decode(keyBytes[:], []byte(intent.Key[:min(len(intent.Key), 16)]))
+	_, _ = EffectKeyEncoding.Decode(keyBytes[:], []byte(intent.Key[:min(len(intent.Key), 16)])) // The key comes from this encoding.
 	copy(id[8:], keyBytes[:])
 	return id
 }
@@ -42,8 +41,7 @@ func (t *Tree) AdvanceEffectTrace(request *wire.TraceEffectsRequest, trace *wire
 	for offset, leaf := range leaves {
 		if leaf.Kind == KindEffectResult && binary.BigEndian.Uint64(leaf.CommandID[:])>>8 == request.LeafIndex {
 			trace.Results = append(trace.Results, &wire.RecordedEffectResult{
-				LeafIndex: begin + uint64(offset), UnixNanos: leaf.UnixNanos,
-				Outcome:   wire.EffectOutcome(leaf.CommandID[7]),
+				LeafIndex: begin + uint64(offset), UnixNanos: leaf.UnixNanos, Outcome: wire.EffectOutcome(leaf.CommandID[7]),
 				KeyPrefix: EffectKeyEncoding.EncodeToString(leaf.CommandID[8:])[:keyPrefixLength],
 			})
 		}

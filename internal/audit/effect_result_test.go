@@ -12,9 +12,7 @@ import (
 
 func TestEffectTraceFindsEachResultOnceAcrossPagesAndArchive(t *testing.T) {
 	const leafCount, originIndex, key = 40_000, 7, "cfwix7ynz4zcbuhe4hjchcrzgtasky6u"
-	outcomes := map[uint64]wire.EffectOutcome{
-		8: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, 39_999: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED,
-	}
+	outcomes := map[uint64]wire.EffectOutcome{8: wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, 39_999: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED}
 	tree, err := audit.OpenTree(kvtest.NewStore(), 0)
 	require.NoError(t, err)
 	var encodedLeaves [][]byte
@@ -44,9 +42,7 @@ func TestEffectTraceFindsEachResultOnceAcrossPagesAndArchive(t *testing.T) {
 				archived.Leaves[leafIndex] = encodedLeaves[leafIndex]
 			}
 		}
-		require.Equal(t, []*wire.RecordedEffectResult{
-			{LeafIndex: expectedIndex, Outcome: outcomes[expectedIndex], KeyPrefix: key[:12]},
-		}, trace.Results)
+		require.Equal(t, []*wire.RecordedEffectResult{{LeafIndex: expectedIndex, Outcome: outcomes[expectedIndex], KeyPrefix: key[:12]}}, trace.Results)
 		request.FirstLeafIndex = trace.NextLeafIndex
 	}
 	require.EqualValues(t, leafCount, request.FirstLeafIndex)

@@ -10,9 +10,7 @@ import (
 
 func FuzzParseLeaves(f *testing.F) {
 	var run []byte
-	for _, leaf := range []audit.Leaf{
-		{Kind: audit.KindCommand, LogIndex: 5}, {Decision: audit.LeafReference{LeafIndex: 1}},
-	} {
+	for _, leaf := range []audit.Leaf{{Kind: audit.KindCommand, LogIndex: 5}, {Decision: audit.LeafReference{LeafIndex: 1}}} {
 		encoded := leaf.Append(nil)
 		run = append(append(run, byte(len(encoded))), encoded...)
 	}

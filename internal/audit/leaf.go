@@ -81,9 +81,7 @@ func (l *Leaf) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, l.Epoch)
 	buffer = binary.BigEndian.AppendUint64(buffer, l.LogIndex)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(l.UnixNanos))
-	for _, field := range [][]byte{
-		l.CommandID[:], l.CodeHash[:], l.Salt[:], l.RequestDigest[:], l.ResultDigest[:], l.ChangeDigest[:],
-	} {
+	for _, field := range [][]byte{l.CommandID[:], l.CodeHash[:], l.Salt[:], l.RequestDigest[:], l.ResultDigest[:], l.ChangeDigest[:]} {
 		buffer = append(buffer, field...)
 	}
 	switch {
@@ -128,8 +126,7 @@ func ParseLeaf(encoded []byte) (*Leaf, error) {
 		return nil, fmt.Errorf("leaf has version %d, expected %d or %d", encoded[0], leafVersion, sectionedLeafVersion)
 	case len(encoded) == longLeafBytes:
 		if leaf.Decision = parseLeafReference(encoded[shortLeafBytes:]); leaf.Decision == (LeafReference{}) {
-			return nil, fmt.Errorf("leaf has %d bytes and a zero decision, expected %d bytes",
-				longLeafBytes, shortLeafBytes)
+			return nil, fmt.Errorf("leaf has %d bytes and a zero decision, expected %d bytes", longLeafBytes, shortLeafBytes)
 		}
 	}
 	return leaf, nil

@@ -67,8 +67,7 @@ func ParseMembership(text string) (*Membership, error) {
 	for index, line := range lines[headerLineCount:] {
 		name, verifierKey, _ := strings.Cut(line, " ")
 		node, _ := strconv.ParseUint(strings.TrimPrefix(name, "n"), 10, 16)
-		_, err := note.NewVerifier(verifierKey)
-		if err != nil || group.NodeID(node) <= previous || strings.Contains(line, "\n") {
+		if _, err := note.NewVerifier(verifierKey); err != nil || group.NodeID(node) <= previous || strings.Contains(line, "\n") {
 			return nil, fmt.Errorf("member %d is not a node in ascending order with a verifier key", index)
 		}
 		previous = group.NodeID(node)
@@ -114,8 +113,7 @@ func (m *Membership) verifyMajority(signedNote string) (int, error) {
 	}
 	signatureCount, err := countSignatures(signedNote, verifiers...)
 	if err == nil && signatureCount < m.GetMajority() {
-		err = fmt.Errorf("signed by %d of %d members, expected at least %d",
-			signatureCount, len(m.Members), m.GetMajority())
+		err = fmt.Errorf("signed by %d of %d members, expected at least %d", signatureCount, len(m.Members), m.GetMajority())
 	}
 	return signatureCount, err
 }

@@ -10,10 +10,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// ErrAmbiguousResult means that a result has the bytes that the leaf binds, but that another handler gives them
-// another meaning.
-var ErrAmbiguousResult = errors.New(
-	"several handlers have a result with this binary form; the request identifies the handler")
+// ErrAmbiguousResult means that a result has the bytes that the leaf binds, but that another handler gives them another meaning.
+var ErrAmbiguousResult = errors.New("several handlers have a result with this binary form; the request identifies the handler")
 
 // ConfirmOutcome checks that the leaf's command was answered with rejection or, if that is nil,
 // with resultJSON. Without requestJSON it considers every handler that can have run.
@@ -31,9 +29,7 @@ func (v *VerifiedLeaf) ConfirmOutcome(requestJSON, resultJSON []byte, rejection 
 	handlers := slices.DeleteFunc(slices.Clone(v.Manifest.Handlers), func(handler *wire.Handler) bool {
 		return handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY
 	})
-	index := slices.IndexFunc(handlers, func(handler *wire.Handler) bool {
-		return v.ConfirmResult(handler, resultJSON, rejection) == nil
-	})
+	index := slices.IndexFunc(handlers, func(handler *wire.Handler) bool { return v.ConfirmResult(handler, resultJSON, rejection) == nil })
 	switch {
 	case index < 0:
 		return errors.New("the result or rejection is not the one in the leaf")
@@ -43,8 +39,7 @@ func (v *VerifiedLeaf) ConfirmOutcome(requestJSON, resultJSON []byte, rejection 
 	return nil
 }
 
-// isResultAmbiguous reports whether one of handlers encodes other JSON to the bytes to which matched encodes
-// resultJSON.
+// isResultAmbiguous reports whether one of handlers encodes other JSON to the bytes to which matched encodes resultJSON.
 func isResultAmbiguous(handlers []*wire.Handler, matched *wire.Handler, resultJSON []byte) bool {
 	encoded, _ := schema.EncodeJSON(matched.Result, resultJSON) // ConfirmResult has accepted it.
 	expectedJSON, _ := schema.DecodeToJSON(matched.Result, encoded)

@@ -19,8 +19,7 @@ func TestOutcomeIsConfirmedWithoutRequestOnlyIfUnambiguous(t *testing.T) {
 	rejection := &wire.Rejection{Code: "closed", Message: "account is closed"}
 	require.NoError(t, accepted.ConfirmOutcome(nil, []byte(signedResult), nil))
 	require.NoError(t, rejected.ConfirmOutcome(nil, nil, rejection))
-	require.ErrorContains(t, accepted.ConfirmOutcome(nil, []byte(`{"paid_cents": 901}`), nil),
-		"not the one in the leaf")
+	require.ErrorContains(t, accepted.ConfirmOutcome(nil, []byte(`{"paid_cents": 901}`), nil), "not the one in the leaf")
 	require.ErrorContains(t, accepted.ConfirmOutcome(nil, nil, rejection), "not the one in the leaf")
 	require.ErrorContains(t, rejected.ConfirmOutcome(nil, []byte(signedResult), nil), "not the one in the leaf")
 

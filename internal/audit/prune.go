@@ -74,8 +74,7 @@ func (t *Tree) Prune(size uint64) error {
 		return err
 	}
 	t.pruned = frontier
-	t.store.Set([]byte{kv.LedgerPrefix, prunedKey},
-		append(binary.BigEndian.AppendUint64(nil, size), slices.Concat(frontier.Hashes()...)...))
+	t.store.Set([]byte{kv.LedgerPrefix, prunedKey}, append(binary.BigEndian.AppendUint64(nil, size), slices.Concat(frontier.Hashes()...)...))
 	t.store.DeleteRange(makeKey(leafRunPrefix, previousSize+1), makeKey(leafRunPrefix, size+1))
 	t.store.DeleteRange(makeKey(nodePrefix, previousSize+1), makeKey(nodePrefix, size+1))
 	return nil
@@ -87,8 +86,7 @@ func readPrunedFrontier(store kv.Store) (*compact.Range, error) {
 	if len(value) < sizeBytes {
 		return rangeFactory.NewEmptyRange(0), nil
 	}
-	return rangeFactory.NewRange(0, binary.BigEndian.Uint64(value),
-		slices.Collect(slices.Chunk(value[sizeBytes:], len(Hash{}))))
+	return rangeFactory.NewRange(0, binary.BigEndian.Uint64(value), slices.Collect(slices.Chunk(value[sizeBytes:], len(Hash{}))))
 }
 
 // ReadFrontier returns the hashes of the largest complete subtrees of the first size leaves, left to right.
@@ -99,10 +97,9 @@ func (t *Tree) ReadFrontier(size uint64) ([][]byte, error) {
 // ScanRuns visits the leaves of each log entry that end after the first begin leaves, until
 // visit returns false. run is in the form that SplitRun reads, and is valid only during the call.
 func (t *Tree) ScanRuns(begin uint64, visit func(run []byte, treeSize uint64) bool) {
-	t.store.Scan(makeKey(leafRunPrefix, begin+1), []byte{kv.LedgerPrefix, leafRunPrefix + 1},
-		func(key, run []byte) bool {
-			return visit(run, binary.BigEndian.Uint64(key[2:]))
-		})
+	t.store.Scan(makeKey(leafRunPrefix, begin+1), []byte{kv.LedgerPrefix, leafRunPrefix + 1}, func(key, run []byte) bool {
+		return visit(run, binary.BigEndian.Uint64(key[2:]))
+	})
 }
 
 // GetLastRun returns the leaves of the last Commit that had any, or nil before the first since OpenTree.

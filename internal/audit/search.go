@@ -49,8 +49,7 @@ func (t *Tree) AdvanceSearch(s *ReceiptSearch) (receipt *wire.Receipt, isDone bo
 		}
 		if found == nil && leaf.Kind == KindCommand && bytes.Equal(leaf.CommandID[:], s.commandID) {
 			found = &wire.Receipt{
-				CommandId: s.commandID, Partition: uint32(leaf.Partition), Epoch: leaf.Epoch, LogIndex: leaf.LogIndex,
-				LeafIndex: end, CodeHash: leaf.CodeHash[:],
+				CommandId: s.commandID, Partition: uint32(leaf.Partition), Epoch: leaf.Epoch, LogIndex: leaf.LogIndex, LeafIndex: end, CodeHash: leaf.CodeHash[:],
 			}
 		}
 		end++

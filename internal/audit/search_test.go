@@ -22,10 +22,7 @@ func TestReceiptIsRebuiltFromLocalAndArchivedLeaves(t *testing.T) {
 	var encodedLeaves [][]byte
 	roots := map[uint64][]byte{}
 	for index := range uint64(leafCount) {
-		leaf := &audit.Leaf{
-			Kind: audit.KindCommand, LogIndex: index / entryLeafCount, UnixNanos: int64(index),
-			CommandID: makeID(index),
-		}
+		leaf := &audit.Leaf{Kind: audit.KindCommand, LogIndex: index / entryLeafCount, UnixNanos: int64(index), CommandID: makeID(index)}
 		if index%3 == 2 {
 			leaf.UnixNanos = 0 // A delayed transaction.
 		}
@@ -59,8 +56,7 @@ func TestReceiptIsRebuiltFromLocalAndArchivedLeaves(t *testing.T) {
 		for _, delay := range []int64{0, 3000} {
 			id, treeSize := makeID(index), (index/entryLeafCount+1)*entryLeafCount
 			require.Equal(t, &wire.Receipt{
-				CommandId: id[:], LogIndex: index / entryLeafCount, LeafIndex: index, TreeSize: treeSize,
-				AuditRoot: roots[treeSize], CodeHash: make([]byte, 32),
+				CommandId: id[:], LogIndex: index / entryLeafCount, LeafIndex: index, TreeSize: treeSize, AuditRoot: roots[treeSize], CodeHash: make([]byte, 32),
 			}, findReceipt(index, int64(index)-delay))
 		}
 	}

@@ -42,8 +42,7 @@ func (t *TrustRoot) Verify(signedProof *wire.Proof) (*VerifiedLeaf, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = proof.VerifyConsistency(rfc6962.DefaultHasher, signedProof.TreeSize, checkpoint.TreeSize,
-		signedProof.ConsistencyPath, signedProof.AuditRoot, checkpoint.Root[:])
+	err = proof.VerifyConsistency(rfc6962.DefaultHasher, signedProof.TreeSize, checkpoint.TreeSize, signedProof.ConsistencyPath, signedProof.AuditRoot, checkpoint.Root[:])
 	if err != nil {
 		return nil, errors.New("consistency_path does not lead from audit_root to the checkpoint's root")
 	}
@@ -69,13 +68,11 @@ func verifyCallees(leaf *Leaf, callees []*wire.ProofCallee) error {
 		manifest, err := execution.VerifyCodeDescription(callee.GetCode(), codeHash)
 		switch {
 		case !bytes.Equal(callee.GetCodeHash(), codeHash[:]):
-			return fmt.Errorf("callees[%d].code_hash is %x, but the leaf names %x",
-				index, callee.GetCodeHash(), codeHash)
+			return fmt.Errorf("callees[%d].code_hash is %x, but the leaf names %x", index, callee.GetCodeHash(), codeHash)
 		case err != nil:
 			return fmt.Errorf("callees[%d]: %w", index, err)
 		case callee.Module != manifest.Module:
-			return fmt.Errorf("callees[%d].module is %.64q, but its manifest names %q",
-				index, callee.Module, manifest.Module)
+			return fmt.Errorf("callees[%d].module is %.64q, but its manifest names %q", index, callee.Module, manifest.Module)
 		}
 	}
 	return nil
@@ -83,8 +80,7 @@ func verifyCallees(leaf *Leaf, callees []*wire.ProofCallee) error {
 
 func verifyInclusion(inclusion *wire.Proof, root []byte) error {
 	hasher := rfc6962.DefaultHasher
-	if proof.VerifyInclusion(hasher, inclusion.LeafIndex, inclusion.TreeSize, hasher.HashLeaf(inclusion.Leaf),
-		inclusion.InclusionPath, root) != nil {
+	if proof.VerifyInclusion(hasher, inclusion.LeafIndex, inclusion.TreeSize, hasher.HashLeaf(inclusion.Leaf), inclusion.InclusionPath, root) != nil {
 		return errors.New("inclusion_path does not lead from the leaf to audit_root")
 	}
 	return nil

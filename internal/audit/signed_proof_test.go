@@ -46,15 +46,11 @@ func signNote(keys *audittest.Keys, text string, nodes ...group.NodeID) string {
 func newSignedTree(t testing.TB, seed string) *signedTree {
 	handler := &wire.Handler{
 		Name: "pay", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND,
-		Request: []*wire.Field{
-			{Number: 1, Name: "id", Kind: wire.FieldKind_FIELD_KIND_STRING}, schematest.NewInt(2, "amount_cents"),
-		},
+		Request:  []*wire.Field{{Number: 1, Name: "id", Kind: wire.FieldKind_FIELD_KIND_STRING}, schematest.NewInt(2, "amount_cents")},
 		Result:   []*wire.Field{schematest.NewInt(1, "paid_cents")},
 		Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "{id}"}},
 	}
-	manifest := &wire.Manifest{
-		Module: "bank", Handlers: []*wire.Handler{handler}, EntityTypes: []*wire.EntityType{{Name: "account"}},
-	}
+	manifest := &wire.Manifest{Module: "bank", Handlers: []*wire.Handler{handler}, EntityTypes: []*wire.EntityType{{Name: "account"}}}
 	artifact := &wire.Artifact{Wasm: []byte("code"), Manifest: wire.Marshal(manifest)}
 	payload, err := schema.EncodeJSON(handler.Request, []byte(signedRequest))
 	require.NoError(t, err)
@@ -67,16 +63,10 @@ func newSignedTree(t testing.TB, seed string) *signedTree {
 	var digester audit.Digester
 	requestHash := digester.HashCommand("bank", "pay", payload)
 	for index := range signedTreeSize {
-		leaf := &audit.Leaf{
-			Kind: audit.KindCommand, Partition: 1, Epoch: 7, CodeHash: execution.ComputeCodeHash(artifact),
-			Salt: [16]byte{byte(index)},
-		}
-		leaf.RequestDigest, leaf.ResultDigest = digester.DigestRequest(leaf,
-			&requestHash), digester.DigestResult(leaf, result, nil)
+		leaf := &audit.Leaf{Kind: audit.KindCommand, Partition: 1, Epoch: 7, CodeHash: execution.ComputeCodeHash(artifact), Salt: [16]byte{byte(index)}}
+		leaf.RequestDigest, leaf.ResultDigest = digester.DigestRequest(leaf, &requestHash), digester.DigestResult(leaf, result, nil)
 		if index%2 == 0 {
-			leaf.ResultDigest = digester.DigestResult(leaf, nil, &wire.Rejection{
-				Code: "closed", Message: "account is closed",
-			})
+			leaf.ResultDigest = digester.DigestResult(leaf, nil, &wire.Rejection{Code: "closed", Message: "account is closed"})
 		}
 		s.tree.Append(leaf)
 		s.tree.Commit()
@@ -86,14 +76,9 @@ func newSignedTree(t testing.TB, seed string) *signedTree {
 	membership, err := audit.ParseMembership(audit.GetNoteText(founding))
 	require.NoError(t, err)
 	membership.Parent = membership.ComputeHash()
-	membership.Members = append(membership.Members[1:], audit.Member{
-		Node: 6, VerifierKey: s.GetSigner(6).GetVerifierKey(),
-	})
+	membership.Members = append(membership.Members[1:], audit.Member{Node: 6, VerifierKey: s.GetSigner(6).GetVerifierKey()})
 	s.chain = []string{founding, signNote(s.Keys, membership.Format(), 1, 2, 3)}
-	checkpoint := audit.Checkpoint{
-		Origin: audit.Origin{Authority: membership.Authority, Partition: 1, Epoch: 7}, TreeSize: signedTreeSize,
-		Root: audit.Hash(s.tree.GetRoot()),
-	}
+	checkpoint := audit.Checkpoint{Origin: audit.Origin{Authority: membership.Authority, Partition: 1, Epoch: 7}, TreeSize: signedTreeSize, Root: audit.Hash(s.tree.GetRoot())}
 	s.checkpoint = signNote(s.Keys, checkpoint.Format(), 4, 5, 6)
 	return s
 }
@@ -131,10 +116,8 @@ func TestEveryProofVerifiesHereAndWithAnotherLibrary(t *testing.T) {
 		for leafIndex := range treeSize {
 			proof := s.prove(t, uint64(leafIndex), uint64(treeSize))
 			root := tlog.Hash(proof.AuditRoot)
-			require.NoError(t, tlog.CheckRecord(convertToTlog(proof.InclusionPath), treeSize, root, leafIndex,
-				tlog.RecordHash(proof.Leaf)))
-			require.NoError(t, tlog.CheckTree(convertToTlog(proof.ConsistencyPath), checkpointSize,
-				tlog.Hash(checkpointRoot), treeSize, root))
+			require.NoError(t, tlog.CheckRecord(convertToTlog(proof.InclusionPath), treeSize, root, leafIndex, tlog.RecordHash(proof.Leaf)))
+			require.NoError(t, tlog.CheckTree(convertToTlog(proof.ConsistencyPath), checkpointSize, tlog.Hash(checkpointRoot), treeSize, root))
 			if leafIndex == treeSize/2 {
 				_, err := s.TrustRoot.Verify(proof)
 				require.NoError(t, err)
@@ -170,8 +153,7 @@ func TestProofOfAnotherPositionFailsVerification(t *testing.T) {
 			proof := s.prove(t, 11, 21)
 			proof.LeafIndex, proof.TreeSize = leafIndex, treeSize
 			_, err := s.TrustRoot.Verify(proof)
-			require.Equal(t, leafIndex == 11 && treeSize == 21, err == nil,
-				"leaf_index %d, tree_size %d", leafIndex, treeSize)
+			require.Equal(t, leafIndex == 11 && treeSize == 21, err == nil, "leaf_index %d, tree_size %d", leafIndex, treeSize)
 		}
 	}
 }
@@ -185,30 +167,20 @@ func TestProofNeedsAMajorityOfTheRightCluster(t *testing.T) {
 		chain      []string
 		expected   string
 	}{
-		"minority":           {signNote(s.Keys, text, 5, 6), s.chain, "signed by 2 of 5 members"},
-		"repeated signature": {signNote(s.Keys, text, 5, 6, 6), s.chain, "signed by 2 of 5 members"},
-		"former member":      {signNote(s.Keys, text, 1, 5, 6), s.chain, "signed by 2 of 5 members"},
-		"authority": {
-			audit.JoinNote(text, s.Authority.Sign(text)), s.chain, "signed by 0 of 5 members",
-		},
-		"no signature":               {text, s.chain, "checkpoint: malformed note"},
-		"other cluster's checkpoint": {other.checkpoint, s.chain, "signed by 0 of 5 members"},
-		"other cluster's chain":      {other.checkpoint, other.chain, "not signed by the trust root"},
-		"other cluster's link": {
-			other.checkpoint, []string{s.chain[0], other.chain[1]}, "does not name the preceding membership",
-		},
-		"link of a minority": {
-			s.checkpoint, []string{s.chain[0], signNote(s.Keys, link, 1, 2, 6)},
-			"membership_chain[1]: signed by 2 of 5",
-		},
-		"no founding membership":    {s.checkpoint, s.chain[1:], "not signed by the trust root"},
-		"no link":                   {s.checkpoint, s.chain[:1], "signed by 2 of 5 members"},
-		"no chain":                  {s.checkpoint, nil, "has 0 elements"},
-		"other partition's members": {s.checkpoint, otherPartition, "names partition 0, expected 1"},
-		"other partition's checkpoint": {
-			signNote(s.Keys, strings.Replace(text, "/v1/1/", "/v1/0/", 1), 4, 5, 6), s.chain,
-			"checkpoint is of partition 0",
-		},
+		"minority":                     {signNote(s.Keys, text, 5, 6), s.chain, "signed by 2 of 5 members"},
+		"repeated signature":           {signNote(s.Keys, text, 5, 6, 6), s.chain, "signed by 2 of 5 members"},
+		"former member":                {signNote(s.Keys, text, 1, 5, 6), s.chain, "signed by 2 of 5 members"},
+		"authority":                    {audit.JoinNote(text, s.Authority.Sign(text)), s.chain, "signed by 0 of 5 members"},
+		"no signature":                 {text, s.chain, "checkpoint: malformed note"},
+		"other cluster's checkpoint":   {other.checkpoint, s.chain, "signed by 0 of 5 members"},
+		"other cluster's chain":        {other.checkpoint, other.chain, "not signed by the trust root"},
+		"other cluster's link":         {other.checkpoint, []string{s.chain[0], other.chain[1]}, "does not name the preceding membership"},
+		"link of a minority":           {s.checkpoint, []string{s.chain[0], signNote(s.Keys, link, 1, 2, 6)}, "membership_chain[1]: signed by 2 of 5"},
+		"no founding membership":       {s.checkpoint, s.chain[1:], "not signed by the trust root"},
+		"no link":                      {s.checkpoint, s.chain[:1], "signed by 2 of 5 members"},
+		"no chain":                     {s.checkpoint, nil, "has 0 elements"},
+		"other partition's members":    {s.checkpoint, otherPartition, "names partition 0, expected 1"},
+		"other partition's checkpoint": {signNote(s.Keys, strings.Replace(text, "/v1/1/", "/v1/0/", 1), 4, 5, 6), s.chain, "checkpoint is of partition 0"},
 	} {
 		proof := s.prove(t, 3, 9)
 		proof.Checkpoint, proof.MembershipChain = row.checkpoint, row.chain
@@ -226,9 +198,7 @@ func TestRequestAndResultAreConfirmedAgainstTheLeaf(t *testing.T) {
 	handler, err := accepted.ConfirmRequest([]byte("\uFEFF{\"amount_cents\":1200,\r\n\"id\":\"r01/A\"}"))
 	require.NoError(t, err)
 	require.NoError(t, accepted.ConfirmResult(handler, []byte(signedResult), nil))
-	require.NoError(t, rejected.ConfirmResult(handler, nil, &wire.Rejection{
-		Code: "closed", Message: "account is closed",
-	}))
+	require.NoError(t, rejected.ConfirmResult(handler, nil, &wire.Rejection{Code: "closed", Message: "account is closed"}))
 	require.Error(t, rejected.ConfirmResult(handler, nil, &wire.Rejection{Code: "closed"}))
 	require.Error(t, rejected.ConfirmResult(handler, []byte(signedResult), nil))
 

@@ -44,8 +44,7 @@ func NewSigner(privateKey string) (*Signer, error) {
 		return nil, errors.New("key is not of the form PRIVATE+KEY+name+hash+key")
 	}
 	// The note package has validated the fields, but does not expose the public key.
-	seed, _ := base64.StdEncoding.DecodeString(
-		strings.SplitN(privateKey, "+", signerKeyFieldCount)[signerKeyFieldCount-1])
+	seed, _ := base64.StdEncoding.DecodeString(strings.SplitN(privateKey, "+", signerKeyFieldCount)[signerKeyFieldCount-1])
 	publicKey, _ := ed25519.NewKeyFromSeed(seed[1:]).Public().(ed25519.PublicKey)
 	verifierKey, _ := note.NewEd25519VerifierKey(signer.Name(), publicKey)
 	if verifier, err := note.NewVerifier(verifierKey); err != nil || verifier.KeyHash() != signer.KeyHash() {

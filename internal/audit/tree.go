@@ -19,7 +19,7 @@ import (
 // Keys under kv.LedgerPrefix. Runs and nodes ascend as the tree grows.
 const (
 	// leafRunPrefix + tree size after the run -> the leaves of one log entry, as a run.
-	leafRunPrefix = kv.LeafRunPrefix
+	leafRunPrefix = 'l'
 	// nodePrefix + end of the node's leaf range + level -> hash.
 	nodePrefix = 'n'
 	// permanentNodePrefix is nodePrefix for the nodes that Prune keeps.
@@ -205,9 +205,7 @@ func (t *Tree) readNode(id compact.NodeID) ([]byte, error) {
 		}
 		return hash, nil
 	case begin < t.GetPrunedSize():
-		children, err := t.readNodes([]compact.NodeID{
-			compact.NewNodeID(id.Level-1, 2*id.Index), compact.NewNodeID(id.Level-1, 2*id.Index+1),
-		})
+		children, err := t.readNodes([]compact.NodeID{compact.NewNodeID(id.Level-1, 2*id.Index), compact.NewNodeID(id.Level-1, 2*id.Index+1)})
 		if err != nil {
 			return nil, err
 		}

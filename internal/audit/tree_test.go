@@ -15,10 +15,7 @@ import (
 )
 
 func makeLeaf(index uint64) *audit.Leaf {
-	leaf := &audit.Leaf{
-		Kind: audit.KindCommand, Partition: 5, Epoch: 7, LogIndex: index, CommandID: [16]byte{1},
-		CodeHash: audit.Hash{2},
-	}
+	leaf := &audit.Leaf{Kind: audit.KindCommand, Partition: 5, Epoch: 7, LogIndex: index, CommandID: [16]byte{1}, CodeHash: audit.Hash{2}}
 	if index%3 == 0 {
 		leaf.Decision = audit.LeafReference{Partition: 1, LeafIndex: index, LeafHash: audit.Hash{3}}
 	}
@@ -81,8 +78,7 @@ func TestVerifyProofRejectsEveryChangedByte(t *testing.T) {
 	receipt := makeReceipt(21, 40)
 	proof, err := buildTree(t, []int{25, 25}).Prove(21, 40)
 	require.NoError(t, err)
-	fields := append([][]byte{proof.Leaf, proof.CodeHash, receipt.CommandId, receipt.AuditRoot, receipt.CodeHash},
-		proof.InclusionPath...)
+	fields := append([][]byte{proof.Leaf, proof.CodeHash, receipt.CommandId, receipt.AuditRoot, receipt.CodeHash}, proof.InclusionPath...)
 	for fieldIndex, field := range fields {
 		for offset := range field {
 			field[offset] ^= 1

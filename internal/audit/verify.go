@@ -25,10 +25,7 @@ func VerifyProof(inclusion *wire.Proof, receipt *wire.Receipt) error {
 		{"partition", uint32(leaf.Partition) == receipt.Partition},
 		{"epoch", leaf.Epoch == receipt.Epoch},
 		{"log_index", leaf.LogIndex == receipt.LogIndex},
-		{
-			"code_hash", bytes.Equal(leaf.CodeHash[:], receipt.CodeHash) &&
-				bytes.Equal(inclusion.CodeHash, receipt.CodeHash),
-		},
+		{"code_hash", bytes.Equal(leaf.CodeHash[:], receipt.CodeHash) && bytes.Equal(inclusion.CodeHash, receipt.CodeHash)},
 	} {
 		if !field.equal {
 			return fmt.Errorf("proof and receipt differ in %s", field.name)

@@ -30,9 +30,7 @@ const (
 // Source is the cluster to back up, and the caller's clock.
 type Source interface {
 	// Export sends request once to node or, if node is nil, to any node.
-	Export(
-		ctx context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest,
-	) (*backuppb.ExportResponse, error)
+	Export(ctx context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error)
 	GetUnixNanos() int64
 	// Sleep may return early once ctx ends.
 	Sleep(ctx context.Context, duration time.Duration)
@@ -79,9 +77,7 @@ type groupExport struct {
 // Create makes one attempt at a backup. After an error it deletes what it has stored, if it can.
 func Create(ctx context.Context, options CreateOptions) (*Manifest, error) {
 	options.PartBytes = cmp.Or(options.PartBytes, defaultPartBytes)
-	c := &creation{
-		CreateOptions: options, nodes: map[uint32]*wire.NodeDescription{}, beginLeaseByNode: map[uint32]func() error{},
-	}
+	c := &creation{CreateOptions: options, nodes: map[uint32]*wire.NodeDescription{}, beginLeaseByNode: map[uint32]func() error{}}
 	groups, err := c.describeCluster(ctx)
 	if err != nil {
 		return nil, err
@@ -99,9 +95,7 @@ func Create(ctx context.Context, options CreateOptions) (*Manifest, error) {
 	return manifest, err
 }
 
-func (c *creation) sendStep(
-	ctx context.Context, node uint32, request *backuppb.ExportRequest,
-) (*backuppb.ExportResponse, error) {
+func (c *creation) sendStep(ctx context.Context, node uint32, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
 	request.Version, request.ExportId = export.Version, c.ExportID
 	response, err := c.Source.Export(ctx, c.nodes[node], request)
 	if err == nil && response.Error != "" {
@@ -145,9 +139,7 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 	var groups []*groupExport
 	for index, described := range append([]*wire.GroupDescription{description.Control}, description.Partitions...) {
 		// The rotation spreads the reads over the followers.
-		candidates := slices.DeleteFunc(slices.Clone(described.GetReplicaNodes()), func(node uint32) bool {
-			return node == described.LeaderNode
-		})
+		candidates := slices.DeleteFunc(slices.Clone(described.GetReplicaNodes()), func(node uint32) bool { return node == described.LeaderNode })
 		if offset := index % max(len(candidates), 1); offset > 0 {
 			candidates = slices.Concat(candidates[offset:], candidates[:offset])
 		}
@@ -161,16 +153,12 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 }
 
 func (c *creation) storeGroups(ctx context.Context, groups []*groupExport) (*Manifest, error) {
-	// The control group is complete before any partition begins, so each deployment that it calls finished is in
-	// every snapshot.
+	// The control group is complete before any partition begins, so each deployment that it calls finished is in every snapshot.
 	control, partitions := groups[:1], groups[1:]
 	for _, phase := range []struct {
 		groups []*groupExport
 		run    func(context.Context, *groupExport) error
-	}{
-		{control, c.openExport}, {control, c.sealExport}, {partitions, c.openExport}, {partitions, c.sealExport},
-		{groups, c.storeExport}, {groups, c.confirmExport},
-	} {
+	}{{control, c.openExport}, {control, c.sealExport}, {partitions, c.openExport}, {partitions, c.sealExport}, {groups, c.storeExport}, {groups, c.confirmExport}} {
 		err := runForEach(ctx, c.Concurrency, phase.groups, func(ctx context.Context, g *groupExport) error {
 			if err := phase.run(ctx, g); err != nil {
 				return fmt.Errorf("back up the %s: %w", formatGroup(group.ID(g.Group)), err)
@@ -224,9 +212,7 @@ func (c *creation) openExport(ctx context.Context, g *groupExport) error {
 			failures = append(failures, err)
 			continue
 		}
-		response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{
-			Step: backuppb.ExportRequest_STEP_OPEN, Group: g.Group,
-		})
+		response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_OPEN, Group: g.Group})
 		if err == nil {
 			g.node, g.Snapshot = node, response.Position
 			return nil
@@ -249,9 +235,7 @@ func (c *creation) sealExport(ctx context.Context, g *groupExport) error {
 	err := c.retryStep(ctx, func() error {
 		failures := []error{errors.New("no leader confirms its commit position")}
 		for _, node := range slices.Backward(g.candidates) {
-			response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{
-				Step: backuppb.ExportRequest_STEP_GET_COMMIT_POSITION, Group: g.Group,
-			})
+			response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_GET_COMMIT_POSITION, Group: g.Group})
 			if err == nil {
 				g.End = response.Position
 				return nil
@@ -261,9 +245,7 @@ func (c *creation) sealExport(ctx context.Context, g *groupExport) error {
 		return errors.Join(failures...)
 	})
 	if err == nil {
-		_, err = c.sendStep(ctx, g.node, &backuppb.ExportRequest{
-			Step: backuppb.ExportRequest_STEP_SEAL, Group: g.Group, Position: g.End,
-		})
+		_, err = c.sendStep(ctx, g.node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_SEAL, Group: g.Group, Position: g.End})
 	}
 	return err
 }
@@ -273,9 +255,7 @@ func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
 	for sequence := uint64(0); ; sequence++ {
 		var block *backuppb.Block
 		err := c.retryStep(ctx, func() error {
-			response, err := c.sendStep(ctx, g.node, &backuppb.ExportRequest{
-				Step: backuppb.ExportRequest_STEP_READ, Group: g.Group, Sequence: sequence,
-			})
+			response, err := c.sendStep(ctx, g.node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_READ, Group: g.Group, Sequence: sequence})
 			if block = response.GetBlock(); err == nil && block == nil {
 				return errors.New("the response has no block")
 			}
@@ -289,13 +269,11 @@ func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
 		}
 		if part.Blocks = append(part.Blocks, block); block.IsLast || part.SizeVT() >= c.PartBytes {
 			encoded := wire.Marshal(part)
-			err := c.Store.Write(ctx, makePartName(c.manifest.Name, g.Group, len(g.PartHashes)), encoded)
-			if err != nil {
+			if err := c.Store.Write(ctx, makePartName(c.manifest.Name, g.Group, len(g.PartHashes)), encoded); err != nil {
 				return err
 			}
 			partHash := sha256.Sum256(encoded)
-			g.PartHashes, g.ByteCount, part.Blocks = append(g.PartHashes,
-				partHash[:]), g.ByteCount+uint64(len(encoded)), nil
+			g.PartHashes, g.ByteCount, part.Blocks = append(g.PartHashes, partHash[:]), g.ByteCount+uint64(len(encoded)), nil
 		}
 		if c.finishRead(ctx, block.SizeVT()); block.IsLast {
 			return nil
@@ -303,15 +281,12 @@ func (c *creation) storeExport(ctx context.Context, g *groupExport) error {
 	}
 }
 
-// confirmExport waits for the digest that a majority of the replicas has computed, and requires that the stored
-// rows have it.
+// confirmExport waits for the digest that a majority of the replicas has computed, and requires that the stored rows have it.
 func (c *creation) confirmExport(ctx context.Context, g *groupExport) error {
 	for ctx.Err() == nil {
 		var response *backuppb.ExportResponse
 		err := c.retryStep(ctx, func() (err error) {
-			response, err = c.sendStep(ctx, g.node, &backuppb.ExportRequest{
-				Step: backuppb.ExportRequest_STEP_GET_STATE_DIGEST, Group: g.Group,
-			})
+			response, err = c.sendStep(ctx, g.node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_GET_STATE_DIGEST, Group: g.Group})
 			return err
 		})
 		switch {
@@ -321,8 +296,7 @@ func (c *creation) confirmExport(ctx context.Context, g *groupExport) error {
 			c.finishRead(ctx, 0)
 			c.Source.Sleep(ctx, stepRetryDelay)
 		case *response.StateDigest != g.digest.GetDigest():
-			return fmt.Errorf("the exported rows have digest %016x, expected the majority's %016x",
-				g.digest.GetDigest(), *response.StateDigest)
+			return fmt.Errorf("the exported rows have digest %016x, expected the majority's %016x", g.digest.GetDigest(), *response.StateDigest)
 		default:
 			return nil
 		}

@@ -30,9 +30,7 @@ var (
 type Archive interface {
 	CheckEnd(ctx context.Context, end ledger.End) error
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
-	ReadEntries(
-		ctx context.Context, partition group.ID, epoch uint64, after ledger.Position,
-	) iter.Seq2[*ledger.Entry, error]
+	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
 }
 
 // CutOptions is the argument of BuildCut.
@@ -70,8 +68,7 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	manifest, untilUnixNanos := options.Manifest, int64(math.MaxInt64)
 	if !options.Until.IsZero() {
 		if options.Until.Before(manifest.GetCutTime()) {
-			return nil, fmt.Errorf("until is %s, expected a time after the cut of backup %s",
-				options.Until.Format(time.RFC3339Nano), manifest.Name)
+			return nil, fmt.Errorf("until is %s, expected a time after the cut of backup %s", options.Until.Format(time.RFC3339Nano), manifest.Name)
 		}
 		untilUnixNanos = options.Until.UnixNano()
 	}
@@ -83,7 +80,7 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		groups, cut.term = append(groups, cut.groups[id]), max(cut.term, described.End.Term)
 	}
 	err := runForEach(ctx, options.Concurrency, groups, func(ctx context.Context, g *loadedGroup) error {
-		return describeGroupError(g.id, g.loadSnapshot(ctx, options.Store, manifest.Name))
+		return describeGroupError(g.id, g.load(ctx, options.Store, manifest.Name))
 	})
 	if err != nil {
 		return nil, fmt.Errorf("load backup %s: %w", manifest.Name, err)
@@ -113,15 +110,12 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 	for _, partition := range cut.Report.Partitions {
 		cut.term = max(cut.term, replica.GetFirstTerm(partition.newestEpoch))
 	}
-	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)),
-		ctx.Err())
+	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)), ctx.Err())
 }
 
 func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*partitionReplay, error) {
 	placement := &options.Manifest.Cluster.Placement
-	machine, err := core.Open(core.Config{
-		Partition: g.id, Placement: placement, Store: g.state, Loader: options.Loader,
-	}, g.manifest.Snapshot.Index)
+	machine, err := core.Open(core.Config{Partition: g.id, Placement: placement, Store: g.state, Loader: options.Loader}, g.manifest.Snapshot.Index)
 	if err != nil {
 		return nil, err
 	}
@@ -139,9 +133,7 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 }
 
 func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutOptions) error {
-	restore := control.RestoreOptions{
-		Store: g.state, UnixNanos: options.Manifest.CutUnixNanos, KeepTokens: options.KeepTokens,
-	}
+	restore := control.RestoreOptions{Store: g.state, UnixNanos: options.Manifest.CutUnixNanos, KeepTokens: options.KeepTokens}
 	for _, entry := range g.entries {
 		restore.Entries = append(restore.Entries, convertEntry(entry))
 	}
@@ -170,9 +162,7 @@ func (c *Cut) Install(ctx context.Context, store *storage.Store, groups []group.
 		c.mutex.Unlock()
 		if err == nil {
 			defer snapshot.Close()
-			err = store.OpenOfflineState(id).CopySnapshot(snapshot, storage.Position{
-				Index: snapshot.Position.Index, Term: c.term,
-			})
+			err = store.OpenOfflineState(id).CopySnapshot(snapshot, storage.Position{Index: snapshot.Position.Index, Term: c.term})
 		}
 		return describeGroupError(id, errors.Join(err, ctx.Err()))
 	})

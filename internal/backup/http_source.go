@@ -38,9 +38,7 @@ type httpSource struct {
 
 // CreateFromCluster backs up the cluster of file, and sets options.Source and options.ExportID.
 // If a node fails meanwhile it starts again, after a call of onRetry.
-func CreateFromCluster(
-	ctx context.Context, file *client.ClusterFile, options CreateOptions, onRetry func(error),
-) (*Manifest, error) {
+func CreateFromCluster(ctx context.Context, file *client.ClusterFile, options CreateOptions, onRetry func(error)) (*Manifest, error) {
 	httpClient, err := file.NewHTTPClient()
 	if err != nil {
 		return nil, err
@@ -65,9 +63,7 @@ func (s *httpSource) Sleep(ctx context.Context, duration time.Duration) {
 	delay.SleepFor(ctx, duration)
 }
 
-func (s *httpSource) Export(
-	ctx context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest,
-) (*backuppb.ExportResponse, error) {
+func (s *httpSource) Export(ctx context.Context, node *wire.NodeDescription, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
 	if node != nil {
 		return s.postStep(ctx, node.Url, request)
 	}
@@ -82,11 +78,8 @@ func (s *httpSource) Export(
 	return nil, errors.Join(failures...)
 }
 
-func (s *httpSource) postStep(
-	ctx context.Context, nodeURL string, request *backuppb.ExportRequest,
-) (*backuppb.ExportResponse, error) {
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, nodeURL+export.GetPath(request.Step),
-		bytes.NewReader(wire.Marshal(request)))
+func (s *httpSource) postStep(ctx context.Context, nodeURL string, request *backuppb.ExportRequest) (*backuppb.ExportResponse, error) {
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, nodeURL+export.GetPath(request.Step), bytes.NewReader(wire.Marshal(request)))
 	if err != nil {
 		return nil, err
 	}
@@ -97,15 +90,13 @@ func (s *httpSource) postStep(
 	}
 	defer httpResponse.Body.Close()
 	body := bytes.NewBuffer(make([]byte, 0, min(max(httpResponse.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
-	if _, err := body.ReadFrom(
-		http.MaxBytesReader(nil, io.NopCloser(httpResponse.Body), maxResponseBytes)); err != nil {
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, io.NopCloser(httpResponse.Body), maxResponseBytes)); err != nil {
 		return nil, err
 	}
 	if status := httpResponse.StatusCode; status != http.StatusOK {
 		var problem struct{ Detail string }
 		_ = json.Unmarshal(body.Bytes(), &problem) // A proxy's answer has no detail.
-		err = fmt.Errorf("status %d: %s", status, problem.Detail)
-		if status/100 == 4 && status != http.StatusTooManyRequests {
+		if err = fmt.Errorf("status %d: %s", status, problem.Detail); status/100 == 4 && status != http.StatusTooManyRequests {
 			err = fmt.Errorf("%w with %w", errRefused, err)
 		}
 		return nil, err

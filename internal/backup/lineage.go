@@ -36,14 +36,12 @@ func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) er
 			backupEpochs = append(backupEpochs, &corepb.Epoch{Id: entry.Epoch.Id})
 		}
 	}
-	if index := slices.IndexFunc(backupEpochs,
-		func(epoch *corepb.Epoch) bool { return epoch.Id == newestID }); index >= 0 && index < len(backupEpochs)-1 {
+	if index := slices.IndexFunc(backupEpochs, func(epoch *corepb.Epoch) bool { return epoch.Id == newestID }); index >= 0 && index < len(backupEpochs)-1 {
 		return nil // The backup is ahead of the archive.
 	}
 	epochID := p.machine.GetLineage().GetEpoch()
 	if archivedID := getEpochAt(p.manifest.Snapshot.Index); archivedID != epochID {
-		return fmt.Errorf("index %d belongs to epoch %d in the backup and to epoch %d in the archive; "+
-			"the backup is of another cluster, or of history that a restore has discarded",
+		return fmt.Errorf("index %d belongs to epoch %d in the backup and to epoch %d in the archive; the backup is of another cluster, or of history that a restore has discarded",
 			p.manifest.Snapshot.Index, epochID, archivedID)
 	}
 	if index := slices.IndexFunc(p.entries, func(entry *backuppb.Entry) bool {

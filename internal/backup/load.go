@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
@@ -19,8 +20,8 @@ type loadedGroup struct {
 	entries  []*backuppb.Entry
 }
 
-// loadSnapshot checks every part against the manifest, and installs the snapshot.
-func (g *loadedGroup) loadSnapshot(ctx context.Context, store ObjectStore, backupName string) error {
+// load checks every part against the manifest, and installs the snapshot.
+func (g *loadedGroup) load(ctx context.Context, store ObjectStore, backupName string) error {
 	install := g.state.BeginInstall()
 	defer install.Abort()
 	for index, expectedHash := range g.manifest.PartHashes {
@@ -38,8 +39,7 @@ func (g *loadedGroup) loadSnapshot(ctx context.Context, store ObjectStore, backu
 	}
 	start, end := g.manifest.Snapshot, g.manifest.End
 	if !install.IsComplete() || start.Index+uint64(len(g.entries)) != end.Index {
-		return fmt.Errorf("its parts end at log index %d (snapshot complete: %t), but the manifest has index %d",
-			start.Index+uint64(len(g.entries)), install.IsComplete(), end.Index)
+		return errors.New("its parts end before the position in the manifest")
 	}
 	g.state.FinishInstall(install, storage.Position{Index: start.Index, Term: start.Term}, nil)
 	return g.state.Err()
@@ -73,10 +73,7 @@ func convertEntry(source *backuppb.Entry) group.Entry {
 		entry.Data = source.Data
 	}
 	if epoch := source.Epoch; epoch != nil {
-		entry.Epoch = &group.Epoch{
-			ID: epoch.Id, FirstIndex: entry.Index, UnixNanos: epoch.UnixNanos,
-			Genesis: epoch.Genesis, Forced: epoch.Forced,
-		}
+		entry.Epoch = &group.Epoch{ID: epoch.Id, FirstIndex: entry.Index, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 	}
 	return entry
 }

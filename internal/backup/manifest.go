@@ -114,9 +114,7 @@ func ListNames(ctx context.Context, store ObjectStore) (complete, incomplete []s
 		return nil, nil, err
 	}
 	incomplete, err = listNamesUnder(ctx, store, partPrefix)
-	return complete, slices.DeleteFunc(incomplete, func(name string) bool {
-		return slices.Contains(complete, name)
-	}), err
+	return complete, slices.DeleteFunc(incomplete, func(name string) bool { return slices.Contains(complete, name) }), err
 }
 
 func listNamesUnder(ctx context.Context, store ObjectStore, prefix string) ([]string, error) {
@@ -179,16 +177,14 @@ func parseManifest(encoded []byte, name string) (*Manifest, error) {
 	}
 	partitionCount := manifest.Cluster.Placement.PartitionCount
 	if partitionCount < 1 || len(manifest.Groups)-1 != partitionCount {
-		return nil, fmt.Errorf("it lists %d groups, expected the control group and %d partitions",
-			len(manifest.Groups), partitionCount)
+		return nil, fmt.Errorf("it lists %d groups, expected the control group and %d partitions", len(manifest.Groups), partitionCount)
 	}
 	for index, described := range manifest.Groups {
 		expectedID := group.ControlID
 		if index > 0 {
 			expectedID = group.ID(index - 1)
 		}
-		if described.Group != uint32(expectedID) || described.Snapshot == nil || described.End == nil ||
-			len(described.PartHashes) == 0 {
+		if described.Group != uint32(expectedID) || described.Snapshot == nil || described.End == nil || len(described.PartHashes) == 0 {
 			return nil, fmt.Errorf("groups[%d] is not a complete description of the %s", index, formatGroup(expectedID))
 		}
 	}

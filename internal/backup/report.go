@@ -72,10 +72,7 @@ func ReadReport(directory string) (*Report, error) {
 }
 
 func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
-	report := &Report{
-		FormatVersion: reportFormatVersion, ClusterID: manifest.Cluster.ID, Backup: manifest.Name,
-		BackupTime: manifest.GetCutTime(),
-	}
+	report := &Report{FormatVersion: reportFormatVersion, ClusterID: manifest.Cluster.ID, Backup: manifest.Name, BackupTime: manifest.GetCutTime()}
 	for _, p := range partitions {
 		added := describePartition(p.machine.GetStatus(), manifest.CutUnixNanos, p.manifest.End.TreeSize)
 		added.newestEpoch = max(added.Epoch, p.archiveEpoch)

@@ -81,17 +81,14 @@ func (p *partitionReplay) listEntries(ctx context.Context, archive Archive) iter
 		}
 		end := p.manifest.Snapshot
 		for _, entry := range p.entries {
-			end = entry.Position
-			if !yieldDecoded(&pendingEntry{Entry: convertEntry(entry), recorded: entry.Position}) {
+			if end = entry.Position; !yieldDecoded(&pendingEntry{Entry: convertEntry(entry), recorded: entry.Position}) {
 				return
 			}
 		}
 		if p.archiveEpoch == 0 {
 			return
 		}
-		for entry, err := range archive.ReadEntries(ctx, p.id, p.archiveEpoch, ledger.Position{
-			Index: end.Index, TreeSize: end.TreeSize,
-		}) {
+		for entry, err := range archive.ReadEntries(ctx, p.id, p.archiveEpoch, ledger.Position{Index: end.Index, TreeSize: end.TreeSize}) {
 			if err != nil {
 				yield(nil, fmt.Errorf("%w: %w", ErrArchive, err))
 				return
@@ -104,8 +101,7 @@ func (p *partitionReplay) listEntries(ctx context.Context, archive Archive) iter
 }
 
 func (p *partitionReplay) checkRoot(expected *backuppb.Position) error {
-	tree := p.machine.GetTree()
-	if tree.GetSize() != expected.TreeSize || !bytes.Equal(tree.GetRoot(), expected.AuditRoot) {
+	if tree := p.machine.GetTree(); tree.GetSize() != expected.TreeSize || !bytes.Equal(tree.GetRoot(), expected.AuditRoot) {
 		return fmt.Errorf("the audit root at index %d is %x with %d leaves, expected %x with %d",
 			expected.Index, tree.GetRoot(), tree.GetSize(), expected.AuditRoot, expected.TreeSize)
 	}
@@ -140,10 +136,8 @@ func (p *partitionReplay) hasCauses(partitions []*partitionReplay) bool {
 	return true
 }
 
-// applyReadyEntries applies entries until one lacks its causes, is archived after untilUnixNanos, or none is left.
-func (p *partitionReplay) applyReadyEntries(
-	ctx context.Context, partitions []*partitionReplay, untilUnixNanos int64,
-) (hasAdvanced bool, err error) {
+// advance applies entries until one lacks its causes, is archived after untilUnixNanos, or none is left.
+func (p *partitionReplay) advance(ctx context.Context, partitions []*partitionReplay, untilUnixNanos int64) (hasAdvanced bool, err error) {
 	for ctx.Err() == nil {
 		if p.next == nil {
 			if p.next, err, _ = p.readEntry(); p.next == nil || err != nil {
@@ -187,7 +181,7 @@ func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNa
 	var hasAdvanced atomic.Bool
 	for hasAdvanced.Store(true); hasAdvanced.Swap(false); {
 		err := runForEach(ctx, concurrency, partitions, func(ctx context.Context, p *partitionReplay) error {
-			hasPartitionAdvanced, err := p.applyReadyEntries(ctx, partitions, untilUnixNanos)
+			hasPartitionAdvanced, err := p.advance(ctx, partitions, untilUnixNanos)
 			if hasPartitionAdvanced {
 				hasAdvanced.Store(true)
 			}
@@ -200,8 +194,7 @@ func rollForward(ctx context.Context, partitions []*partitionReplay, untilUnixNa
 	for _, p := range partitions {
 		for _, peer := range partitions {
 			if peer != p && peer.machine.GetChannels().IsMismatch(p.machine.BuildChannelBatch(peer.id, 0, 0, 0)) {
-				return fmt.Errorf("%w: partitions %d and %d disagree about their channel",
-					ErrNoConsistentCut, p.id, peer.id)
+				return fmt.Errorf("%w: partitions %d and %d disagree about their channel", ErrNoConsistentCut, p.id, peer.id)
 			}
 		}
 		if err := p.machine.Err(); err != nil {

@@ -360,8 +360,7 @@ func (n *applyNode) measureClaims(entries []partitionEntry) {
 	cpuTime := n.replayEntries("claims", entries)
 	runtime.ReadMemStats(&after)
 	for unit, total := range map[string]int{
-		"ns/op": int(cpuTime), "allocs/op": int(after.Mallocs - before.Mallocs),
-		"B/op":       int(after.TotalAlloc - before.TotalAlloc),
+		"ns/op": int(cpuTime), "allocs/op": int(after.Mallocs - before.Mallocs), "B/op": int(after.TotalAlloc - before.TotalAlloc),
 		"entries/op": n.counts.entries, "entry-B/op": n.counts.entryBytes,
 		"reads/op": n.counts.reads, "writes/op": n.counts.writes, "written-B/op": n.counts.writtenBytes,
 	} {

@@ -74,17 +74,16 @@ type Harness struct {
 	failedAttemptCounts map[client.Code]int
 }
 
-func (o *Options) validateFields() error {
+func (o *Options) validate() error {
 	if o.Duration <= 0 || o.Warmup < 0 {
-		return fmt.Errorf("duration is %s and warmup is %s, expected a duration above 0 and a warmup of at least 0",
-			o.Duration, o.Warmup)
+		return fmt.Errorf("duration is %s and warmup is %s, expected a duration above 0 and a warmup of at least 0", o.Duration, o.Warmup)
 	}
 	return o.Workload.Validate()
 }
 
 // Run measures a cluster. If the measurement completed, it returns a Result even when a check of the answers fails.
 func Run(ctx context.Context, options Options) (result *Result, err error) {
-	if err := options.validateFields(); err != nil {
+	if err := options.validate(); err != nil {
 		return nil, err
 	}
 	h := &Harness{options: options, ClusterFile: options.ClusterFile, failedAttemptCounts: map[client.Code]int{}}
@@ -143,17 +142,13 @@ func (h *Harness) measureAndVerify(ctx context.Context, result *Result) (_ *Resu
 
 func (h *Harness) getVerifyOptions() workload.VerifyOptions {
 	if h.peer != nil {
-		return workload.VerifyOptions{
-			CallLogPath: h.peer.GetCallLogPath(), PayoutsPaused: h.options.PayoutsPaused, HasNoAuditTree: true,
-		}
+		return workload.VerifyOptions{CallLogPath: h.peer.GetCallLogPath(), PayoutsPaused: h.options.PayoutsPaused, HasNoAuditTree: true}
 	}
 	return workload.VerifyOptions{CallLogPath: h.ClusterFile.Gateway.CallLog, PayoutsPaused: h.options.PayoutsPaused}
 }
 
 // openBackend returns a Backend with a client of its own.
-func (h *Harness) openBackend(
-	ctx context.Context, disableRetries bool,
-) (backend workload.Backend, closeClient func(), err error) {
+func (h *Harness) openBackend(ctx context.Context, disableRetries bool) (backend workload.Backend, closeClient func(), err error) {
 	clientConfig := h.ClusterFile.GetConfig()
 	clientConfig.MaxInFlight, clientConfig.DisableRetries = maxInFlight, disableRetries
 	opened, err := client.New(clientConfig)
@@ -183,8 +178,7 @@ func (h *Harness) setUpEntities(ctx context.Context, backend workload.Backend) (
 	if h.run, err = workload.NewRun(backend, parameters); err != nil {
 		return err
 	}
-	h.options.ReportProgress(fmt.Sprintf("Registering %d providers and enrolling %d members",
-		parameters.ProviderCount, parameters.MemberCount))
+	h.options.ReportProgress(fmt.Sprintf("Registering %d providers and enrolling %d members", parameters.ProviderCount, parameters.MemberCount))
 	return h.run.SetUp(ctx)
 }
 
@@ -199,9 +193,7 @@ func (h *Harness) resumePayouts(ctx context.Context) error {
 
 func (h *Harness) operateEffects(ctx context.Context, action client.EffectAction) error {
 	for partition := range h.run.GetGenerator().GetPartitionCount() {
-		operation := client.EffectOperation{
-			Partition: partition, Gateway: localcluster.DefaultGatewayName, Action: action, Note: "quorate bench",
-		}
+		operation := client.EffectOperation{Partition: partition, Gateway: localcluster.DefaultGatewayName, Action: action, Note: "quorate bench"}
 		if err := h.Client.OperateEffects(ctx, operation); err != nil {
 			return fmt.Errorf("%s payouts on partition %d: %w", action, partition, err)
 		}

@@ -18,8 +18,7 @@ func TestSearchEndsWithinToleranceOfTheCapacity(t *testing.T) {
 		require.NoError(t, searchRate(2_000, func(rate int) (bool, error) {
 			trialCount++
 			require.LessOrEqual(t, rate, MaxRate)
-			require.True(t, bestRate == 0 || float64(rate) <= float64(bestRate)*(1+searchStep),
-				"%d after %d", rate, bestRate)
+			require.True(t, bestRate == 0 || float64(rate) <= float64(bestRate)*(1+searchStep), "%d after %d", rate, bestRate)
 			if rate <= capacity {
 				require.Greater(t, rate, bestRate)
 				bestRate = rate
@@ -42,9 +41,7 @@ func TestOneBadMinuteFailsATrialWhoseOverallP99Passes(t *testing.T) {
 		if index >= 1800 && index < 1830 {
 			latency = 100 * time.Millisecond
 		}
-		recorder.recordCompletion(workload.Completion{
-			IntendedTime: intendedTime, AnswerTime: intendedTime.Add(latency),
-		})
+		recorder.recordCompletion(workload.Completion{IntendedTime: intendedTime, AnswerTime: intendedTime.Add(latency)})
 	}
 	trial := &Trial{OfferedRate: 10}
 	recorder.fillTrial(trial)

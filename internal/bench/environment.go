@@ -70,9 +70,7 @@ func (h *Harness) measureEnvironment(ctx context.Context) (Environment, error) {
 			if environment.Build, err = h.describeBuild(ctx, node.URL); err != nil {
 				return environment, err
 			}
-			environment.RoundTrip, err = measureLatency(func() error {
-				return h.fetchDocument(ctx, node.URL+"/healthz", nil)
-			})
+			environment.RoundTrip, err = measureLatency(func() error { return h.fetchDocument(ctx, node.URL+"/healthz", nil) })
 			return environment, err
 		}
 	}

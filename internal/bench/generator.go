@@ -21,9 +21,7 @@ const (
 // generateArrivals calls send for each arrival of a Poisson process between
 // start and end, from several goroutines. An arrival keeps its intended time
 // when send or the scheduler is slow, so that no delay is omitted.
-func generateArrivals(
-	ctx context.Context, seed uint64, rate int, start, end time.Time, send func(intendedTime time.Time),
-) {
+func generateArrivals(ctx context.Context, seed uint64, rate int, start, end time.Time, send func(intendedTime time.Time)) {
 	senderCount := (rate + ratePerSender - 1) / ratePerSender
 	meanInterval := float64(senderCount) * float64(time.Second) / float64(rate)
 	var senders sync.WaitGroup

@@ -50,8 +50,7 @@ func (h *Harness) sampleLocks(ctx context.Context, events *timeline, end time.Ti
 
 // waitUntilUnlocked returns once every partition's leader reports no lock from before cutoff.
 func (h *Harness) waitUntilUnlocked(ctx context.Context, cutoff time.Time) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, progressTimeout,
-		fmt.Errorf("a lock was still held %s after the fault", progressTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, progressTimeout, fmt.Errorf("a lock was still held %s after the fault", progressTimeout))
 	defer cancel()
 	for {
 		var activity struct {
@@ -68,8 +67,7 @@ func (h *Harness) waitUntilUnlocked(ctx context.Context, cutoff time.Time) error
 		isLocked := false
 		for _, partition := range activity.Partitions {
 			// The oldest holder is first.
-			isLocked = isLocked || partition.Error != "" ||
-				len(partition.LockHolders) > 0 && partition.LockHolders[0].LockedAt.Before(cutoff)
+			isLocked = isLocked || partition.Error != "" || len(partition.LockHolders) > 0 && partition.LockHolders[0].LockedAt.Before(cutoff)
 		}
 		if !isLocked {
 			return nil
@@ -94,15 +92,11 @@ type lockedMembers struct {
 }
 
 func newLockedMembers(partition int, events *timeline) *lockedMembers {
-	return &lockedMembers{
-		partition: partition, events: events, attemptTimes: map[client.CommandID]time.Duration{},
-		lockTimes: map[int32][]interval{},
-	}
+	return &lockedMembers{partition: partition, events: events, attemptTimes: map[client.CommandID]time.Duration{}, lockTimes: map[int32][]interval{}}
 }
 
 func (m *lockedMembers) recordAttempt(attempt client.Attempt) {
-	if attempt.IsQuery || attempt.Latency < minStrandedLatency ||
-		attempt.Code != "" && attempt.Code != client.CodeOutcomeUnknown {
+	if attempt.IsQuery || attempt.Latency < minStrandedLatency || attempt.Code != "" && attempt.Code != client.CodeOutcomeUnknown {
 		return
 	}
 	m.mutex.Lock()
@@ -113,22 +107,17 @@ func (m *lockedMembers) recordAttempt(attempt client.Attempt) {
 }
 
 func (m *lockedMembers) recordCompletion(completion workload.Completion) {
-	operation := completion.Operation
-	if operation.CrossPartition && operation.ProviderIndex%m.events.partitionCount == m.partition {
+	if operation := completion.Operation; operation.CrossPartition && operation.ProviderIndex%m.events.partitionCount == m.partition {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if start, found := m.attemptTimes[completion.CommandID]; found {
 			member := int32(operation.MemberIndex)
-			m.lockTimes[member] = append(m.lockTimes[member], interval{
-				start, completion.AnswerTime.Sub(m.events.origin),
-			})
+			m.lockTimes[member] = append(m.lockTimes[member], interval{start, completion.AnswerTime.Sub(m.events.origin)})
 		}
 	}
 }
 
 // hasLockedMember reports whether the member of event was locked when event was due. The trial must have ended.
 func (m *lockedMembers) hasLockedMember(event commandEvent) bool {
-	return slices.ContainsFunc(m.lockTimes[event.memberIndex], func(locked interval) bool {
-		return locked.containsTime(event.intendedTime)
-	})
+	return slices.ContainsFunc(m.lockTimes[event.memberIndex], func(locked interval) bool { return locked.containsTime(event.intendedTime) })
 }

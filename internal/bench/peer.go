@@ -20,7 +20,7 @@ type Peer interface {
 
 // RunPeer measures peer as Run measures a cluster. The Scenario may use only Harness.RunTrial.
 func RunPeer(ctx context.Context, options Options, peer Peer) (result *Result, err error) {
-	if err := options.validateFields(); err != nil {
+	if err := options.validate(); err != nil {
 		return nil, err
 	}
 	h := &Harness{options: options, peer: peer, failedAttemptCounts: map[client.Code]int{}}
@@ -28,7 +28,5 @@ func RunPeer(ctx context.Context, options Options, peer Peer) (result *Result, e
 		return nil, err
 	}
 	environment := Environment{CPUModel: readCPUModel(), GeneratorCPUCount: runtime.NumCPU()}
-	return h.measureAndVerify(ctx, &Result{
-		Environment: environment, Workload: options.Workload, PayoutsPaused: options.PayoutsPaused,
-	})
+	return h.measureAndVerify(ctx, &Result{Environment: environment, Workload: options.Workload, PayoutsPaused: options.PayoutsPaused})
 }

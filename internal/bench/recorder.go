@@ -36,10 +36,7 @@ func (h latencyHistogram) recordLatency(latency time.Duration) {
 
 func (h latencyHistogram) summarizeLatency() Latency {
 	getPercentile := func(percent float64) float64 { return float64(h.ValueAtQuantile(percent)) / 1000 }
-	return Latency{
-		h.TotalCount(), getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(99.9),
-		float64(h.Max()) / 1000,
-	}
+	return Latency{h.TotalCount(), getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(99.9), float64(h.Max()) / 1000}
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -146,8 +143,7 @@ func (r *recorder) fillTrial(trial *Trial) {
 	seconds := r.windowEnd.Sub(r.windowStart).Seconds()
 	trial.ReceiptsPerSecond, trial.ClaimsPerSecond = float64(r.receiptCount)/seconds, float64(r.claimCount)/seconds
 	trial.Commands, trial.Reads = r.commands.summarizeLatency(), r.reads.summarizeLatency()
-	trial.SinglePartition, trial.CrossPartition =
-		r.singlePartition.summarizeLatency(), r.crossPartition.summarizeLatency()
+	trial.SinglePartition, trial.CrossPartition = r.singlePartition.summarizeLatency(), r.crossPartition.summarizeLatency()
 	trial.ErrorCount = r.errorCount
 	for _, minute := range r.minutes {
 		latency := minute.summarizeLatency()

@@ -21,8 +21,7 @@ func createFeeSchedule(b *testing.B, rowCount int) model.FeeSchedule {
 	fees, err := workload.LoadFeeSchedule()
 	require.NoError(b, err)
 	for sampleCodes := slices.Sorted(maps.Keys(fees)); len(fees) < rowCount; {
-		fees[fmt.Sprintf("%c%04d", 'A'+len(fees)/10_000,
-			len(fees)%10_000)] = fees[sampleCodes[len(fees)%len(sampleCodes)]]
+		fees[fmt.Sprintf("%c%04d", 'A'+len(fees)/10_000, len(fees)%10_000)] = fees[sampleCodes[len(fees)%len(sampleCodes)]]
 	}
 	return fees
 }

@@ -26,8 +26,7 @@ func requireLocalCluster(options *Options) error {
 	}
 	// A resumed cluster would keep its placement, proxies' addresses and retention.
 	if entries, _ := os.ReadDir(options.LocalCluster.Directory); len(entries) > 0 {
-		return fmt.Errorf("the data directory %s has %d entries, expected a new or empty one",
-			options.LocalCluster.Directory, len(entries))
+		return fmt.Errorf("the data directory %s has %d entries, expected a new or empty one", options.LocalCluster.Directory, len(entries))
 	}
 	return nil
 }

@@ -43,18 +43,15 @@ func (s Backup) Configure(options *Options) error {
 
 func (h *Harness) runBackupCommand(ctx context.Context, arguments ...string) (seconds float64, err error) {
 	directory, start := h.LocalCluster.Directory, time.Now()
-	arguments = append(arguments, "--url", filepath.Join(directory, "backups"),
-		"--key-file", filepath.Join(directory, "backup-keys"))
-	if output, err := exec.CommandContext(ctx, h.LocalCluster.Nodes[0].Command[0],
-		arguments...).CombinedOutput(); err != nil {
+	arguments = append(arguments, "--url", filepath.Join(directory, "backups"), "--key-file", filepath.Join(directory, "backup-keys"))
+	if output, err := exec.CommandContext(ctx, h.LocalCluster.Nodes[0].Command[0], arguments...).CombinedOutput(); err != nil {
 		return 0, fmt.Errorf("quorate %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
 	return time.Since(start).Seconds(), nil
 }
 
 func (s Backup) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
-	summary, events, duration :=
-		&backupSummary{OfferedRate: s.Rate}, newTimeline(h.LocalCluster.PartitionCount), h.options.Duration
+	summary, events, duration := &backupSummary{OfferedRate: s.Rate}, newTimeline(h.LocalCluster.PartitionCount), h.options.Duration
 	var during, window interval
 	createBackup := func(ctx context.Context, windowStart time.Time) (err error) {
 		window.start = windowStart.Sub(events.origin)
@@ -62,20 +59,16 @@ func (s Backup) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
 			return err
 		}
 		during.start = events.getOffset()
-		summary.BackupSeconds, err = h.runBackupCommand(ctx, "backup", "create",
-			"--new-key", "--cluster", h.LocalCluster.GetClusterFilePath())
+		summary.BackupSeconds, err = h.runBackupCommand(ctx, "backup", "create", "--new-key", "--cluster", h.LocalCluster.GetClusterFilePath())
 		during.end = events.getOffset()
 		return err
 	}
-	trial, err := h.RunTrial(ctx, TrialOptions{
-		Rate: s.Rate, Duration: 2 * duration, Observe: events.recordCompletion, RunConcurrently: createBackup,
-	})
+	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.Rate, Duration: 2 * duration, Observe: events.recordCompletion, RunConcurrently: createBackup})
 	if err != nil {
 		return nil, err
 	}
 	if during.end > window.start+2*duration {
-		return nil, fmt.Errorf("the backup took %.1f s, expected at most the duration of %s",
-			summary.BackupSeconds, duration)
+		return nil, fmt.Errorf("the backup took %.1f s, expected at most the duration of %s", summary.BackupSeconds, duration)
 	}
 	normal := interval{window.start, during.start - duration/10}
 	summary.Normal, summary.During = events.summarizeUnaffected(normal, nil), events.summarizeUnaffected(during, nil)
@@ -95,13 +88,11 @@ func (h *Harness) timeRestore(ctx context.Context, flags ...string) (result rest
 	}
 	directory := filepath.Join(h.LocalCluster.Directory, "restored")
 	defer os.RemoveAll(directory)
-	flags = append(flags, "--new-audit-authority", "--archive", nodeConfig.Archive.URL,
-		"--archive-keys", nodeConfig.Archive.KeyFile)
+	flags = append(flags, "--new-audit-authority", "--archive", nodeConfig.Archive.URL, "--archive-keys", nodeConfig.Archive.KeyFile)
 	for _, node := range h.LocalCluster.Nodes {
 		flags = append(flags, "--node-url", node.URL)
 	}
-	result.Seconds, err = h.runBackupCommand(ctx, append([]string{"backup", "restore", directory}, flags...)...)
-	if err != nil {
+	if result.Seconds, err = h.runBackupCommand(ctx, append([]string{"backup", "restore", directory}, flags...)...); err != nil {
 		return result, err
 	}
 	report, err := backup.ReadReport(directory)
@@ -129,10 +120,8 @@ func measureDirectory(directory string) (byteCount int64, err error) {
 }
 
 func (s *backupSummary) writeRows(writeRow rowWriter) {
-	writeRow("Backup", "%.1f s for %.1f MiB stored, at %d/s offered",
-		s.BackupSeconds, float64(s.StoredBytes)/(1<<20), s.OfferedRate)
-	writeRow("", "p99 %.1f ms before it and %.1f ms during it (%.2fx)",
-		s.Normal.P99, s.During.P99, computeRatio(s.During.P99, s.Normal.P99))
+	writeRow("Backup", "%.1f s for %.1f MiB stored, at %d/s offered", s.BackupSeconds, float64(s.StoredBytes)/(1<<20), s.OfferedRate)
+	writeRow("", "p99 %.1f ms before it and %.1f ms during it (%.2fx)", s.Normal.P99, s.During.P99, computeRatio(s.During.P99, s.Normal.P99))
 	writeRow("Restore", "%.1f s alone, with %d leaves; %.1f s rolled forward to %d leaves",
 		s.Alone.Seconds, s.Alone.LeafCount, s.RolledForward.Seconds, s.RolledForward.LeafCount)
 }

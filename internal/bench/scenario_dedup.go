@@ -108,10 +108,6 @@ func (s Dedup) runTrial(ctx context.Context, h *Harness) (*Trial, error) {
 	}
 	summary.Filling, summary.Collecting = halves[0].summarizeLatency(), halves[1].summarizeLatency()
 	h.summary = summary
-	// At full size, the checks that precede the result take several minutes.
-	summary.writeRows(func(label, format string, arguments ...any) {
-		h.options.ReportProgress(label + ": " + fmt.Sprintf(format, arguments...))
-	})
 	return trial, err
 }
 

@@ -75,9 +75,7 @@ func (s Deployment) runTrials(ctx context.Context, h *Harness) (trial *Trial, er
 }
 
 // runOperation runs a trial of three durations, and begins operation after the first.
-func (s Deployment) runOperation(
-	ctx context.Context, h *Harness, summary *deploymentSummary, name string, operation func(context.Context) error,
-) (*Trial, error) {
+func (s Deployment) runOperation(ctx context.Context, h *Harness, summary *deploymentSummary, name string, operation func(context.Context) error) (*Trial, error) {
 	events, duration := newTimeline(h.LocalCluster.PartitionCount), h.options.Duration
 	var normal, active interval
 	trial, err := h.RunTrial(ctx, TrialOptions{
@@ -98,8 +96,7 @@ func (s Deployment) runOperation(
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	if active.end > normal.start+3*duration {
-		return nil, fmt.Errorf("%s took %s and outlasted the load, expected at most twice the duration of %s",
-			name, active.end-active.start, duration)
+		return nil, fmt.Errorf("%s took %s and outlasted the load, expected at most twice the duration of %s", name, active.end-active.start, duration)
 	}
 	partitions := make([]int, h.LocalCluster.PartitionCount)
 	for index := range partitions {
@@ -107,8 +104,7 @@ func (s Deployment) runOperation(
 	}
 	addPeriod := func(name string, period interval, operationTime time.Duration) {
 		summary.Periods = append(summary.Periods, deploymentPeriod{
-			name, operationTime.Seconds(), convertToMilliseconds(events.findLongestGap(period, partitions)),
-			events.summarizeUnaffected(period, nil),
+			name, operationTime.Seconds(), convertToMilliseconds(events.findLongestGap(period, partitions)), events.summarizeUnaffected(period, nil),
 		})
 	}
 	addPeriod("normal", normal, 0)
@@ -121,14 +117,12 @@ func (s Deployment) runOperation(
 }
 
 func (s *deploymentSummary) writeRows(writeRow rowWriter) {
-	writeRow("Deployment",
-		"%d/s offered: %d failed commands, %d repeated attempts", s.OfferedRate, s.ErrorCount, s.FailedAttemptCount)
+	writeRow("Deployment", "%d/s offered: %d failed commands, %d repeated attempts", s.OfferedRate, s.ErrorCount, s.FailedAttemptCount)
 	for _, period := range s.Periods {
 		operationTime := ""
 		if period.OperationSeconds > 0 {
 			operationTime = fmt.Sprintf("; active everywhere after %.2f s", period.OperationSeconds)
 		}
-		writeRow(period.Name, "p50 %.1f ms, p99 %.1f ms, longest gap %.0f ms%s",
-			period.Commands.P50, period.Commands.P99, period.LongestGap, operationTime)
+		writeRow(period.Name, "p50 %.1f ms, p99 %.1f ms, longest gap %.0f ms%s", period.Commands.P50, period.Commands.P99, period.LongestGap, operationTime)
 	}
 }

@@ -17,8 +17,7 @@ import (
 // Each fault has a trial of three periods: normal, the fault, and the node's return.
 type Failover struct {
 	Rate int
-	// Faults are "kill", "pause", "cut", "restart" or "slow".
-	// With "cut", all traffic between nodes passes through proxies in this process.
+	// Faults are "kill", "pause", "cut", "restart" or "slow". With "cut", all traffic between nodes passes through proxies in this process.
 	Faults        []string
 	FaultDuration time.Duration
 }
@@ -62,8 +61,7 @@ func (s Failover) Configure(options *Options) error {
 		options.network = &localcluster.Network{}
 		addNodeConfiguration(options, options.network.ConfigureNode)
 	}
-	return errors.Join(requireLocalCluster(options), requirePositive("fault count", len(s.Faults)),
-		requirePositive("fault duration", s.FaultDuration))
+	return errors.Join(requireLocalCluster(options), requirePositive("fault count", len(s.Faults)), requirePositive("fault duration", s.FaultDuration))
 }
 
 func (s Failover) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
@@ -105,18 +103,14 @@ func (s Failover) runFault(ctx context.Context, h *Harness, result *failoverResu
 		return errors.Join(err, endFault())
 	}
 	trial, err := h.RunTrial(ctx, TrialOptions{
-		Rate: s.Rate, Duration: 2*duration + s.FaultDuration, Observe: events.recordCompletion,
-		RunConcurrently: injectFault,
+		Rate: s.Rate, Duration: 2*duration + s.FaultDuration, Observe: events.recordCompletion, RunConcurrently: injectFault,
 	})
 	if err != nil {
 		return nil, err
 	}
 	result.FailedAttemptCounts = trial.FailedAttemptCounts
 	summarizePeriod := func(period interval) failoverPeriod {
-		return failoverPeriod{
-			convertToMilliseconds(events.findLongestGap(period, result.Partitions)),
-			events.summarizeUnaffected(period, result.Partitions),
-		}
+		return failoverPeriod{convertToMilliseconds(events.findLongestGap(period, result.Partitions)), events.summarizeUnaffected(period, result.Partitions)}
 	}
 	// The normal period ends early, so that it has no command or gap that the fault prolongs.
 	result.Normal = summarizePeriod(interval{window.start, failed.start - duration/10})
@@ -187,15 +181,12 @@ func slowDownNode(node *localcluster.Node) (endFault func() error) {
 }
 
 func (s *failoverSummary) writeRows(writeRow rowWriter) {
-	writeRow("Failover",
-		"%d/s offered; each triple is normal / during the fault / after the node's return", s.OfferedRate)
+	writeRow("Failover", "%d/s offered; each triple is normal / during the fault / after the node's return", s.OfferedRate)
 	for _, result := range s.Faults {
 		normal, failed, returned := result.Normal, result.Failed, result.Returned
 		writeRow(result.Fault, "%s led %d partitions: their longest gap %.0f / %.0f / %.0f ms; failed attempts %s",
-			result.Node, len(result.Partitions), normal.LongestGap, failed.LongestGap, returned.LongestGap,
-			formatCodeCounts(result.FailedAttemptCounts))
+			result.Node, len(result.Partitions), normal.LongestGap, failed.LongestGap, returned.LongestGap, formatCodeCounts(result.FailedAttemptCounts))
 		writeRow("", "p99 of commands that touch none of them %.1f / %.1f / %.1f ms (%.2fx during the fault)",
-			normal.Unaffected.P99, failed.Unaffected.P99, returned.Unaffected.P99,
-			computeRatio(failed.Unaffected.P99, normal.Unaffected.P99))
+			normal.Unaffected.P99, failed.Unaffected.P99, returned.Unaffected.P99, computeRatio(failed.Unaffected.P99, normal.Unaffected.P99))
 	}
 }

@@ -66,8 +66,7 @@ func (s Interfaces) runTrials(ctx context.Context, h *Harness) (*Trial, error) {
 	}
 	requests := sender.listRequests()
 	h.summary = &interfacesSummary{s.Rate, requests}
-	err := timeRequests(ctx, requests, h.options.Duration, func(r *timedRequest) *Latency { return &r.Idle })
-	if err != nil {
+	if err := timeRequests(ctx, requests, h.options.Duration, func(r *timedRequest) *Latency { return &r.Idle }); err != nil {
 		return nil, err
 	}
 	for _, request := range requests {
@@ -81,9 +80,7 @@ func (s Interfaces) runTrials(ctx context.Context, h *Harness) (*Trial, error) {
 }
 
 // timeRequests sends requests in turn, one at a time, for duration.
-func timeRequests(
-	ctx context.Context, requests []*timedRequest, duration time.Duration, selectField func(*timedRequest) *Latency,
-) error {
+func timeRequests(ctx context.Context, requests []*timedRequest, duration time.Duration, selectField func(*timedRequest) *Latency) error {
 	histograms := make([]latencyHistogram, len(requests))
 	for index := range histograms {
 		histograms[index] = newLatencyHistogram()
@@ -127,15 +124,10 @@ func (s *requestSender) setUpEntities(ctx context.Context, generator *workload.G
 	const suffix = "-timed"
 	enrollment := generator.GenerateEnrollment(hotPartition)
 	enrollment.MemberID += suffix
-	s.claim = model.Claim{
-		MemberID: enrollment.MemberID, ProviderID: generator.FormatProviderID(hotPartition) + suffix,
-		ServiceDate: enrollment.CoverageStart,
-	}
+	s.claim = model.Claim{MemberID: enrollment.MemberID, ProviderID: generator.FormatProviderID(hotPartition) + suffix, ServiceDate: enrollment.CoverageStart}
 	err := s.submitCommand(ctx, "enroll_member", enrollment)
 	if err == nil {
-		err = s.submitCommand(ctx, "register_provider", map[string]string{
-			"provider_id": s.claim.ProviderID, "bank_account": "ACCT",
-		})
+		err = s.submitCommand(ctx, "register_provider", map[string]string{"provider_id": s.claim.ProviderID, "bank_account": "ACCT"})
 	}
 	for err == nil && s.claimCount < maxPageSize {
 		err = s.submitClaim(ctx, 1)
@@ -150,23 +142,16 @@ func (s *requestSender) listRequests() (requests []*timedRequest) {
 	addRequest("1-line claim", false, func(ctx context.Context) error { return s.submitClaim(ctx, 1) })
 	addRequest("Proof", false, func(ctx context.Context) error { return s.client.VerifyReceipt(ctx, s.lastReceipt) })
 	addRequest("Large claim", false, func(ctx context.Context) error { return s.submitClaim(ctx, model.MaxLineCount) })
-	addRequest("Strong read", true, func(ctx context.Context) error {
-		return s.readLedger(ctx, client.ConsistencyStrong)
-	})
-	addRequest("Session read", true, func(ctx context.Context) error {
-		return s.readLedger(ctx, client.ConsistencySession)
-	})
+	addRequest("Strong read", true, func(ctx context.Context) error { return s.readLedger(ctx, client.ConsistencyStrong) })
+	addRequest("Session read", true, func(ctx context.Context) error { return s.readLedger(ctx, client.ConsistencySession) })
 	for _, pageSize := range []int{10, maxPageSize} {
-		addRequest(fmt.Sprint("Page of ", pageSize), true,
-			func(ctx context.Context) error { return s.listClaims(ctx, pageSize) })
+		addRequest(fmt.Sprint("Page of ", pageSize), true, func(ctx context.Context) error { return s.listClaims(ctx, pageSize) })
 	}
 	return requests
 }
 
 func (s *requestSender) submitCommand(ctx context.Context, name string, request any) error {
-	result, err := s.client.Submit(ctx, client.Command{
-		Module: workload.ModuleName, Name: name, Request: request, Session: &s.session,
-	})
+	result, err := s.client.Submit(ctx, client.Command{Module: workload.ModuleName, Name: name, Request: request, Session: &s.session})
 	if err == nil {
 		s.lastReceipt = result.Receipt
 		_, err = result.GetJSON()
@@ -223,7 +208,6 @@ func (s *interfacesSummary) writeRows(writeRow rowWriter) {
 			rate = fmt.Sprintf("; %.0f/s with %d in flight", request.Rate, readConcurrency)
 		}
 		writeRow(request.Name, "%.2f / %.2f ms of %d; %.2f / %.2f ms of %d%s",
-			request.Idle.P50, request.Idle.P99, request.Idle.Count, request.Loaded.P50, request.Loaded.P99,
-			request.Loaded.Count, rate)
+			request.Idle.P50, request.Idle.P99, request.Idle.Count, request.Loaded.P50, request.Loaded.P99, request.Loaded.Count, rate)
 	}
 }

@@ -14,8 +14,7 @@ import (
 // floodConcurrency is the number of batch-priority requests that the flood keeps in flight.
 const floodConcurrency = 8192
 
-// Interference measures the standard load alone, beside a flood of batch-priority claims, and beside the
-// largest claims.
+// Interference measures the standard load alone, beside a flood of batch-priority claims, and beside the largest claims.
 type Interference struct {
 	Rate int
 	// LargeClaimRate is the number of claims of model.MaxLineCount lines a second.
@@ -35,9 +34,7 @@ type interferenceResult struct {
 }
 
 // backgroundSender sends on run until end, and returns once all is answered.
-type backgroundSender func(
-	ctx context.Context, run *workload.Run, end time.Time, observe func(workload.Completion),
-) error
+type backgroundSender func(ctx context.Context, run *workload.Run, end time.Time, observe func(workload.Completion)) error
 
 // batchBackend gives every command batch priority.
 type batchBackend struct{ workload.Backend }
@@ -72,12 +69,8 @@ func (s Interference) runTrials(ctx context.Context, h *Harness) (*Trial, error)
 		return nil, fmt.Errorf("batch flood: %w", err)
 	}
 	parameters.MinLineCount, parameters.MaxLineCount = model.MaxLineCount, model.MaxLineCount
-	sendLargeClaims := func(
-		ctx context.Context, run *workload.Run, end time.Time, observe func(workload.Completion),
-	) error {
-		generateArrivals(ctx, parameters.Seed, s.LargeClaimRate, time.Now(), end, func(intendedTime time.Time) {
-			run.SendNext(ctx, intendedTime, observe)
-		})
+	sendLargeClaims := func(ctx context.Context, run *workload.Run, end time.Time, observe func(workload.Completion)) error {
+		generateArrivals(ctx, parameters.Seed, s.LargeClaimRate, time.Now(), end, func(intendedTime time.Time) { run.SendNext(ctx, intendedTime, observe) })
 		run.WaitForAnswers()
 		return nil
 	}
@@ -89,9 +82,7 @@ func (s Interference) runTrials(ctx context.Context, h *Harness) (*Trial, error)
 }
 
 // runBeside runs a trial while send loads other entities, and verifies the answers to send.
-func (s Interference) runBeside(
-	ctx context.Context, h *Harness, backend workload.Backend, parameters workload.Parameters, send backgroundSender,
-) (result interferenceResult, err error) {
+func (s Interference) runBeside(ctx context.Context, h *Harness, backend workload.Backend, parameters workload.Parameters, send backgroundSender) (result interferenceResult, err error) {
 	run, err := workload.NewRun(backend, parameters)
 	if err != nil {
 		return result, err
@@ -126,9 +117,7 @@ func (s *interferenceSummary) writeRows(writeRow rowWriter) {
 	writeRow("Alone", "%d/s offered: p50 / p99 %.1f / %.1f ms", s.Alone.OfferedRate, alone.P50, alone.P99)
 	for index, result := range []interferenceResult{s.Flood, s.Large} {
 		latency := result.Foreground.Commands
-		writeRow([]string{"Batch flood", "Large claims"}[index],
-			"beside %.0f/s: p50 / p99 %.1f / %.1f ms (%.2fx); failed attempts %s", result.BackgroundRate,
-			latency.P50, latency.P99, computeRatio(latency.P99, alone.P99),
-			formatCodeCounts(result.Foreground.FailedAttemptCounts))
+		writeRow([]string{"Batch flood", "Large claims"}[index], "beside %.0f/s: p50 / p99 %.1f / %.1f ms (%.2fx); failed attempts %s", result.BackgroundRate,
+			latency.P50, latency.P99, computeRatio(latency.P99, alone.P99), formatCodeCounts(result.Foreground.FailedAttemptCounts))
 	}
 }

@@ -72,8 +72,7 @@ func (s Outage) runTrials(ctx context.Context, h *Harness) (trial *Trial, err er
 			return nil, err
 		}
 		if trial.PayoutBacklog <= summary.QueuedCount {
-			return nil, fmt.Errorf("the backlog is %d payouts after a trial, expected more than %d",
-				trial.PayoutBacklog, summary.QueuedCount)
+			return nil, fmt.Errorf("the backlog is %d payouts after a trial, expected more than %d", trial.PayoutBacklog, summary.QueuedCount)
 		}
 		summary.QueuedCount = trial.PayoutBacklog
 		summary.QueueResidentBytes = append(summary.QueueResidentBytes, trial.MaxNodeResidentBytes)
@@ -85,14 +84,11 @@ func (s Outage) runTrials(ctx context.Context, h *Harness) (trial *Trial, err er
 	if err := h.LocalCluster.UpdateGatewaySettings(ctx, map[string]any{"down": false}); err != nil {
 		return nil, err
 	}
-	drain := outageDrain{
-		harness: h, summary: summary, killInterval: s.KillInterval, startTimes: map[*localcluster.Node]time.Time{},
-	}
+	drain := outageDrain{harness: h, summary: summary, killInterval: s.KillInterval, startTimes: map[*localcluster.Node]time.Time{}}
 	if err := errors.Join(drain.waitUntilDrained(ctx), drain.restartNode(), drain.resumeNode()); err != nil {
 		return nil, err
 	}
-	return trial, errors.Join(h.waitUntilCurrent(ctx),
-		gatewaystub.ReadCallLog(h.ClusterFile.Gateway.CallLog, summary.countCall))
+	return trial, errors.Join(h.waitUntilCurrent(ctx), gatewaystub.ReadCallLog(h.ClusterFile.Gateway.CallLog, summary.countCall))
 }
 
 // outageDrain injects the faults of the drain. It delays a fault that would leave no
@@ -115,8 +111,7 @@ func (d *outageDrain) waitUntilDrained(ctx context.Context) error {
 		partitions := d.readPartitions(ctx)
 		count, isComplete := countBacklog(partitions)
 		d.summary.DrainSeconds = time.Since(start).Seconds()
-		d.summary.MaxDrainResidentBytes = max(d.summary.MaxDrainResidentBytes,
-			d.harness.sampleUsage().maxNodeResidentBytes)
+		d.summary.MaxDrainResidentBytes = max(d.summary.MaxDrainResidentBytes, d.harness.sampleUsage().maxNodeResidentBytes)
 		switch {
 		case isComplete && count == 0:
 			return nil
@@ -125,8 +120,7 @@ func (d *outageDrain) waitUntilDrained(ctx context.Context) error {
 		case time.Since(progressTime) > progressTimeout:
 			return fmt.Errorf("the backlog of %d payouts did not shrink for %s", previousCount, progressTimeout)
 		}
-		err := errors.Join(d.injectDueFault(time.Since(start), partitions, count), sleepFor(ctx, backlogPollInterval))
-		if err != nil {
+		if err := errors.Join(d.injectDueFault(time.Since(start), partitions, count), sleepFor(ctx, backlogPollInterval)); err != nil {
 			return err
 		}
 	}
@@ -168,14 +162,12 @@ func (d *outageDrain) countDownNodes() (count int) {
 	return count
 }
 
-// selectLeader returns a running leader of a partition with a backlog, starting at another partition each time; nil if
-// there is none.
+// selectLeader returns a running leader of a partition with a backlog, starting at another partition each time; nil if there is none.
 func (d *outageDrain) selectLeader(partitions []client.PartitionStatus) *localcluster.Node {
 	for offset := range partitions {
 		index := (d.summary.KillCount + offset) % len(partitions)
 		backlog, _ := countBacklog(partitions[index : index+1])
-		node := d.harness.LocalCluster.GetNode(partitions[index].Leader)
-		if backlog > 0 && node != nil && node != d.pausedNode && node.IsRunning() {
+		if node := d.harness.LocalCluster.GetNode(partitions[index].Leader); backlog > 0 && node != nil && node != d.pausedNode && node.IsRunning() {
 			return node
 		}
 	}
@@ -230,8 +222,7 @@ func countBacklog(partitions []client.PartitionStatus) (count uint64, isComplete
 			count += outbox.PendingCount + outbox.CallbackPendingCount
 		}
 	}
-	return count, !slices.ContainsFunc(partitions,
-		func(partition client.PartitionStatus) bool { return partition.AppliedIndex == 0 })
+	return count, !slices.ContainsFunc(partitions, func(partition client.PartitionStatus) bool { return partition.AppliedIndex == 0 })
 }
 
 func (s *outageSummary) countCall(call *gatewaystub.Call) error {
@@ -244,14 +235,11 @@ func (s *outageSummary) countCall(call *gatewaystub.Call) error {
 
 func (s *outageSummary) writeRows(writeRow rowWriter) {
 	resident := s.QueueResidentBytes
-	writeRow("Outage", "%d payouts queued; the gateway refused %d calls while down",
-		s.QueuedCount, s.CallCounts[gatewaystub.OutcomeDown])
-	writeRow("Memory",
-		"largest node %d / %d / %d MiB after the first / middle / last trial; at most %d MiB in the drain",
+	writeRow("Outage", "%d payouts queued; the gateway refused %d calls while down", s.QueuedCount, s.CallCounts[gatewaystub.OutcomeDown])
+	writeRow("Memory", "largest node %d / %d / %d MiB after the first / middle / last trial; at most %d MiB in the drain",
 		resident[0]>>20, resident[(len(resident)-1)/2]>>20, resident[len(resident)-1]>>20, s.MaxDrainResidentBytes>>20)
 	writeRow("Drain", "%.1f s (kills %d, pauses %d, dropped replies %d, longest restart %.1f s): %.0f payouts/s",
-		s.DrainSeconds, s.KillCount, s.PauseCount, s.DroppedCount, s.MaxRestartSeconds,
-		float64(s.QueuedCount)/s.DrainSeconds)
+		s.DrainSeconds, s.KillCount, s.PauseCount, s.DroppedCount, s.MaxRestartSeconds, float64(s.QueuedCount)/s.DrainSeconds)
 	admittedCount := 0
 	for outcome, count := range s.CallCounts {
 		if outcome != gatewaystub.OutcomeDown && outcome != gatewaystub.OutcomeRateLimited {
@@ -259,10 +247,8 @@ func (s *outageSummary) writeRows(writeRow rowWriter) {
 		}
 	}
 	callRate := float64(admittedCount) / s.DrainSeconds
-	writeRow("Gateway", "%.0f calls/s admitted, %.1f%% of its limit of %d/s: %d applied, %d replayed or looked up; "+
-		"%d more were rate-limited",
+	writeRow("Gateway", "%.0f calls/s admitted, %.1f%% of its limit of %d/s: %d applied, %d replayed or looked up; %d more were rate-limited",
 		callRate, 100*callRate/float64(s.GatewayRate), s.GatewayRate, s.CallCounts[gatewaystub.OutcomeApplied],
-		s.CallCounts[gatewaystub.OutcomeReplayed]+s.CallCounts[gatewaystub.OutcomeFound]+
-			s.CallCounts[gatewaystub.OutcomeNotFound],
+		s.CallCounts[gatewaystub.OutcomeReplayed]+s.CallCounts[gatewaystub.OutcomeFound]+s.CallCounts[gatewaystub.OutcomeNotFound],
 		s.CallCounts[gatewaystub.OutcomeRateLimited])
 }

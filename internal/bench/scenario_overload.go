@@ -66,9 +66,7 @@ type deferredRequest struct {
 }
 
 func newDeferringBackend() *deferringBackend {
-	return &deferringBackend{
-		admitted: newLatencyHistogram(), refused: newLatencyHistogram(), failureCounts: map[client.Code]int{},
-	}
+	return &deferringBackend{admitted: newLatencyHistogram(), refused: newLatencyHistogram(), failureCounts: map[client.Code]int{}}
 }
 
 // Send implements workload.Backend.
@@ -188,8 +186,7 @@ func (s *overloadSummary) writeRows(writeRow rowWriter) {
 	writeRow("Overload", "%d/s offered, %.0f/s sent: goodput %.0f claims/s, %.1f%% of that at capacity",
 		s.OfferedRate, s.SentRate, s.Goodput, 100*computeRatio(s.Goodput, peak.ClaimsPerSecond))
 	for index, latency := range []Latency{s.Admitted, s.Refused} {
-		writeRow([]string{"Admitted", "Refused"}[index],
-			"%d, p50 / p99 / max %.1f / %.1f / %.1f ms", latency.Count, latency.P50, latency.P99, latency.Max)
+		writeRow([]string{"Admitted", "Refused"}[index], "%d, p50 / p99 / max %.1f / %.1f / %.1f ms", latency.Count, latency.P50, latency.P99, latency.Max)
 	}
 	writeRow("By code", "%s", formatCodeCounts(s.FailureCounts))
 	var resident string

@@ -71,15 +71,11 @@ func (s State) Configure(options *Options) error {
 		return fmt.Errorf("partition count is %d, expected 1", cluster.PartitionCount)
 	}
 	nodeCount := cmp.Or(cluster.NodeCount, localcluster.DefaultNodeCount)
-	replicaCount := cmp.Or(cluster.ReplicaCount, min(nodeCount, localcluster.DefaultReplicaCount))
-	if replicaCount < 3 || replicaCount != nodeCount {
-		return fmt.Errorf("replica count is %d on %d nodes, expected at least 3 and one on each node",
-			replicaCount, nodeCount)
+	if replicaCount := cmp.Or(cluster.ReplicaCount, min(nodeCount, localcluster.DefaultReplicaCount)); replicaCount < 3 || replicaCount != nodeCount {
+		return fmt.Errorf("replica count is %d on %d nodes, expected at least 3 and one on each node", replicaCount, nodeCount)
 	}
-	options.Scenario, cluster.PartitionCount, cluster.DedupRetention = s.runTrials, 1, cmp.Or(cluster.DedupRetention,
-		stateDedupRetention)
-	return errors.Join(requireLocalCluster(options), requirePositive("operation count", s.OperationCount),
-		requirePositive("load timeout", s.LoadTimeout))
+	options.Scenario, cluster.PartitionCount, cluster.DedupRetention = s.runTrials, 1, cmp.Or(cluster.DedupRetention, stateDedupRetention)
+	return errors.Join(requireLocalCluster(options), requirePositive("operation count", s.OperationCount), requirePositive("load timeout", s.LoadTimeout))
 }
 
 func (s State) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
@@ -149,11 +145,8 @@ func (h *Harness) runClosedLoop(ctx context.Context, shouldContinue func(sentCou
 
 func (s State) loadOperations(ctx context.Context, h *Harness, summary *stateSummary) error {
 	stepSize := int(math.Ceil(float64(s.OperationCount) / stateLoadStepCount))
-	for deadline := time.Now().Add(s.LoadTimeout); summary.LoadedCount < s.OperationCount &&
-		time.Now().Before(deadline); {
-		sample, err := h.runClosedLoop(ctx, func(sentCount int) bool {
-			return sentCount < stepSize && time.Now().Before(deadline)
-		})
+	for deadline := time.Now().Add(s.LoadTimeout); summary.LoadedCount < s.OperationCount && time.Now().Before(deadline); {
+		sample, err := h.runClosedLoop(ctx, func(sentCount int) bool { return sentCount < stepSize && time.Now().Before(deadline) })
 		if err != nil {
 			return err
 		}
@@ -163,10 +156,8 @@ func (s State) loadOperations(ctx context.Context, h *Harness, summary *stateSum
 		}
 		summary.LoadedCount += sample.OperationCount
 		summary.DedupRecordCount = status.Partitions[0].DedupRecordCount
-		h.options.ReportProgress(
-			fmt.Sprintf("Loaded %d operations: %.0f/s, %.0f µs CPU each, %d dedup records, %d MiB resident",
-				summary.LoadedCount, sample.OperationsPerSecond, sample.CPUPerOperation, summary.DedupRecordCount,
-				h.sampleUsage().maxNodeResidentBytes>>20))
+		h.options.ReportProgress(fmt.Sprintf("Loaded %d operations: %.0f/s, %.0f µs CPU each, %d dedup records, %d MiB resident",
+			summary.LoadedCount, sample.OperationsPerSecond, sample.CPUPerOperation, summary.DedupRecordCount, h.sampleUsage().maxNodeResidentBytes>>20))
 	}
 	return nil
 }
@@ -188,9 +179,7 @@ func (s *stateSummary) compareClusters(ctx context.Context, large, small *Harnes
 }
 
 // measureRebuild offers load for one normal trial, and then for as many trials as the rebuild of node takes.
-func (s State) measureRebuild(
-	ctx context.Context, h *Harness, node *localcluster.Node, summary *stateSummary,
-) (*Trial, error) {
+func (s State) measureRebuild(ctx context.Context, h *Harness, node *localcluster.Node, summary *stateSummary) (*Trial, error) {
 	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.Rate})
 	if err != nil {
 		return nil, err
@@ -227,8 +216,7 @@ func (s State) measureRebuild(
 // timeNodeStart starts node, and returns the time until it has applied what the leader
 // had applied one poll earlier, and the leader counts it as current.
 func (h *Harness) timeNodeStart(ctx context.Context, node *localcluster.Node) (seconds float64, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, rebuildTimeout,
-		fmt.Errorf("%s did not catch up within %s", node.Name, rebuildTimeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, rebuildTimeout, fmt.Errorf("%s did not catch up within %s", node.Name, rebuildTimeout))
 	defer cancel()
 	start := time.Now()
 	if err := node.Start(); err != nil {
@@ -243,8 +231,7 @@ func (h *Harness) timeNodeStart(ctx context.Context, node *localcluster.Node) (s
 			continue
 		}
 		// The node does not answer while it opens its store.
-		local, err := h.readReplicaStatus(ctx, node)
-		if err == nil && len(local) > 0 && local[0].TreeSize >= status.Partitions[0].TreeSize {
+		if local, err := h.readReplicaStatus(ctx, node); err == nil && len(local) > 0 && local[0].TreeSize >= status.Partitions[0].TreeSize {
 			return time.Since(start).Seconds(), nil
 		}
 	}
@@ -256,15 +243,11 @@ func (s *stateSummary) writeRows(writeRow rowWriter) {
 	for index, large := range s.Large {
 		small := s.Small[index]
 		writeRow("Large / small", "%.0f / %.0f operations/s (%.2fx); %.0f / %.0f µs CPU each (%.2fx)",
-			large.OperationsPerSecond, small.OperationsPerSecond, computeRatio(large.OperationsPerSecond,
-				small.OperationsPerSecond),
+			large.OperationsPerSecond, small.OperationsPerSecond, computeRatio(large.OperationsPerSecond, small.OperationsPerSecond),
 			large.CPUPerOperation, small.CPUPerOperation, computeRatio(large.CPUPerOperation, small.CPUPerOperation))
 	}
-	writeRow("Rebuild", "%.1f s at %d/s offered: %.1f MB/s of the wiped state, %.1f MB/s of the rebuilt one (%d MB)",
-		s.RebuildSeconds, s.OfferedRate,
-		computeRatio(float64(s.StateBytes)/1e6, s.RebuildSeconds),
-		computeRatio(float64(s.RebuiltBytes)/1e6, s.RebuildSeconds), s.RebuiltBytes/1e6)
-	writeRow("", "p99 %.1f ms before it and %.1f ms during it (%.2fx)",
-		s.Normal.P99, s.Rebuilding.P99, computeRatio(s.Rebuilding.P99, s.Normal.P99))
+	writeRow("Rebuild", "%.1f s at %d/s offered: %.1f MB/s of the wiped state, %.1f MB/s of the rebuilt one (%d MB)", s.RebuildSeconds, s.OfferedRate,
+		computeRatio(float64(s.StateBytes)/1e6, s.RebuildSeconds), computeRatio(float64(s.RebuiltBytes)/1e6, s.RebuildSeconds), s.RebuiltBytes/1e6)
+	writeRow("", "p99 %.1f ms before it and %.1f ms during it (%.2fx)", s.Normal.P99, s.Rebuilding.P99, computeRatio(s.Rebuilding.P99, s.Normal.P99))
 	writeRow("Start", "%.1f s from a restart after SIGKILL until the replica is current", s.StartSeconds)
 }

@@ -53,8 +53,7 @@ type strandedResult struct {
 	ReleaseDelay float64 `json:"release_delay_ms"`
 	// ClearDelay runs from that receipt until at most NormalLockCount locks are held; -1 if the trial ends first.
 	ClearDelay float64 `json:"clear_delay_ms"`
-	// AnswerDelay runs from that receipt to the last answer to a command that touches the partition and was
-	// intended before it.
+	// AnswerDelay runs from that receipt to the last answer to a command that touches the partition and was intended before it.
 	AnswerDelay float64 `json:"answer_delay_ms"`
 	Normal      Latency `json:"unrelated_normal"`
 	Failed      Latency `json:"unrelated_failed"`
@@ -73,12 +72,10 @@ func (s Stranded) Configure(options *Options) error {
 	cluster.ReplicaCount = cmp.Or(cluster.ReplicaCount, localcluster.DefaultReplicaCount)
 	replicaCount := cluster.ReplicaCount
 	if cluster.NodeCount != 0 {
-		return fmt.Errorf("node count is %d, expected none: the scenario derives it from the replica count",
-			cluster.NodeCount)
+		return fmt.Errorf("node count is %d, expected none: the scenario derives it from the replica count", cluster.NodeCount)
 	}
 	if replicaCount < minStrandedReplicaCount || cluster.PartitionCount < 3 {
-		return fmt.Errorf("replica count is %d and partition count is %d, expected at least 3 of each",
-			replicaCount, cluster.PartitionCount)
+		return fmt.Errorf("replica count is %d and partition count is %d, expected at least 3 of each", replicaCount, cluster.PartitionCount)
 	}
 	options.Scenario = s.runTrials
 	cluster.NodeCount = replicaCount + len(listDedicatedNodes(hotPartition, replicaCount))*2
@@ -110,15 +107,12 @@ func isolateReplicas(cluster *config.Cluster, replicaCount int) {
 		cluster.PartitionReplicas[partition] = listSharedNodes(partition)
 	}
 	for _, partition := range []int{hotPartition, busyHomePartition} {
-		cluster.PartitionReplicas[partition] = append(listDedicatedNodes(partition, replicaCount),
-			listSharedNodes(0)...)[:replicaCount]
+		cluster.PartitionReplicas[partition] = append(listDedicatedNodes(partition, replicaCount), listSharedNodes(0)...)[:replicaCount]
 	}
 }
 
 func (s Stranded) runTrials(ctx context.Context, h *Harness) (trial *Trial, err error) {
-	summary := &strandedSummary{s.Rate, []strandedResult{
-		{Role: "busy home", Partition: busyHomePartition}, {Role: "hot provider", Partition: hotPartition},
-	}}
+	summary := &strandedSummary{s.Rate, []strandedResult{{Role: "busy home", Partition: busyHomePartition}, {Role: "hot provider", Partition: hotPartition}}}
 	for index := range summary.Faults {
 		if trial, err = s.runFault(ctx, h, &summary.Faults[index]); err != nil {
 			return nil, fmt.Errorf("strand partition %d: %w", summary.Faults[index].Partition, err)
@@ -155,8 +149,7 @@ func (s Stranded) runFault(ctx context.Context, h *Harness, result *strandedResu
 			normal.end = normal.start + h.options.Duration*9/10
 			err := sleepFor(ctx, h.options.Duration)
 			failed.start = events.getOffset()
-			err = errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Pause),
-				sleepFor(ctx, s.FaultDuration))
+			err = errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Pause), sleepFor(ctx, s.FaultDuration))
 			failed.end = events.getOffset()
 			err = errors.Join(err, h.signalDedicatedNodes(result.Partition, (*localcluster.Node).Resume))
 			if err == nil {
@@ -167,9 +160,7 @@ func (s Stranded) runFault(ctx context.Context, h *Harness, result *strandedResu
 		})
 		return tasks.Wait()
 	}
-	trial, err := h.RunTrial(ctx, TrialOptions{
-		Rate: s.Rate, Duration: trialDuration, Observe: observe, RunConcurrently: injectFault,
-	})
+	trial, err := h.RunTrial(ctx, TrialOptions{Rate: s.Rate, Duration: trialDuration, Observe: observe, RunConcurrently: injectFault})
 	if err != nil {
 		return nil, err
 	}
@@ -199,11 +190,9 @@ func (r *strandedResult) summarizeFault(events *timeline, samples []lockSample, 
 		return errors.New("n1 reported no complete lock count during the fault")
 	}
 	r.LeaderDelay, r.ClearDelay = convertToMilliseconds(leaderTime-failed.end), -1
-	r.Normal, r.Failed = events.summarizeUnaffected(normal,
-		partitions), events.summarizeUnaffected(interval{failed.start, leaderTime}, partitions)
+	r.Normal, r.Failed = events.summarizeUnaffected(normal, partitions), events.summarizeUnaffected(interval{failed.start, leaderTime}, partitions)
 	for _, sample := range samples {
-		r.MaxLockCount, r.MaxLedgerLockCount = max(r.MaxLockCount, sample.lockCount), max(r.MaxLedgerLockCount,
-			sample.ledgerLockCount)
+		r.MaxLockCount, r.MaxLedgerLockCount = max(r.MaxLockCount, sample.lockCount), max(r.MaxLedgerLockCount, sample.ledgerLockCount)
 		if normal.containsTime(sample.time) {
 			r.NormalLockCount = max(r.NormalLockCount, sample.lockCount)
 		}
@@ -237,20 +226,14 @@ func (s *strandedSummary) writeRows(writeRow rowWriter) {
 		if result.ClearDelay >= 0 {
 			clearDelay = fmt.Sprintf("after %.0f ms", result.ClearDelay)
 		}
-		writeRow(result.Role,
-			"partition %d: at most %d locks (normal %d), %d on ledgers; a leader %.0f ms after the pause",
-			result.Partition, result.MaxLockCount, result.NormalLockCount,
-			result.MaxLedgerLockCount, result.LeaderDelay)
-		writeRow("", "from then: stranded locks released after %.0f ms, lock count normal %s, "+
-			"delayed commands answered after %.0f ms",
+		writeRow(result.Role, "partition %d: at most %d locks (normal %d), %d on ledgers; a leader %.0f ms after the pause",
+			result.Partition, result.MaxLockCount, result.NormalLockCount, result.MaxLedgerLockCount, result.LeaderDelay)
+		writeRow("", "from then: stranded locks released after %.0f ms, lock count normal %s, delayed commands answered after %.0f ms",
 			result.ReleaseDelay, clearDelay, result.AnswerDelay)
 		writeRow("", "p99 of unrelated commands %.1f ms (normal %.1f ms, %.2fx), and %.1f ms in the next %s",
-			result.Failed.P99, result.Normal.P99, computeRatio(result.Failed.P99, result.Normal.P99),
-			result.Recovering.P99, recoveryPeriod)
-		writeRow("",
-			"without the %.2f%% whose member a stranded transaction had locked: %.1f ms (%.2fx); failed attempts %s",
+			result.Failed.P99, result.Normal.P99, computeRatio(result.Failed.P99, result.Normal.P99), result.Recovering.P99, recoveryPeriod)
+		writeRow("", "without the %.2f%% whose member a stranded transaction had locked: %.1f ms (%.2fx); failed attempts %s",
 			100*computeRatio(float64(result.Failed.Count-result.Unlocked.Count), float64(result.Failed.Count)),
-			result.Unlocked.P99, computeRatio(result.Unlocked.P99, result.Normal.P99),
-			formatCodeCounts(result.FailedAttemptCounts))
+			result.Unlocked.P99, computeRatio(result.Unlocked.P99, result.Normal.P99), formatCodeCounts(result.FailedAttemptCounts))
 	}
 }

@@ -29,19 +29,15 @@ func buildTimeline(commands ...[4]int) *timeline {
 }
 
 func makeInterval(startMilliseconds, endMilliseconds int) interval {
-	return interval{
-		time.Duration(startMilliseconds) * time.Millisecond, time.Duration(endMilliseconds) * time.Millisecond,
-	}
+	return interval{time.Duration(startMilliseconds) * time.Millisecond, time.Duration(endMilliseconds) * time.Millisecond}
 }
 
 func TestTimelineCountsWholeGapsThatOverlapThePeriod(t *testing.T) {
-	events := buildTimeline([4]int{0, 0, 0, 700}, [4]int{0, 0, 0, 10}, [4]int{0, 0, 0, 90},
-		[4]int{0, 0, 0, 720}, [4]int{1, 1, 0, 150})
+	events := buildTimeline([4]int{0, 0, 0, 700}, [4]int{0, 0, 0, 10}, [4]int{0, 0, 0, 90}, [4]int{0, 0, 0, 720}, [4]int{1, 1, 0, 150})
 	require.Equal(t, 610*time.Millisecond, events.findLongestGap(makeInterval(100, 200), []int{0, 1}))
 	require.Equal(t, 80*time.Millisecond, events.findLongestGap(makeInterval(0, 50), []int{0}))
 	require.Equal(t, 280*time.Millisecond, events.findLongestGap(makeInterval(710, 1_000), []int{0}))
-	require.Equal(t, 100*time.Millisecond, events.findLongestGap(makeInterval(100, 200), []int{2}),
-		"a partition without receipts")
+	require.Equal(t, 100*time.Millisecond, events.findLongestGap(makeInterval(100, 200), []int{2}), "a partition without receipts")
 }
 
 func TestStrandedSummarySeparatesLocksAndUnrelatedCommands(t *testing.T) {
@@ -61,8 +57,7 @@ func TestStrandedSummarySeparatesLocksAndUnrelatedCommands(t *testing.T) {
 		Partition: 1, NormalLockCount: 5, MaxLockCount: 60, LeaderDelay: 30, ClearDelay: 70, AnswerDelay: 60,
 		Normal: Latency{1, 1, 1, 1, 1, 1}, Failed: Latency{1, 2, 2, 2, 2, 2},
 	}, result)
-	require.ErrorContains(t,
-		result.summarizeFault(events, samples, makeInterval(0, 90), makeInterval(100, 901)), "no receipt")
+	require.ErrorContains(t, result.summarizeFault(events, samples, makeInterval(0, 90), makeInterval(100, 901)), "no receipt")
 }
 
 func TestDedicatedNodesHoldAMajorityOfOnePartitionOnly(t *testing.T) {
@@ -72,9 +67,7 @@ func TestDedicatedNodesHoldAMajorityOfOnePartitionOnly(t *testing.T) {
 		for _, failedPartition := range []int{hotPartition, busyHomePartition} {
 			pausedNodes := listDedicatedNodes(failedPartition, replicaCount)
 			for index, replicas := range append(slices.Clone(cluster.PartitionReplicas), cluster.ControlReplicas) {
-				running := slices.DeleteFunc(slices.Clone(replicas), func(id group.NodeID) bool {
-					return slices.Contains(pausedNodes, id)
-				})
+				running := slices.DeleteFunc(slices.Clone(replicas), func(id group.NodeID) bool { return slices.Contains(pausedNodes, id) })
 				require.Contains(t, running, group.NodeID(1))
 				if index == failedPartition {
 					require.Len(t, running, (replicaCount-1)/2)
@@ -87,23 +80,16 @@ func TestDedicatedNodesHoldAMajorityOfOnePartitionOnly(t *testing.T) {
 }
 
 func TestDedupRetryNeedsTheFirstReceiptWithinTheRetention(t *testing.T) {
-	summary, receipt, tooOld :=
-		dedupSummary{RetentionSeconds: 10}, client.Receipt{LeafIndex: 7}, &client.Error{Code: client.CodeTooOld}
+	summary, receipt, tooOld := dedupSummary{RetentionSeconds: 10}, client.Receipt{LeafIndex: 7}, &client.Error{Code: client.CodeTooOld}
 	require.NoError(t, summary.checkRetry(receipt, 11*time.Second, &client.Result{Receipt: receipt}, nil))
 	require.NoError(t, summary.checkRetry(receipt, 12*time.Second, nil, tooOld))
 	require.Error(t, summary.checkRetry(receipt, 9*time.Second, nil, tooOld))
-	require.Error(t, summary.checkRetry(receipt, 12*time.Second, &client.Result{
-		Receipt: client.Receipt{LeafIndex: 8},
-	}, nil))
-	require.Equal(t, dedupSummary{
-		RetentionSeconds: 10, ReceiptCount: 1, TooOldCount: 1, MaxReceiptAgeSeconds: 11, MinTooOldAgeSeconds: 12,
-	}, summary)
+	require.Error(t, summary.checkRetry(receipt, 12*time.Second, &client.Result{Receipt: client.Receipt{LeafIndex: 8}}, nil))
+	require.Equal(t, dedupSummary{RetentionSeconds: 10, ReceiptCount: 1, TooOldCount: 1, MaxReceiptAgeSeconds: 11, MinTooOldAgeSeconds: 12}, summary)
 }
 
 func TestBacklogIsIncompleteWithoutEveryPartition(t *testing.T) {
-	partitions := []client.PartitionStatus{
-		{AppliedIndex: 1, Outboxes: []client.Outbox{{PendingCount: 2, CallbackPendingCount: 1}}}, {},
-	}
+	partitions := []client.PartitionStatus{{AppliedIndex: 1, Outboxes: []client.Outbox{{PendingCount: 2, CallbackPendingCount: 1}}}, {}}
 	count, isComplete := countBacklog(partitions)
 	require.EqualValues(t, 3, count)
 	require.False(t, isComplete)
@@ -124,17 +110,14 @@ func (b constantBackend) Send(_ context.Context, _ workload.Request, done func(w
 func TestRefusedRequestsGetOneFinalAnswerAfterTheOverload(t *testing.T) {
 	const requestCount = 2 * resendConcurrency
 	backend := newDeferringBackend()
-	backend.Backend, backend.singleAttempt = constantBackend{}, constantBackend{
-		err: &client.Error{Code: client.CodeOverloaded},
-	}
+	backend.Backend, backend.singleAttempt = constantBackend{}, constantBackend{err: &client.Error{Code: client.CodeOverloaded}}
 	backend.isDeferring.Store(true)
 	var answers []error
 	for index := range requestCount {
 		if index == 1 { // The first request is the warmup.
 			backend.startMeasuring()
 		}
-		backend.Send(t.Context(), workload.Request{},
-			func(_ workload.Answer, err error) { answers = append(answers, err) })
+		backend.Send(t.Context(), workload.Request{}, func(_ workload.Answer, err error) { answers = append(answers, err) })
 	}
 	require.Empty(t, answers)
 	backend.resendDeferred(t.Context())
@@ -152,8 +135,7 @@ func TestOnlyAnAttemptThatWasNotRefusedLocksItsMember(t *testing.T) {
 		id := client.CommandID{byte(member + 1)}
 		members.recordAttempt(client.Attempt{CommandID: id, Code: code, Latency: time.Hour})
 		members.recordCompletion(workload.Completion{
-			Operation: workload.Operation{MemberIndex: member, ProviderIndex: 5, CrossPartition: true}, CommandID: id,
-			AnswerTime: events.origin.Add(3 * time.Hour),
+			Operation: workload.Operation{MemberIndex: member, ProviderIndex: 5, CrossPartition: true}, CommandID: id, AnswerTime: events.origin.Add(3 * time.Hour),
 		})
 	}
 	require.True(t, members.hasLockedMember(commandEvent{memberIndex: 0, intendedTime: 2 * time.Hour}))

@@ -33,8 +33,7 @@ type Timeline struct {
 // Configure selects the scenario in options.
 func (s Timeline) Configure(options *Options) error {
 	options.Scenario = s.runTrials
-	err := errors.Join(s.validateInterval(options.Duration), requirePositive("rate count", len(s.Rates)))
-	if err != nil {
+	if err := errors.Join(s.validateInterval(options.Duration), requirePositive("rate count", len(s.Rates))); err != nil {
 		return err
 	}
 	if slices.Min(s.Rates) < 1 || slices.Max(s.Rates) > MaxRate {
@@ -138,18 +137,14 @@ func (t *leaderTracker) listChanges() []leaderChange {
 	return slices.Clone(t.changes)
 }
 
-// summarizeIntervals returns, for count consecutive intervals, the number of receipts and the longest overlapping gap
-// of any partition.
-func (t *timeline) summarizeIntervals(
-	start, length time.Duration, count int,
-) (receiptCounts []int, longestGaps []time.Duration) {
+// summarizeIntervals returns, for count consecutive intervals, the number of receipts and the longest overlapping gap of any partition.
+func (t *timeline) summarizeIntervals(start, length time.Duration, count int) (receiptCounts []int, longestGaps []time.Duration) {
 	receiptCounts, longestGaps = make([]int, count), make([]time.Duration, count)
 	end := start + time.Duration(count)*length
 	for partition := range t.partitionCount {
 		previous := start
 		recordGap := func(next time.Duration) {
-			for index := int((max(previous, start) - start) / length); index < count &&
-				start+time.Duration(index)*length < next; index++ {
+			for index := int((max(previous, start) - start) / length); index < count && start+time.Duration(index)*length < next; index++ {
 				longestGaps[index] = max(longestGaps[index], next-previous)
 			}
 			previous = next
@@ -171,9 +166,7 @@ func (t *timeline) findLongestStalls(start, length time.Duration, count int) []t
 	waits := make([][]interval, t.partitionCount)
 	for event := range t.iterateEvents {
 		if event.hasReceipt {
-			waits[event.homePartition] = append(waits[event.homePartition], interval{
-				event.intendedTime, event.answerTime,
-			})
+			waits[event.homePartition] = append(waits[event.homePartition], interval{event.intendedTime, event.answerTime})
 		}
 	}
 	longestStalls := make([]time.Duration, count)

@@ -23,9 +23,7 @@ func TestStallExcludesTheTimeWithoutAWaitingCommand(t *testing.T) {
 	events := newTimeline(1)
 	// The command of time 30 is answered last, so it waits during both gaps after that time.
 	for _, wait := range []interval{{2, 12}, {24, 25}, {30, 49}, {38, 41}} {
-		events.recordCompletion(workload.Completion{
-			IntendedTime: events.origin.Add(wait.start), AnswerTime: events.origin.Add(wait.end),
-		})
+		events.recordCompletion(workload.Completion{IntendedTime: events.origin.Add(wait.start), AnswerTime: events.origin.Add(wait.end)})
 	}
 	require.Equal(t, []time.Duration{2, 1, 11, 8}, events.findLongestStalls(10, 10, 4))
 }

@@ -57,9 +57,8 @@ func (t *timeline) recordOperation(completion workload.Completion) {
 	defer t.mutex.Unlock()
 	t.appendEvent(commandEvent{
 		intendedTime: completion.IntendedTime.Sub(t.origin), answerTime: completion.AnswerTime.Sub(t.origin),
-		homePartition:     int32(operation.HomePartition),
-		providerPartition: int32(operation.ProviderIndex % t.partitionCount),
-		memberIndex:       int32(operation.MemberIndex), hasReceipt: completion.Err == nil,
+		homePartition: int32(operation.HomePartition), providerPartition: int32(operation.ProviderIndex % t.partitionCount),
+		memberIndex: int32(operation.MemberIndex), hasReceipt: completion.Err == nil,
 	})
 }
 
@@ -117,8 +116,7 @@ func (t *timeline) findNextReceiptTime(partition int, start time.Duration) (rece
 	return 0, false
 }
 
-// findLongestGap returns the whole length of the longest gap between receipts, on one of partitions, that
-// overlaps period.
+// findLongestGap returns the whole length of the longest gap between receipts, on one of partitions, that overlaps period.
 func (t *timeline) findLongestGap(period interval, partitions []int) (longest time.Duration) {
 	for _, partition := range partitions {
 		times := t.listReceiptTimes(partition)

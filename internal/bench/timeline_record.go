@@ -49,14 +49,11 @@ func encodeTrial(trial *timelineTrial) recordedTrial {
 		StartTime: trial.commands.origin, Duration: trial.duration, OfferedRate: trial.offeredRate,
 		LeaderChanges: trial.leaderChanges,
 	}
-	countUnits := func(duration time.Duration) int32 {
-		return int32(duration.Round(recordResolution) / recordResolution)
-	}
+	countUnits := func(duration time.Duration) int32 { return int32(duration.Round(recordResolution) / recordResolution) }
 	var previousAnswerTime int32
 	appendEvent := func(event commandEvent, providerOffset int32) {
 		answerTime := countUnits(event.answerTime)
-		encoded.AnswerDeltas, previousAnswerTime = append(encoded.AnswerDeltas,
-			answerTime-previousAnswerTime), answerTime
+		encoded.AnswerDeltas, previousAnswerTime = append(encoded.AnswerDeltas, answerTime-previousAnswerTime), answerTime
 		encoded.Latencies = append(encoded.Latencies, countUnits(event.answerTime-event.intendedTime))
 		encoded.HomePartitions = append(encoded.HomePartitions, int16(event.homePartition))
 		encoded.ProviderOffsets = append(encoded.ProviderOffsets, int16(providerOffset))
@@ -90,8 +87,7 @@ func (t *timelineTrial) addRecordedTrial(recorded *recordedTrial) error {
 			events, providerOffset = t.reads, 0
 		}
 		events.appendEvent(commandEvent{
-			intendedTime:  answerTime - time.Duration(recorded.Latencies[index])*recordResolution,
-			answerTime:    answerTime,
+			intendedTime: answerTime - time.Duration(recorded.Latencies[index])*recordResolution, answerTime: answerTime,
 			homePartition: home, providerPartition: (home + providerOffset) % int32(events.partitionCount),
 			hasReceipt: recorded.HasReceipts[index],
 		})
@@ -144,8 +140,7 @@ func readTimelineRecords(paths []string) (records []*timelineRecord, err error) 
 			return nil, fmt.Errorf("%s and %s are from the same generator, expected each once", paths[index], path)
 		}
 		if records = append(records, record); record.PartitionCount != records[0].PartitionCount {
-			return nil, fmt.Errorf("%s has %d partitions, expected %d",
-				path, record.PartitionCount, records[0].PartitionCount)
+			return nil, fmt.Errorf("%s has %d partitions, expected %d", path, record.PartitionCount, records[0].PartitionCount)
 		}
 	}
 	return records, nil

@@ -10,8 +10,7 @@ import (
 const (
 	// maxIntervalCount bounds the intervals of one trial. Each has six histograms of about 200 KB.
 	maxIntervalCount = 1000
-	// failureMargin extends a change of leader on both sides, to the commands in flight before it and the
-	// backlog after it.
+	// failureMargin extends a change of leader on both sides, to the commands in flight before it and the backlog after it.
 	failureMargin = 500 * time.Millisecond
 )
 
@@ -27,8 +26,7 @@ func (o ReportOptions) validateInterval(duration time.Duration) error {
 		return err
 	}
 	if duration%o.Interval != 0 || duration/o.Interval > maxIntervalCount {
-		return fmt.Errorf("duration is %s, expected 1 to %d times the interval of %s",
-			duration, maxIntervalCount, o.Interval)
+		return fmt.Errorf("duration is %s, expected 1 to %d times the interval of %s", duration, maxIntervalCount, o.Interval)
 	}
 	return nil
 }
@@ -133,9 +131,8 @@ func (b *rowBuilder) recordCommand(event commandEvent, isAffected bool) {
 func (b *rowBuilder) buildRow() timelineRow {
 	row := b.row
 	latencies := [classCount]*Latency{
-		classCommands: &row.Commands, classSinglePartition: &row.SinglePartition,
-		classCrossPartition: &row.CrossPartition,
-		classReads:          &row.Reads, classAffected: &row.Affected, classUnaffected: &row.Unaffected,
+		classCommands: &row.Commands, classSinglePartition: &row.SinglePartition, classCrossPartition: &row.CrossPartition,
+		classReads: &row.Reads, classAffected: &row.Affected, classUnaffected: &row.Unaffected,
 	}
 	for class, latency := range latencies {
 		*latency = b.histograms[class].summarizeLatency()
@@ -151,8 +148,7 @@ func (t *timelineTrial) listFailedPartitions(startTime time.Time, options Report
 	}
 	start, end := startTime.Add(-failureMargin), startTime.Add(options.Interval+failureMargin)
 	for _, change := range t.leaderChanges {
-		if change.StartTime.Before(end) && change.EndTime.After(start) &&
-			!slices.Contains(partitions, change.Partition) {
+		if change.StartTime.Before(end) && change.EndTime.After(start) && !slices.Contains(partitions, change.Partition) {
 			partitions = append(partitions, change.Partition)
 		}
 	}
@@ -161,8 +157,7 @@ func (t *timelineTrial) listFailedPartitions(startTime time.Time, options Report
 
 func (r *TimelineReport) addTrial(trial *timelineTrial, options ReportOptions) {
 	length, window := options.Interval, interval{0, trial.duration}
-	builders, total := make([]*rowBuilder,
-		trial.duration/length), newRowBuilder(trial.commands.origin, trial.offeredRate)
+	builders, total := make([]*rowBuilder, trial.duration/length), newRowBuilder(trial.commands.origin, trial.offeredRate)
 	receiptCounts, longestGaps := trial.commands.summarizeIntervals(0, length, len(builders))
 	longestStalls := trial.commands.findLongestStalls(0, length, len(builders))
 	for index := range builders {
@@ -187,8 +182,7 @@ func (r *TimelineReport) addTrial(trial *timelineTrial, options ReportOptions) {
 	}
 	for event := range trial.reads.iterateEvents {
 		if window.containsTime(event.intendedTime) {
-			builders[event.intendedTime/length].histograms[classReads].recordLatency(
-				event.answerTime - event.intendedTime)
+			builders[event.intendedTime/length].histograms[classReads].recordLatency(event.answerTime - event.intendedTime)
 			total.histograms[classReads].recordLatency(event.answerTime - event.intendedTime)
 		}
 	}

@@ -135,13 +135,12 @@ func (h *Harness) RunTrial(ctx context.Context, options TrialOptions) (*Trial, e
 		answeredCount.Add(1)
 	}
 	overloadCount := min(int64(float64(options.Rate)*overloadDelay.Seconds()), maxInFlight-1)
-	generateArrivals(sendContext, h.options.Workload.Seed+uint64(len(h.trials)), options.Rate, start,
-		recorder.windowEnd, func(intendedTime time.Time) {
-			if sentCount.Add(1)-answeredCount.Load() > overloadCount && options.AbortOnOverload {
-				stopSending()
-			}
-			h.run.SendNext(requestContext, intendedTime, observe)
-		})
+	generateArrivals(sendContext, h.options.Workload.Seed+uint64(len(h.trials)), options.Rate, start, recorder.windowEnd, func(intendedTime time.Time) {
+		if sentCount.Add(1)-answeredCount.Load() > overloadCount && options.AbortOnOverload {
+			stopSending()
+		}
+		h.run.SendNext(requestContext, intendedTime, observe)
+	})
 	err := <-measured
 	concurrentTask.Wait()
 	h.run.WaitForAnswers()
@@ -241,8 +240,7 @@ func (h *Harness) waitForPayouts(ctx context.Context) error {
 			progressTime = time.Now()
 		}
 		if previousCount = count; time.Since(progressTime) > progressTimeout {
-			return fmt.Errorf("the backlog of %d payouts did not shrink for %s; check `quorate status`",
-				count, progressTimeout)
+			return fmt.Errorf("the backlog of %d payouts did not shrink for %s; check `quorate status`", count, progressTimeout)
 		}
 	}
 }

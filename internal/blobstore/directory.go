@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -121,9 +120,8 @@ func (d directoryBackend) List(ctx context.Context, prefix string, isRecursive b
 
 func listFiles(ctx context.Context, root *os.Root, prefix string, isRecursive bool) (names []string, err error) {
 	directory, _ := path.Split(prefix)
-	if depth := strings.Count(directory, "/"); depth > maxDirectoryDepth {
-		err := fmt.Errorf("directory depth is %d, limit is %d", depth, maxDirectoryDepth)
-		return nil, &fs.PathError{Op: "list", Path: directory, Err: err}
+	if strings.Count(directory, "/") > maxDirectoryDepth {
+		return nil, &fs.PathError{Op: "list", Path: directory, Err: errors.New("directories are nested too deeply")}
 	}
 	entries, err := fs.ReadDir(root.FS(), path.Clean(directory))
 	if errors.Is(err, fs.ErrNotExist) && directory != "" {

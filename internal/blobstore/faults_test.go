@@ -75,11 +75,11 @@ func TestPinnedStoreStaysWithItsDirectory(t *testing.T) {
 }
 
 func TestRekeyRefusesATruncatedObject(t *testing.T) {
-	directory, content := t.TempDir(), make([]byte, 4*InitialReadBytes)
+	directory, content := t.TempDir(), make([]byte, 4*initialReadBytes)
 	store := openTestStore(t, Config{URL: directory})
 	_, _ = rand.Read(content)
 	require.NoError(t, store.Write(t.Context(), "object", content))
-	require.NoError(t, os.Truncate(filepath.Join(directory, "object"), 2*InitialReadBytes))
+	require.NoError(t, os.Truncate(filepath.Join(directory, "object"), 2*initialReadBytes))
 	_, err := store.Rekey(t.Context(), "object")
 	require.ErrorIs(t, err, ErrDamaged)
 }

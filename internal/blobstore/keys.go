@@ -54,8 +54,7 @@ func parseKeys(content string) ([]Key, error) {
 		digits, hasPrefix := strings.CutPrefix(field, keyPrefix)
 		key, err := hex.DecodeString(digits)
 		if !hasPrefix || err != nil || len(key) != len(Key{}) {
-			return nil, fmt.Errorf("key %d is not %q followed by %d hexadecimal digits",
-				len(keys)+1, keyPrefix, 2*len(Key{}))
+			return nil, fmt.Errorf("key %d is not %q followed by %d hexadecimal digits", len(keys)+1, keyPrefix, 2*len(Key{}))
 		}
 		keys = append(keys, Key(key))
 	}

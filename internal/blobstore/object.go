@@ -24,8 +24,8 @@ const (
 	// The header's plain part is: version (1), key ID (8), block count (4).
 	keyIDOffset, blockCountOffset, plainHeaderBytes = 1, 9, 13
 	nonceBytes, tagBytes                            = 12, 16
-	// InitialReadBytes is what OpenObject reads. It usually covers the header and a small first block.
-	InitialReadBytes = 32 << 10
+	// initialReadBytes usually covers the header and a small first block.
+	initialReadBytes = 32 << 10
 )
 
 // The constructors fail only on invalid options.
@@ -62,15 +62,14 @@ type header struct {
 	blockSizes []uint32
 }
 
-// encodeHeader authenticates name too, so that one object cannot stand in for another.
-func (h *header) encodeHeader(key Key, name string) []byte {
+// encode authenticates name too, so that one object cannot stand in for another.
+func (h *header) encode(key Key, name string) []byte {
 	keyID := key.GetID()
 	encoded := binary.BigEndian.AppendUint32(append([]byte{objectVersion}, keyID[:]...), uint32(len(h.blockSizes)))
 	associatedData := slices.Concat(encoded, []byte(name))
 	nonce := make([]byte, nonceBytes)
-	_, _ = rand.Read(nonce) // Never fails.
-	// Fails only for a type without a fixed size.
-	secret, _ := binary.Append(slices.Clone(h.dataKey[:]), binary.BigEndian, h.blockSizes)
+	_, _ = rand.Read(nonce)                                                                // Never fails.
+	secret, _ := binary.Append(slices.Clone(h.dataKey[:]), binary.BigEndian, h.blockSizes) // Fails only for a type without a fixed size.
 	return newCipher(key).Seal(append(encoded, nonce...), nonce, secret, associatedData)
 }
 
@@ -103,8 +102,7 @@ func decodeHeader(keys []Key, name string, content []byte) (*header, error) {
 		return nil, fmt.Errorf("it is encrypted under key %s, which is not in the key file", h.keyID)
 	}
 	sealed := content[plainHeaderBytes:headerBytes]
-	secret, err := newCipher(keys[keyIndex]).Open(nil, sealed[:nonceBytes], sealed[nonceBytes:],
-		slices.Concat(content[:plainHeaderBytes], []byte(name)))
+	secret, err := newCipher(keys[keyIndex]).Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], slices.Concat(content[:plainHeaderBytes], []byte(name)))
 	if err != nil {
 		return nil, fmt.Errorf("%w: its header fails authentication", ErrDamaged)
 	}
@@ -125,8 +123,7 @@ func encodeObject(key Key, name string, blocks [][]byte) ([]byte, error) {
 	capacity := getHeaderBytes(len(blocks))
 	for _, block := range blocks {
 		if len(block) > MaxBlockBytes {
-			return nil, fmt.Errorf("object %s has a block of %d bytes, expected at most %d",
-				name, len(block), MaxBlockBytes)
+			return nil, fmt.Errorf("object %s has a block of %d bytes, expected at most %d", name, len(block), MaxBlockBytes)
 		}
 		capacity += getEncoder().MaxEncodedSize(len(block)) + tagBytes
 	}
@@ -137,7 +134,7 @@ func encodeObject(key Key, name string, blocks [][]byte) ([]byte, error) {
 		content = aead.Seal(content[:start], makeBlockNonce(index), content[start:], nil)
 		h.blockSizes = append(h.blockSizes, uint32(len(content)-start))
 	}
-	copy(content, h.encodeHeader(key, name))
+	copy(content, h.encode(key, name))
 	return content, nil
 }
 
@@ -148,14 +145,11 @@ type Object struct {
 	header *header
 	// initialContent is what OpenObject has read.
 	initialContent []byte
-	// preloadedBlock, unless it is nil, is the stored form of the block at preloadedIndex.
-	preloadedBlock []byte
-	preloadedIndex int
 }
 
 // OpenObject reads and authenticates an object's header.
 func (s *Store) OpenObject(ctx context.Context, name string) (*Object, error) {
-	return s.openObject(ctx, name, InitialReadBytes)
+	return s.openObject(ctx, name, initialReadBytes)
 }
 
 // LoadObject is OpenObject for a caller that needs all blocks: it reads them with one request.
@@ -172,8 +166,7 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 	if object.initialContent, err = s.readRange(ctx, name, 0, length); err != nil {
 		return nil, err
 	}
-	if headerBytes, err := measureHeader(object.initialContent); err == nil &&
-		headerBytes > len(object.initialContent) {
+	if headerBytes, err := measureHeader(object.initialContent); err == nil && headerBytes > len(object.initialContent) {
 		if object.initialContent, err = s.readRange(ctx, name, 0, int64(headerBytes)); err != nil {
 			return nil, err
 		}
@@ -186,7 +179,10 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 
 // checkLength returns an error if the stored object ends before its last block does.
 func (o *Object) checkLength(ctx context.Context) error {
-	byteCount := o.CountBytes()
+	byteCount := int64(getHeaderBytes(len(o.header.blockSizes)))
+	for _, size := range o.header.blockSizes {
+		byteCount += int64(size)
+	}
 	if byteCount <= int64(len(o.initialContent)) {
 		return nil
 	}
@@ -197,49 +193,21 @@ func (o *Object) checkLength(ctx context.Context) error {
 	return err
 }
 
-func (o *Object) getBlockOffset(index int) int64 {
-	offset := int64(getHeaderBytes(len(o.header.blockSizes)))
-	for _, size := range o.header.blockSizes[:min(index, len(o.header.blockSizes))] {
-		offset += int64(size)
-	}
-	return offset
-}
-
-// CountBytes returns the stored size of the object.
-func (o *Object) CountBytes() int64 { return o.getBlockOffset(len(o.header.blockSizes)) }
-
-// CountBlockBytes returns the stored size of the block at index, or 0 if index is past the last.
-func (o *Object) CountBlockBytes(index int) int64 {
-	return o.getBlockOffset(index+1) - o.getBlockOffset(index)
-}
-
-func (o *Object) readSealedBlock(ctx context.Context, index int) ([]byte, error) {
+// ReadBlock returns the block at index, as it was passed to Write.
+func (o *Object) ReadBlock(ctx context.Context, index int) ([]byte, error) {
 	sizes := o.header.blockSizes
 	if index < 0 || index >= len(sizes) {
 		return nil, fmt.Errorf("read %s: block index is %d, expected less than %d", o.name, index, len(sizes))
 	}
-	switch offset, size := o.getBlockOffset(index), int64(sizes[index]); {
-	case o.preloadedBlock != nil && o.preloadedIndex == index:
-		return o.preloadedBlock, nil
-	case offset+size <= int64(len(o.initialContent)):
-		return o.initialContent[offset : offset+size], nil
-	default:
-		return o.store.readRange(ctx, o.name, offset, size)
+	offset, size := int64(getHeaderBytes(len(sizes))), int64(sizes[index])
+	for _, earlierSize := range sizes[:index] {
+		offset += int64(earlierSize)
 	}
-}
-
-// PreloadBlock returns a copy of o that reads the block at index without a request.
-func (o *Object) PreloadBlock(ctx context.Context, index int) (_ *Object, err error) {
-	preloaded := *o
-	preloaded.preloadedIndex = index
-	preloaded.preloadedBlock, err = o.readSealedBlock(ctx, index)
-	return &preloaded, err
-}
-
-// ReadBlock returns the block at index, as it was passed to Write.
-func (o *Object) ReadBlock(ctx context.Context, index int) ([]byte, error) {
-	sealed, err := o.readSealedBlock(ctx, index)
-	if err != nil {
+	var sealed []byte
+	var err error
+	if offset+size <= int64(len(o.initialContent)) {
+		sealed = o.initialContent[offset : offset+size]
+	} else if sealed, err = o.store.readRange(ctx, o.name, offset, size); err != nil {
 		return nil, err
 	}
 	compressed, err := newCipher(o.header.dataKey).Open(nil, makeBlockNonce(index), sealed, nil)

@@ -26,7 +26,7 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 	if object, err = s.LoadObject(ctx, name); err != nil {
 		return false, err
 	}
-	copy(object.initialContent, object.header.encodeHeader(keys[0], name))
+	copy(object.initialContent, object.header.encode(keys[0], name))
 	return true, s.writeContent(ctx, name, object.initialContent)
 }
 

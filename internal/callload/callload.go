@@ -92,8 +92,7 @@ func (l *Load) RecordAnswer(request Request, answer Answer) error {
 		expectedCode = "cancelled"
 	}
 	if answer.RejectionCode != expectedCode {
-		return fmt.Errorf("order %s has the rejection code %q, expected %q",
-			request.JSON, answer.RejectionCode, expectedCode)
+		return fmt.Errorf("order %s has the rejection code %q, expected %q", request.JSON, answer.RejectionCode, expectedCode)
 	}
 	request.order.isAcknowledged = expectedCode == ""
 	return nil
@@ -117,8 +116,7 @@ func CheckCallees(modules []string) error {
 // QueryFunc runs a strong read.
 type QueryFunc func(Request) (Answer, error)
 
-// ReadTotal returns the total of an order, a wallet or a book.
-func (query QueryFunc) ReadTotal(module, id string) (cents int64, err error) {
+func (query QueryFunc) readTotal(module, id string) (cents int64, err error) {
 	answer, err := query(newQuery(module, "get_total", id))
 	if err != nil {
 		return 0, err
@@ -137,7 +135,7 @@ func (l *Load) Verify(query QueryFunc) error {
 		if index >= len(calls.WalletIDs) {
 			module = "books"
 		}
-		if cents, err := query.ReadTotal(module, id); err != nil {
+		if cents, err := query.readTotal(module, id); err != nil {
 			return err
 		} else if cents != expectedCents[id] {
 			return fmt.Errorf("%s has %d cents, expected %d from the committed orders", id, cents, expectedCents[id])
@@ -149,7 +147,7 @@ func (l *Load) Verify(query QueryFunc) error {
 func (l *Load) sumCommittedOrders(query QueryFunc) (centsByID map[string]int64, err error) {
 	centsByID = map[string]int64{}
 	for _, o := range l.orders {
-		cents, err := query.ReadTotal("orders", o.OrderID)
+		cents, err := query.readTotal("orders", o.OrderID)
 		switch {
 		case err != nil:
 			return nil, err

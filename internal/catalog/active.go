@@ -12,7 +12,6 @@ func (c *Catalog) GetActiveVersion(module string) (manifest *wire.Manifest, code
 	if refusal != nil {
 		return nil, nil, refusal
 	}
-	index := slices.IndexFunc(c.source.Modules,
-		func(deployed *wire.CatalogModule) bool { return deployed.Name == module })
+	index := slices.IndexFunc(c.source.Modules, func(deployed *wire.CatalogModule) bool { return deployed.Name == module })
 	return versions[0].Manifest, c.source.Modules[index].ActiveCodeHash, nil
 }

@@ -93,10 +93,7 @@ func (c *Catalog) BuildCommand(id []byte, module, handler string, json []byte) (
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Command{
-		Id: id, Module: module, Handler: handler, Payload: request.payload, Home: request.home,
-		FieldPresence: request.presence,
-	}, nil
+	return &wire.Command{Id: id, Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, nil
 }
 
 // BuildQuery is BuildCommand for a query.
@@ -105,9 +102,7 @@ func (c *Catalog) BuildQuery(module, handler string, json []byte) (*wire.Query, 
 	if err != nil {
 		return nil, err
 	}
-	return &wire.Query{
-		Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence,
-	}, nil
+	return &wire.Query{Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, nil
 }
 
 type encodedRequest struct {
@@ -116,9 +111,7 @@ type encodedRequest struct {
 }
 
 // encodeWithAnyVersion returns the active version's error if no version accepts json.
-func (c *Catalog) encodeWithAnyVersion(
-	module string, kind wire.HandlerKind, handler string, json []byte,
-) (encodedRequest, *Error) {
+func (c *Catalog) encodeWithAnyVersion(module string, kind wire.HandlerKind, handler string, json []byte) (encodedRequest, *Error) {
 	versions, firstErr := c.getVersions(module)
 	for _, version := range versions {
 		request, err := encodeRequest(version, kind, handler, json)
@@ -171,20 +164,17 @@ var resolverPool = sync.Pool{New: func() any { return &schema.Resolver{} }}
 func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, json []byte) (encodedRequest, *Error) {
 	handler := version.GetHandler(name)
 	if handler == nil || handler.Kind != kind {
-		return encodedRequest{}, newError(wire.Code_CODE_NOT_FOUND,
-			"module %s has no %s %.64q", version.Manifest.Module, kindNames[kind], name)
+		return encodedRequest{}, newError(wire.Code_CODE_NOT_FOUND, "module %s has no %s %.64q", version.Manifest.Module, kindNames[kind], name)
 	}
 	if len(json) > schema.MaxPayloadBytes {
-		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE,
-			"request has %d bytes, expected at most %d", len(json), schema.MaxPayloadBytes)
+		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes, expected at most %d", len(json), schema.MaxPayloadBytes)
 	}
 	payload, presence, err := schema.EncodeRequest(handler.Request, json)
 	if err != nil {
 		return encodedRequest{}, newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
 	if len(payload) > schema.MaxPayloadBytes {
-		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE,
-			"request has %d bytes in binary form, expected at most %d", len(payload), schema.MaxPayloadBytes)
+		return encodedRequest{}, newError(wire.Code_CODE_TOO_LARGE, "request has %d bytes in binary form, expected at most %d", len(payload), schema.MaxPayloadBytes)
 	}
 	resolver := resolverPool.Get().(*schema.Resolver)
 	defer resolverPool.Put(resolver)

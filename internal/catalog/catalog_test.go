@@ -19,8 +19,7 @@ func mustCompile(t *testing.T, source *wire.Catalog) *Catalog {
 func TestRetryBuildsTheSameCommandAfterRollback(t *testing.T) {
 	second := schematest.NewManifestWithNote()
 	request := []byte(`{"note":"x",` + schematest.ClaimJSON[1:])
-	original, err := mustCompile(t, schematest.NewCatalog(schematest.NewManifest(), second)).BuildCommand(nil,
-		"claims", "submit", request)
+	original, err := mustCompile(t, schematest.NewCatalog(schematest.NewManifest(), second)).BuildCommand(nil, "claims", "submit", request)
 	require.NoError(t, err)
 	require.Equal(t, "member:r01/M17", original.Home)
 

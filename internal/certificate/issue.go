@@ -85,8 +85,7 @@ func Issue(directory, clusterID string, nodes []Node, validity time.Duration) er
 		if err != nil {
 			return fmt.Errorf("issue the certificate of %s: %w", node.ID, err)
 		}
-		if err := config.WriteFileAtomically(filepath.Join(directory, GetNodeFileName(node.ID)),
-			append(certificatePEM, keyPEM...)); err != nil {
+		if err := config.WriteFileAtomically(filepath.Join(directory, GetNodeFileName(node.ID)), append(certificatePEM, keyPEM...)); err != nil {
 			return err
 		}
 	}
@@ -110,8 +109,7 @@ func AddAuthority(directory, clusterID string) error {
 		return fmt.Errorf("create the certificate authority: %w", err)
 	}
 	// The authority is trusted before it issues, so a crash between the writes is harmless.
-	if err := config.WriteFileAtomically(filepath.Join(directory, AuthorityFileName),
-		fmt.Appendf(nil, "%s%s", certificatePEM, trustedPEM)); err != nil {
+	if err := config.WriteFileAtomically(filepath.Join(directory, AuthorityFileName), fmt.Appendf(nil, "%s%s", certificatePEM, trustedPEM)); err != nil {
 		return err
 	}
 	return config.WriteFileAtomically(filepath.Join(directory, AuthorityKeyFileName), append(certificatePEM, keyPEM...))
@@ -124,14 +122,11 @@ func RemoveOldAuthorities(directory string) error {
 	if err != nil {
 		return fmt.Errorf("load the certificate authority's key: %w", err)
 	}
-	return config.WriteFileAtomically(filepath.Join(directory, AuthorityFileName),
-		encodeCertificate(authority.Certificate[0]))
+	return config.WriteFileAtomically(filepath.Join(directory, AuthorityFileName), encodeCertificate(authority.Certificate[0]))
 }
 
 // createCertificate generates a key and certifies it. Without an issuer the certificate is self-signed.
-func createCertificate(
-	template *x509.Certificate, validity time.Duration, issuer *tls.Certificate,
-) (certificatePEM, keyPEM []byte, err error) {
+func createCertificate(template *x509.Certificate, validity time.Duration, issuer *tls.Certificate) (certificatePEM, keyPEM []byte, err error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return nil, nil, err

@@ -40,7 +40,7 @@ type material struct {
 // Load reads the files, which must hold a valid certificate of the given node.
 func Load(files config.TLS, clusterID string, nodeID group.NodeID) (*Store, error) {
 	store := &Store{files: files, clusterID: clusterID, nodeID: nodeID}
-	if _, err := store.reloadFiles(); err != nil {
+	if _, err := store.reload(); err != nil {
 		return nil, err
 	}
 	return store, nil
@@ -56,7 +56,7 @@ func (s *Store) Watch(ctx context.Context, logger *slog.Logger) {
 			return
 		case <-ticker.C:
 		}
-		isChanged, err := s.reloadFiles()
+		isChanged, err := s.reload()
 		if hadFailed := s.hasReloadFailed.Swap(err != nil); err != nil && !hadFailed {
 			logger.Error("cannot reload the certificates; keeping the previous ones", "error", err)
 		} else if isChanged {
@@ -65,14 +65,13 @@ func (s *Store) Watch(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-func (s *Store) reloadFiles() (isChanged bool, err error) {
+func (s *Store) reload() (isChanged bool, err error) {
 	nodePEM, nodeErr := os.ReadFile(s.files.CertificateFile)
 	authorityPEM, authorityErr := os.ReadFile(s.files.AuthorityFile)
 	if err := errors.Join(nodeErr, authorityErr); err != nil {
 		return false, fmt.Errorf("tls: %w", err)
 	}
-	if current := s.current.Load(); current != nil && bytes.Equal(current.nodePEM, nodePEM) &&
-		bytes.Equal(current.authorityPEM, authorityPEM) {
+	if current := s.current.Load(); current != nil && bytes.Equal(current.nodePEM, nodePEM) && bytes.Equal(current.authorityPEM, authorityPEM) {
 		return false, nil
 	}
 	next := &material{nodePEM: nodePEM, authorityPEM: authorityPEM, authorities: x509.NewCertPool()}
@@ -97,10 +96,7 @@ func (m *material) verifyNode(chain []*x509.Certificate, clusterID string, id gr
 	if len(chain) == 0 {
 		return errors.New("no certificate was presented")
 	}
-	options := x509.VerifyOptions{
-		Roots: m.authorities, Intermediates: x509.NewCertPool(),
-		KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
+	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
@@ -129,17 +125,14 @@ func (s *Store) NewServerConfig() *tls.Config {
 		MinVersion: tls.VersionTLS13, NextProtos: []string{"h2", "http/1.1"}, ClientAuth: tls.RequestClientCert,
 		// A resumed session would skip a reloaded certificate.
 		SessionTicketsDisabled: true,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			return &s.current.Load().certificate, nil
-		},
+		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.current.Load().certificate, nil },
 	}
 }
 
 // NewPeerConfig returns the configuration with which to dial node id.
 func (s *Store) NewPeerConfig(id group.NodeID) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{s.current.Load().certificate},
-		DynamicRecordSizingDisabled: true,
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{s.current.Load().certificate}, DynamicRecordSizingDisabled: true,
 		// VerifyConnection replaces the check of the host name with one of the node's identity.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {

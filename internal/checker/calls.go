@@ -5,7 +5,6 @@ package checker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -87,8 +86,7 @@ func (r *runner) sendOrderRequest(ctx context.Context, request callload.Request)
 
 func (r *runner) sendOrders(ctx, loadContext context.Context) {
 	var clients sync.WaitGroup
-	for clientIndex := range orderClientCount {
-		clients.Go(func() { r.sendRefunds(ctx, loadContext, clientIndex) })
+	for range orderClientCount {
 		clients.Go(func() {
 			for r.calls != nil && delay.SleepFor(loadContext, rand.N(maxOrderInterval)) {
 				r.sendNextOrderRequest(ctx)
@@ -121,8 +119,9 @@ func (r *runner) verifyOrders(ctx context.Context) error {
 		return nil
 	}
 	r.recorder.history.Header.OrderCount = len(r.calls.receipts)
-	query := func(request callload.Request) (callload.Answer, error) { return r.sendOrderRequest(ctx, request) }
-	err := errors.Join(r.calls.load.Verify(query), r.verifyRefunds(ctx, query))
+	err := r.calls.load.Verify(func(request callload.Request) (callload.Answer, error) {
+		return r.sendOrderRequest(ctx, request)
+	})
 	if err == nil {
 		err = r.verifyOrderProofs(ctx)
 	}

@@ -10,7 +10,7 @@ import (
 // checkPayouts checks the gateway's call log. The workload's verifier also checks the amounts.
 func (x *index) checkPayouts(result *CheckResult) {
 	firstCalls, isDecided := map[*command]*gatewaystub.Call{}, map[*command]bool{}
-	for _, call := range x.checkRefundPayouts(result) {
+	for _, call := range x.Calls {
 		if call.Method != http.MethodPost {
 			continue
 		}

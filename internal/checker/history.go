@@ -39,7 +39,6 @@ type History struct {
 	Calls    []*gatewaystub.Call
 	Proofs   []*ProofRecord
 	Roots    []*RootRecord
-	Refunds  []*RefundRecord
 	// Findings are the violations that only the live run can detect.
 	Findings []*Violation
 }
@@ -140,7 +139,6 @@ type historyLine struct {
 	Call    *gatewaystub.Call `json:"gateway_call,omitempty"`
 	Proof   *ProofRecord      `json:"proof,omitempty"`
 	Root    *RootRecord       `json:"root,omitempty"`
-	Refund  *RefundRecord     `json:"refund,omitempty"`
 	Finding *Violation        `json:"finding,omitempty"`
 }
 
@@ -157,7 +155,7 @@ func (h *History) WriteFile(path string) error {
 		encodeLines(encoder, "finding", h.Findings), encodeLines(encoder, "fault", h.Faults),
 		encodeLines(encoder, "attempt", h.Attempts), encodeLines(encoder, "gateway_call", h.Calls),
 		encodeLines(encoder, "proof", h.Proofs), encodeLines(encoder, "root", h.Roots),
-		encodeLines(encoder, "refund", h.Refunds), compressor.Close(), file.Close(),
+		compressor.Close(), file.Close(),
 	)
 	if err != nil {
 		return fmt.Errorf("write the history to %s: %w", path, err)
@@ -202,7 +200,6 @@ func ReadHistory(path string) (*History, error) {
 		h.Faults, h.Attempts = appendPresent(h.Faults, line.Fault), appendPresent(h.Attempts, line.Attempt)
 		h.Calls, h.Findings = appendPresent(h.Calls, line.Call), appendPresent(h.Findings, line.Finding)
 		h.Proofs, h.Roots = appendPresent(h.Proofs, line.Proof), appendPresent(h.Roots, line.Root)
-		h.Refunds = appendPresent(h.Refunds, line.Refund)
 	}
 }
 

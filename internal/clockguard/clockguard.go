@@ -239,8 +239,7 @@ func (g *Guard) setState(state State, offset int64) {
 	switch state {
 	case StateStepped:
 		stepDetectedStep.Record()
-		g.config.Logger.Error("the wall clock has stepped"+remedy,
-			"step", time.Duration(offset-g.baseline.Load()), "limit", MaxStep)
+		g.config.Logger.Error("the wall clock has stepped"+remedy, "step", time.Duration(offset-g.baseline.Load()), "limit", MaxStep)
 	case StateDisagreeing:
 		disagreementDetectedStep.Record()
 		g.config.Logger.Error("the wall clock disagrees with most peers"+remedy, "limit", MaxSkew)

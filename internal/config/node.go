@@ -86,8 +86,7 @@ func LoadNode(path string) (*Node, error) {
 		return nil, err
 	}
 	pathFields := node.Cluster.listGatewayPaths()
-	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory,
-		&node.WallOffsetFile, &node.DiskFaultFile,
+	pathFields = append(pathFields, &node.DataDirectory, &node.CacheDirectory, &node.WallOffsetFile, &node.DiskFaultFile,
 		&node.RowFaultDirectory, &node.TLS.CertificateFile, &node.TLS.AuthorityFile)
 	for _, field := range pathFields {
 		if *field != "" && !filepath.IsAbs(*field) {
@@ -95,8 +94,7 @@ func LoadNode(path string) (*Node, error) {
 		}
 	}
 	if relativePath, err := filepath.Rel(node.DataDirectory, path); err == nil && filepath.IsLocal(relativePath) {
-		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside",
-			path, node.DataDirectory)
+		return nil, fmt.Errorf("node config %s is inside its data_directory %s, expected it outside", path, node.DataDirectory)
 	}
 	node.Archive.ResolvePaths(filepath.Dir(path))
 	if err := node.checkArchivePaths(); err != nil {
@@ -151,8 +149,7 @@ func (n *Node) Validate() error {
 		return fmt.Errorf("token_hash is not %d hexadecimal digits", 2*sha256.Size)
 	}
 	if len(n.ClusterSecret) < MinClusterSecretBytes {
-		return fmt.Errorf("cluster_secret has %d bytes, expected at least %d",
-			len(n.ClusterSecret), MinClusterSecretBytes)
+		return fmt.Errorf("cluster_secret has %d bytes, expected at least %d", len(n.ClusterSecret), MinClusterSecretBytes)
 	}
 	for peerID, address := range n.DialAddresses {
 		if _, found := n.Cluster.GetPeer(peerID); !found {

@@ -47,8 +47,7 @@ func validateAddress(address string, usesTLS bool) error {
 		return fmt.Errorf("port is %q, expected 1 to 65535", port)
 	}
 	if ip, err := netip.ParseAddr(host); !usesTLS && (err != nil || !ip.IsLoopback()) {
-		return fmt.Errorf("host is %q, expected a loopback IP address such as 127.0.0.1; "+
-			"other hosts require https:// node URLs", host)
+		return fmt.Errorf("host is %q, expected a loopback IP address such as 127.0.0.1; other hosts require https:// node URLs", host)
 	}
 	return nil
 }
@@ -59,8 +58,7 @@ func (n *Node) validateTLS() error {
 	}
 	for _, peer := range n.Cluster.Nodes {
 		if peer.UsesTLS() != n.TLS.IsEnabled() {
-			return fmt.Errorf("node %s has url %q, expected https:// for all nodes with the tls field, "+
-				"and http:// for all without it", peer.ID, peer.URL)
+			return fmt.Errorf("node %s has url %q, expected https:// for all nodes with the tls field, and http:// for all without it", peer.ID, peer.URL)
 		}
 	}
 	if n.ListenAddress != "" {

@@ -67,15 +67,13 @@ func (c *Cluster) validateNodes() error {
 	for index, peer := range c.Nodes {
 		isDuplicate := func(other Peer) bool { return other.ID == peer.ID || other.URL == peer.URL }
 		if peer.ID == 0 || slices.ContainsFunc(c.Nodes[:index], isDuplicate) {
-			return fmt.Errorf("nodes[%d] has id %d and url %q, expected both unique and id above 0",
-				index, peer.ID, peer.URL)
+			return fmt.Errorf("nodes[%d] has id %d and url %q, expected both unique and id above 0", index, peer.ID, peer.URL)
 		}
 		if err := peer.Validate(); err != nil {
 			return fmt.Errorf("nodes[%d].%w", index, err)
 		}
 		if (peer.Zone == "") != (c.Nodes[0].Zone == "") {
-			return fmt.Errorf("nodes[%d].zone is %q and nodes[0].zone is %q, expected a zone for all nodes or for none",
-				index, peer.Zone, c.Nodes[0].Zone)
+			return fmt.Errorf("nodes[%d].zone is %q and nodes[0].zone is %q, expected a zone for all nodes or for none", index, peer.Zone, c.Nodes[0].Zone)
 		}
 	}
 	return nil
@@ -85,8 +83,7 @@ func (c *Cluster) validateNodes() error {
 func (p Peer) Validate() error {
 	isInvalid := func(r rune) bool { return r <= ' ' || r > '~' }
 	if len(p.Zone) > MaxZoneBytes || strings.ContainsFunc(p.Zone, isInvalid) {
-		return fmt.Errorf("zone is %.80q, expected at most %d printable ASCII characters without spaces",
-			p.Zone, MaxZoneBytes)
+		return fmt.Errorf("zone is %.80q, expected at most %d printable ASCII characters without spaces", p.Zone, MaxZoneBytes)
 	}
 	return p.ValidateURL()
 }

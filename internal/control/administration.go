@@ -3,7 +3,6 @@ package control
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/access"
@@ -30,8 +29,7 @@ type administration struct {
 func (c *Control) postRequest(respond func(*wire.Response), handle func(respond func(*wire.Response))) {
 	if c.unansweredCount.Add(1) > maxUnansweredCount {
 		c.unansweredCount.Add(-1)
-		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED,
-			"%d requests are waiting for the control group", maxUnansweredCount))
+		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "%d requests are waiting for the control group", maxUnansweredCount))
 		return
 	}
 	c.config.Loop.Post(func() {
@@ -42,7 +40,7 @@ func (c *Control) postRequest(respond func(*wire.Response), handle func(respond 
 	})
 }
 
-func (c *Control) handleAdministration(request *wire.AdministrationRequest, respond func(*wire.Response)) {
+func (c *Control) administer(request *wire.AdministrationRequest, respond func(*wire.Response)) {
 	if !c.status.Leading || c.status.HandingOver {
 		respond(wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage))
 		return
@@ -56,12 +54,10 @@ func (c *Control) handleAdministration(request *wire.AdministrationRequest, resp
 		return
 	}
 	encoded := wire.Marshal(request)
-	isProposed := slices.ContainsFunc(c.administrations, func(waiting administration) bool {
-		return bytes.Equal(waiting.encoded, encoded)
-	})
+	isProposed := slices.ContainsFunc(c.administrations, func(waiting administration) bool { return bytes.Equal(waiting.encoded, encoded) })
 	c.administrations = append(c.administrations, administration{encoded, respond})
 	if !isProposed {
-		c.proposeEntry(&controlpb.Entry{Change: &controlpb.Entry_Administration{Administration: encoded}})
+		c.propose(&controlpb.Entry{Change: &controlpb.Entry_Administration{Administration: encoded}})
 	}
 }
 
@@ -73,21 +69,17 @@ func (c *Control) validateAdministration(request *wire.AdministrationRequest) *w
 			if err := access.Validate(update); err != nil {
 				return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 			}
-			if len(credentials) >= access.MaxCredentialCount && !update.Revoked &&
-				access.Find(credentials, update.TokenHash) == nil {
-				return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE,
-					"the cluster has %d tokens, limit %d", len(credentials), access.MaxCredentialCount)
+			if len(credentials) >= access.MaxCredentialCount && !update.Revoked && access.Find(credentials, update.TokenHash) == nil {
+				return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE, "the cluster has %d tokens, limit %d", len(credentials), access.MaxCredentialCount)
 			}
 		}
 	case *wire.AdministrationRequest_RecordAction:
 		if length := len(operation.RecordAction.Id); length != operationIDBytes {
-			return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
-				"action id has %d bytes, expected %d", length, operationIDBytes)
+			return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "action id has %d bytes, expected %d", length, operationIDBytes)
 		}
 	case *wire.AdministrationRequest_RaiseProtocolVersion:
 		if !version.Supported.Contains(operation.RaiseProtocolVersion) {
-			return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
-				"protocol version is %d, but the control group's leader implements %s",
+			return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "protocol version is %d, but the control group's leader implements %s",
 				operation.RaiseProtocolVersion, version.Supported)
 		}
 	default:
@@ -147,7 +139,7 @@ func (m *machine) applyAdministration(encoded []byte) error {
 	case *wire.AdministrationRequest_RaiseProtocolVersion:
 		m.catalog.ProtocolVersion = max(m.catalog.ProtocolVersion, operation.RaiseProtocolVersion)
 	default:
-		return fmt.Errorf("administration request has the unknown operation %T", operation)
+		return errors.New("unknown administration request")
 	}
 	m.appliedAdministration = encoded
 	return m.checkProtocolVersion()

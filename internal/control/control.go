@@ -61,7 +61,7 @@ func New(config Config) *Control {
 // Restore implements group.Application.
 func (c *Control) Restore(uint64) error {
 	c.endLeadership()
-	if err := c.machine.loadState(); err != nil {
+	if err := c.machine.load(); err != nil {
 		return err
 	}
 	if c.machine.catalog.LogIndex > 0 {
@@ -76,7 +76,7 @@ func (c *Control) Apply(entry group.Entry) error {
 		return nil
 	}
 	previousTopology := c.machine.catalog.Topology
-	if err := c.machine.applyEntry(entry); err != nil {
+	if err := c.machine.apply(entry); err != nil {
 		return err
 	}
 	c.config.PublishCatalog(c.machine.state.Catalog)
@@ -87,7 +87,7 @@ func (c *Control) Apply(entry group.Entry) error {
 	if entry.Epoch != nil {
 		c.endLeadership()
 	}
-	c.startPendingWork()
+	c.advance()
 	return nil
 }
 
@@ -97,11 +97,11 @@ func (c *Control) UpdateStatus(status group.Status) {
 		c.endLeadership()
 	}
 	c.status = status
-	c.startPendingWork()
+	c.advance()
 }
 
-// startPendingWork starts whatever the leader can do in the current state.
-func (c *Control) startPendingWork() {
+// advance starts whatever the leader can do in the current state.
+func (c *Control) advance() {
 	if c.status.Leading {
 		c.advanceSubmissions()
 		c.advanceRollouts()
@@ -114,10 +114,9 @@ func (c *Control) endLeadership() {
 	c.abandonPlacement()
 	for _, submission := range c.submissions {
 		if submission.phase >= phaseProposed {
-			submission.answerWaiters(wire.Code_CODE_OUTCOME_UNKNOWN,
-				"the control group's leader changed during the deployment")
+			submission.respond(wire.Code_CODE_OUTCOME_UNKNOWN, "the control group's leader changed during the deployment")
 		} else {
-			submission.answerWaiters(wire.Code_CODE_NOT_LEADER, notLeaderMessage)
+			submission.respond(wire.Code_CODE_NOT_LEADER, notLeaderMessage)
 		}
 	}
 	for _, rollout := range c.rollouts {
@@ -126,7 +125,7 @@ func (c *Control) endLeadership() {
 	c.submissions, c.rollouts = nil, nil
 }
 
-func (c *Control) proposeEntry(entry *controlpb.Entry) {
+func (c *Control) propose(entry *controlpb.Entry) {
 	entry.FormatVersion = formatVersion
 	c.config.Replica.Propose(c.status.Term, wire.Marshal(entry))
 }

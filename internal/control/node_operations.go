@@ -5,11 +5,8 @@ package control
 
 import (
 	"bytes"
-	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -41,9 +38,7 @@ func (c *Control) handleRepeatedChange(change nodeChange) bool {
 		return false
 	}
 	p, earlier := c.placement, c.config.Store.Get(getNodeOperationKey(change.OperationId))
-	proposedIndex := slices.IndexFunc(p.proposedChanges, func(other nodeChange) bool {
-		return bytes.Equal(other.OperationId, change.OperationId)
-	})
+	proposedIndex := slices.IndexFunc(p.proposedChanges, func(other nodeChange) bool { return bytes.Equal(other.OperationId, change.OperationId) })
 	if proposedIndex >= 0 {
 		earlier = wire.Marshal(p.proposedChanges[proposedIndex].NodeChange)
 	}
@@ -53,46 +48,11 @@ func (c *Control) handleRepeatedChange(change nodeChange) bool {
 	case earlier == nil:
 		return false
 	case !bytes.Equal(earlier, wire.Marshal(change.NodeChange)):
-		change.respond(wire.NewErrorResponse(wire.Code_CODE_ID_CONFLICT,
-			"operation_id was used with a different node change"))
+		change.respond(wire.NewErrorResponse(wire.Code_CODE_ID_CONFLICT, "operation_id was used with a different node change"))
 	case proposedIndex >= 0:
 		p.proposedChanges = append(p.proposedChanges, change)
 	default:
 		change.respond(&wire.Response{})
 	}
 	return true
-}
-func (c *Control) queueNodeChange(change *wire.NodeChange, respond func(*wire.Response)) {
-	if !c.status.Leading {
-		respond(wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage))
-		return
-	}
-	if c.machine.catalog.Topology == nil {
-		respond(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE,
-			"the control group has not recorded the topology yet"))
-		return
-	}
-	if err := c.validateNode(change.Node); err != nil {
-		respond(wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err))
-		return
-	}
-	c.placement.queuedChanges = append(c.placement.queuedChanges, nodeChange{change, respond})
-	c.advancePlacement()
-}
-
-func (c *Control) validateNode(node *wire.TopologyNode) error {
-	peer := config.Peer{URL: node.GetUrl(), Zone: node.GetZone()}
-	switch {
-	case node == nil:
-		return errors.New("node is not set")
-	case node.State < wire.NodeState_NODE_STATE_ACTIVE || node.State > wire.NodeState_NODE_STATE_LEAVING:
-		return fmt.Errorf("state is %v, expected active, draining or leaving", node.State)
-	case peer.URL == "":
-		return nil
-	case peer.UsesTLS() != c.config.Cluster.Nodes[0].UsesTLS():
-		return fmt.Errorf("url has another scheme than the other nodes' URLs, such as %s",
-			c.config.Cluster.Nodes[0].URL)
-	default:
-		return peer.Validate()
-	}
 }

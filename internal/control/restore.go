@@ -38,14 +38,14 @@ type RestoreOptions struct {
 // each module becomes a pending deployment, which the first leader completes.
 func RestoreState(options RestoreOptions) error {
 	m := &machine{store: options.Store}
-	if err := m.loadState(); err != nil {
+	if err := m.load(); err != nil {
 		return err
 	}
 	for _, entry := range options.Entries {
 		if entry.Epoch == nil && entry.Data == nil {
 			continue
 		}
-		if err := m.applyEntry(entry); err != nil {
+		if err := m.apply(entry); err != nil {
 			return err
 		}
 	}
@@ -83,13 +83,11 @@ func (m *machine) addVersion(version *wire.ModuleVersion) {
 
 func (m *machine) resumeNewestActivation(module *wire.CatalogModule, partitions []RestoredPartition) {
 	isBefore := func(epoch, index uint64, activation *wire.ActivateModule) bool {
-		return cmp.Or(cmp.Compare(epoch, activation.GetControlEpoch()),
-			cmp.Compare(index, activation.GetControlIndex())) < 0
+		return cmp.Or(cmp.Compare(epoch, activation.GetControlEpoch()), cmp.Compare(index, activation.GetControlIndex())) < 0
 	}
 	var newest *wire.ActivateModule
 	for _, partition := range partitions {
-		activation := partition.GetActivation(module.Name)
-		if isBefore(newest.GetControlEpoch(), newest.GetControlIndex(), activation) {
+		if activation := partition.GetActivation(module.Name); isBefore(newest.GetControlEpoch(), newest.GetControlIndex(), activation) {
 			newest = activation
 		}
 	}
@@ -100,10 +98,7 @@ func (m *machine) resumeNewestActivation(module *wire.CatalogModule, partitions 
 	m.state.Pending = slices.DeleteFunc(m.state.Pending, func(pending *controlpb.PendingDeployment) bool {
 		return pending.Module == module.Name
 	})
-	operationID := sha256.Sum256(
-		fmt.Appendf(nil, "restore %s %d %d", module.Name, newest.ControlEpoch, newest.ControlIndex))
-	pending := &controlpb.PendingDeployment{
-		OperationId: operationID[:operationIDBytes], Module: module.Name, CodeHash: bytes.Clone(newest.CodeHash),
-	}
+	operationID := sha256.Sum256(fmt.Appendf(nil, "restore %s %d %d", module.Name, newest.ControlEpoch, newest.ControlIndex))
+	pending := &controlpb.PendingDeployment{OperationId: operationID[:operationIDBytes], Module: module.Name, CodeHash: bytes.Clone(newest.CodeHash)}
 	m.state.Pending = append(m.state.Pending, pending)
 }

@@ -67,20 +67,19 @@ func (c *Control) advanceRollouts() {
 			return
 		}
 		rolloutStartedStep.Record()
-		c.config.Logger.Info("deploying module", "module", pending.Module,
-			"code_hash", hex.EncodeToString(pending.CodeHash))
+		c.config.Logger.Info("deploying module", "module", pending.Module, "code_hash", hex.EncodeToString(pending.CodeHash))
 		started := &rollout{control: c, pending: pending, artifact: artifact, refusals: map[uint32]string{}}
 		c.rollouts = append(c.rollouts, started)
-		started.startNextSteps()
+		started.advance()
 	}
 }
 
-func (r *rollout) startNextSteps() {
+func (r *rollout) advance() {
 	partitionCount := r.control.config.Cluster.Placement.PartitionCount
 	if r.nextPartition == partitionCount && r.inFlightCount == 0 {
 		if r.isActivating {
 			rolloutCompletedStep.Record()
-			r.control.proposeEntry(&controlpb.Entry{Change: &controlpb.Entry_Complete{Complete: r.pending.OperationId}})
+			r.control.propose(&controlpb.Entry{Change: &controlpb.Entry_Complete{Complete: r.pending.OperationId}})
 			return
 		}
 		r.isActivating, r.nextPartition = true, 0
@@ -91,19 +90,19 @@ func (r *rollout) startNextSteps() {
 	}
 	for ; r.nextPartition < partitionCount && r.inFlightCount < maxPartitionConcurrency; r.nextPartition++ {
 		r.inFlightCount++
-		r.sendStep(r.nextPartition, step, 0)
+		r.send(r.nextPartition, step, 0)
 	}
 }
 
 func (r *rollout) startTransfers() {
 	for ; len(r.transferQueue) > 0 && r.transferCount < maxTransferCount; r.transferQueue = r.transferQueue[1:] {
 		r.transferCount++
-		r.sendStep(r.transferQueue[0], stepTransfer, 0)
+		r.send(r.transferQueue[0], stepTransfer, 0)
 	}
 }
 
-// sendStep repeats a step on one partition until it succeeds or the rollout is cancelled.
-func (r *rollout) sendStep(partition int, step rolloutStep, retryCount int) {
+// send repeats a step on one partition until it succeeds or the rollout is cancelled.
+func (r *rollout) send(partition int, step rolloutStep, retryCount int) {
 	if r.isCancelled {
 		return
 	}
@@ -112,9 +111,7 @@ func (r *rollout) sendStep(partition int, step rolloutStep, retryCount int) {
 	case stepCompile:
 		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CodeHash: r.pending.CodeHash}}
 	case stepTransfer:
-		request.Operation = &wire.Request_StageModule{
-			StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.pending.CodeHash},
-		}
+		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.pending.CodeHash}}
 	case stepActivate:
 		request.Operation = &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{
 			CodeHash: r.pending.CodeHash, ControlEpoch: r.pending.Epoch, ControlIndex: r.pending.LogIndex,
@@ -130,10 +127,8 @@ func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int
 	delete(r.refusals, uint32(partition))
 	switch code := response.Code; {
 	case r.isCancelled:
-	// A partition that returned to older disks has lost the version.
-	// An older build refuses the absent artifact as invalid.
-	case code == wire.Code_CODE_NOT_FOUND && step != stepTransfer,
-		code == wire.Code_CODE_INVALID_REQUEST && step == stepCompile:
+	// A partition that returned to older disks has lost the version. An older build refuses the absent artifact as invalid.
+	case code == wire.Code_CODE_NOT_FOUND && step != stepTransfer, code == wire.Code_CODE_INVALID_REQUEST && step == stepCompile:
 		r.transferQueue = append(r.transferQueue, partition)
 		r.startTransfers()
 	case code != wire.Code_CODE_OK:
@@ -144,15 +139,15 @@ func (r *rollout) handleResponse(partition int, step rolloutStep, retryCount int
 				"module", r.pending.Module, "partition", partition, "code", code.String(), "reason", response.Message)
 		}
 		delay := min(minRetryDelay*time.Duration(retryCount+1), maxRetryDelay)
-		config.Loop.PostAfter(delay, func() { r.sendStep(partition, step, retryCount+1) })
+		config.Loop.PostAfter(delay, func() { r.send(partition, step, retryCount+1) })
 	case step == stepTransfer:
 		r.transferCount--
 		r.startTransfers()
-		r.sendStep(partition, stepCompile, 0)
+		r.send(partition, stepCompile, 0)
 	case step == stepCompile && r.isActivating:
-		r.sendStep(partition, stepActivate, retryCount)
+		r.send(partition, stepActivate, retryCount)
 	default:
 		r.inFlightCount--
-		r.startNextSteps()
+		r.advance()
 	}
 }

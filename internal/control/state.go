@@ -33,7 +33,7 @@ type machine struct {
 	appliedAdministration []byte
 }
 
-func (m *machine) loadState() error {
+func (m *machine) load() error {
 	m.state, m.catalog = &controlpb.State{FormatVersion: formatVersion}, &wire.Catalog{}
 	if err := errors.Join(m.state.UnmarshalVT(m.store.Get(stateKey)), m.store.Err()); err != nil {
 		return fmt.Errorf("read control state: %w", err)
@@ -44,8 +44,8 @@ func (m *machine) loadState() error {
 	return errors.Join(m.catalog.UnmarshalVT(m.state.Catalog), m.checkProtocolVersion())
 }
 
-// applyEntry executes an entry that begins an epoch or has data.
-func (m *machine) applyEntry(entry group.Entry) error {
+// apply executes an entry that begins an epoch or has data.
+func (m *machine) apply(entry group.Entry) error {
 	if entry.Epoch != nil {
 		m.beginEpoch(entry.Epoch.ID, entry.Index)
 	} else if err := m.applyData(entry); err != nil {
@@ -80,7 +80,7 @@ func (m *machine) applyData(entry group.Entry) error {
 	case *controlpb.Entry_Administration:
 		return m.applyAdministration(change.Administration)
 	default:
-		return fmt.Errorf("change has the unknown type %T", change)
+		return errors.New("unknown change")
 	}
 	return nil
 }
@@ -111,8 +111,7 @@ func (m *machine) beginDeployment(begin *controlpb.BeginDeployment, version *wir
 		OperationId: begin.OperationId, Module: name, CodeHash: codeHash, Epoch: m.catalog.Epoch, LogIndex: index,
 	})
 	requestHash := sha256.Sum256(begin.CompressedArtifact)
-	m.store.Set(getOperationKey(begin.OperationId),
-		wire.Marshal(&controlpb.Operation{RequestHash: requestHash[:], CodeHash: codeHash}))
+	m.store.Set(getOperationKey(begin.OperationId), wire.Marshal(&controlpb.Operation{RequestHash: requestHash[:], CodeHash: codeHash}))
 	m.storeArtifact(codeHash, begin.CompressedArtifact)
 }
 
@@ -150,8 +149,7 @@ func (m *machine) findPendingIndex(operationID []byte) int {
 }
 
 func (m *machine) isModulePending(name string) bool {
-	return slices.ContainsFunc(m.state.Pending,
-		func(pending *controlpb.PendingDeployment) bool { return pending.Module == name })
+	return slices.ContainsFunc(m.state.Pending, func(pending *controlpb.PendingDeployment) bool { return pending.Module == name })
 }
 
 func (m *machine) findModule(name string) *wire.CatalogModule {

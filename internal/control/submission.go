@@ -54,7 +54,7 @@ type submission struct {
 	waiters []func(*wire.Response)
 }
 
-func (s *submission) answerWaiters(code wire.Code, message string) {
+func (s *submission) respond(code wire.Code, message string) {
 	for _, respond := range s.waiters {
 		response := &wire.Response{Code: code, Message: message}
 		if code == wire.Code_CODE_OK {
@@ -68,7 +68,7 @@ func (s *submission) answerWaiters(code wire.Code, message string) {
 // Handle implements group.Service.
 func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
 	if administration := request.GetAdministration(); administration != nil {
-		c.postRequest(respond, func(respond func(*wire.Response)) { c.handleAdministration(administration, respond) })
+		c.postRequest(respond, func(respond func(*wire.Response)) { c.administer(administration, respond) })
 		return
 	}
 	if change := request.GetChangeNode(); change != nil {
@@ -82,12 +82,11 @@ func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
 	}
 	if c.unansweredCount.Add(1) > maxUnansweredCount {
 		c.unansweredCount.Add(-1)
-		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED,
-			"%d deployment requests are waiting", maxUnansweredCount))
+		respond(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "%d deployment requests are waiting", maxUnansweredCount))
 		return
 	}
 	c.config.Loop.Post(func() {
-		c.submitDeployment(deploy, func(response *wire.Response) {
+		c.submit(deploy, func(response *wire.Response) {
 			c.unansweredCount.Add(-1)
 			respond(response)
 		})
@@ -99,8 +98,7 @@ func validateDeployRequest(request *wire.DeployRequest) *wire.Response {
 	case request == nil:
 		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "the control group accepts only deployments")
 	case len(request.OperationId) != operationIDBytes:
-		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
-			"operation_id has %d bytes, expected %d", len(request.OperationId), operationIDBytes)
+		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "operation_id has %d bytes, expected %d", len(request.OperationId), operationIDBytes)
 	case len(request.CompressedArtifact) == 0 && len(request.CodeHash) == 0:
 		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "compressed_artifact is empty")
 	case len(request.CompressedArtifact) > execution.MaxCompressedArtifactBytes:
@@ -110,15 +108,13 @@ func validateDeployRequest(request *wire.DeployRequest) *wire.Response {
 	return nil
 }
 
-func (c *Control) submitDeployment(request *wire.DeployRequest, respond func(*wire.Response)) {
+func (c *Control) submit(request *wire.DeployRequest, respond func(*wire.Response)) {
 	if !c.status.Leading {
 		respond(wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage))
 		return
 	}
 	if len(request.CodeHash) > 0 {
-		request = &wire.DeployRequest{
-			OperationId: request.OperationId, CompressedArtifact: c.config.Store.Get(getArtifactKey(request.CodeHash)),
-		}
+		request = &wire.DeployRequest{OperationId: request.OperationId, CompressedArtifact: c.config.Store.Get(getArtifactKey(request.CodeHash))}
 		if c.config.Store.Err() != nil {
 			respond(wire.NewErrorResponse(wire.Code_CODE_OUTCOME_UNKNOWN, unreadableStateMessage))
 			return
@@ -166,22 +162,22 @@ func (s *submission) addWaiter(requestHash [sha256.Size]byte, respond func(*wire
 func (c *Control) startVerification(s *submission) {
 	compressed := s.request.CompressedArtifact
 	c.config.VerifyLoop.Post(func() {
-		version, err := c.verifyArtifact(compressed)
+		version, err := c.verify(compressed)
 		c.config.Loop.Post(func() {
 			if s.phase != phaseVerifying {
 				return
 			}
 			s.phase, s.version = phaseVerified, version
 			if err != nil {
-				s.answerWaiters(wire.Code_CODE_INVALID_REQUEST, err.Error())
+				s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 			}
-			c.startPendingWork()
+			c.advance()
 		})
 	})
 }
 
-// verifyArtifact runs on the verify loop, and reads no state.
-func (c *Control) verifyArtifact(compressed []byte) (*wire.ModuleVersion, error) {
+// verify runs on the verify loop, and reads no state.
+func (c *Control) verify(compressed []byte) (*wire.ModuleVersion, error) {
 	artifact, err := execution.DecompressArtifact(compressed)
 	if err != nil {
 		return nil, err
@@ -194,11 +190,8 @@ func (c *Control) verifyArtifact(compressed []byte) (*wire.ModuleVersion, error)
 		return nil, fmt.Errorf("invalid manifest: %w", err)
 	}
 	for _, effect := range manifest.Effects {
-		if !slices.ContainsFunc(c.config.Cluster.Gateways, func(gateway config.Gateway) bool {
-			return gateway.Name == effect.Gateway
-		}) {
-			return nil, fmt.Errorf("effect %s names gateway %q, which the cluster does not configure",
-				effect.Name, effect.Gateway)
+		if !slices.ContainsFunc(c.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == effect.Gateway }) {
+			return nil, fmt.Errorf("effect %s names gateway %q, which the cluster does not configure", effect.Name, effect.Gateway)
 		}
 	}
 	if err := c.config.VerifyArtifact(artifact); err != nil {
@@ -217,8 +210,7 @@ func (c *Control) advanceSubmissions() {
 		canPropose = canPropose && s.phase != phaseProposed
 	}
 	for _, s := range c.submissions {
-		if canPropose && s.phase == phaseVerified && len(s.waiters) > 0 &&
-			!c.machine.isModulePending(s.version.Manifest.Module) {
+		if canPropose && s.phase == phaseVerified && len(s.waiters) > 0 && !c.machine.isModulePending(s.version.Manifest.Module) {
 			c.proposeDeployment(s)
 			canPropose = s.phase != phaseProposed
 		}
@@ -230,14 +222,14 @@ func (c *Control) matchWithLog(s *submission) {
 	operation, err := c.machine.readOperation(s.request.OperationId)
 	switch {
 	case err != nil:
-		s.answerWaiters(wire.Code_CODE_OUTCOME_UNKNOWN, unreadableStateMessage)
+		s.respond(wire.Code_CODE_OUTCOME_UNKNOWN, unreadableStateMessage)
 	case operation == nil:
 	case !bytes.Equal(operation.RequestHash, s.requestHash[:]):
-		s.answerWaiters(wire.Code_CODE_ID_CONFLICT, conflictMessage)
+		s.respond(wire.Code_CODE_ID_CONFLICT, conflictMessage)
 	default:
 		s.phase, s.version = phaseCommitted, &wire.ModuleVersion{CodeHash: operation.CodeHash}
 		if c.machine.findPendingIndex(s.request.OperationId) < 0 {
-			s.answerWaiters(wire.Code_CODE_OK, "")
+			s.respond(wire.Code_CODE_OK, "")
 		}
 	}
 }
@@ -259,8 +251,7 @@ func checkProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) erro
 
 func (c *Control) proposeDeployment(s *submission) {
 	catalog, manifest := c.machine.catalog, s.version.Manifest
-	checkManifest, isRollback := schema.CheckCompatibility, hasVersion(c.machine.findModule(manifest.Module),
-		s.version.CodeHash)
+	checkManifest, isRollback := schema.CheckCompatibility, hasVersion(c.machine.findModule(manifest.Module), s.version.CodeHash)
 	if isRollback {
 		checkManifest = schema.CheckRollback
 	}
@@ -272,20 +263,18 @@ func (c *Control) proposeDeployment(s *submission) {
 	err := cmp.Or(checkManifest(catalog, manifest), checkProtocolFeatures(manifest, protocolVersion),
 		schema.CheckCalls(catalog, pendingCodeHashes, manifest))
 	if err != nil {
-		s.answerWaiters(wire.Code_CODE_INVALID_REQUEST, err.Error())
+		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return
 	}
 	size := catalog.SizeVT() + s.version.SizeVT()
 	if size > MaxCatalogBytes && !isRollback {
-		s.answerWaiters(wire.Code_CODE_TOO_LARGE,
-			fmt.Sprintf("the catalog would have %d bytes, limit %d", size, MaxCatalogBytes))
+		s.respond(wire.Code_CODE_TOO_LARGE, fmt.Sprintf("the catalog would have %d bytes, limit %d", size, MaxCatalogBytes))
 		return
 	}
 	deploymentProposedStep.Record()
 	s.phase = phaseProposed
 	s.version.DeployedUnixNanos = c.config.Loop.GetUnixNanos()
-	c.proposeEntry(&controlpb.Entry{Change: &controlpb.Entry_Begin{Begin: &controlpb.BeginDeployment{
-		OperationId: s.request.OperationId, Version: wire.Marshal(s.version),
-		CompressedArtifact: s.request.CompressedArtifact,
+	c.propose(&controlpb.Entry{Change: &controlpb.Entry_Begin{Begin: &controlpb.BeginDeployment{
+		OperationId: s.request.OperationId, Version: wire.Marshal(s.version), CompressedArtifact: s.request.CompressedArtifact,
 	}}})
 }

@@ -22,8 +22,7 @@ import (
 const (
 	// ReportInterval is how often each node reports to the leader.
 	ReportInterval = 500 * time.Millisecond
-	// planInterval is the unit of the timeouts below. They count ticks, so a stall of the leader is not
-	// blamed on a node.
+	// planInterval is the unit of the timeouts below. They count ticks, so a stall of the leader is not blamed on a node.
 	planInterval = 250 * time.Millisecond
 	// silentTicks without a report make a node silent, and a group's report obsolete.
 	silentTicks = 8
@@ -147,8 +146,7 @@ func (c *Control) schedulePlan(p *placementState) {
 			return
 		}
 		c.schedulePlan(p)
-		p.tickCount++
-		if p.tickCount > silentTicks && !p.isProposing && !c.status.HandingOver && c.machine.catalog.Topology != nil {
+		if p.tickCount++; p.tickCount > silentTicks && !p.isProposing && !c.status.HandingOver && c.machine.catalog.Topology != nil {
 			c.planMoves(p)
 		}
 	})
@@ -167,8 +165,7 @@ func (c *Control) planMoves(p *placementState) {
 	}
 	outcome := topology.Plan(next, observation)
 	if outcome.IsMassOutage && !p.isMassOutage {
-		c.config.Logger.Error(
-			"too many nodes are silent; no replica is replaced until they return or an operator removes them")
+		c.config.Logger.Error("too many nodes are silent; no replica is replaced until they return or an operator removes them")
 	} else if p.isMassOutage && !outcome.IsMassOutage {
 		c.config.Logger.Info("the mass outage has ended")
 	}
@@ -197,9 +194,7 @@ func (c *Control) logMove(message string, move topology.Move) {
 
 func (c *Control) proposeTopology(next *wire.Topology) {
 	c.placement.isProposing = true
-	c.proposeEntry(&controlpb.Entry{
-		Change: &controlpb.Entry_Topology{Topology: wire.Marshal(next)}, NodeChanges: c.encodeProposedChanges(),
-	})
+	c.propose(&controlpb.Entry{Change: &controlpb.Entry_Topology{Topology: wire.Marshal(next)}, NodeChanges: c.encodeProposedChanges()})
 }
 
 // finishTopologyProposal follows the application of a topology. A leader has
@@ -210,6 +205,37 @@ func (c *Control) finishTopologyProposal() {
 			change.respond(&wire.Response{})
 		}
 		p.isProposing, p.proposedChanges = false, nil
+	}
+}
+
+func (c *Control) queueNodeChange(change *wire.NodeChange, respond func(*wire.Response)) {
+	if !c.status.Leading {
+		respond(wire.NewErrorResponse(wire.Code_CODE_NOT_LEADER, notLeaderMessage))
+		return
+	}
+	if c.machine.catalog.Topology == nil {
+		respond(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "the control group has not recorded the topology yet"))
+		return
+	}
+	if err := c.validateNode(change.Node); err != nil {
+		respond(wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err))
+		return
+	}
+	c.placement.queuedChanges = append(c.placement.queuedChanges, nodeChange{change, respond})
+	c.advancePlacement()
+}
+
+func (c *Control) validateNode(node *wire.TopologyNode) error {
+	peer := config.Peer{URL: node.GetUrl(), Zone: node.GetZone()}
+	switch {
+	case node == nil || node.State < wire.NodeState_NODE_STATE_ACTIVE || node.State > wire.NodeState_NODE_STATE_LEAVING:
+		return errors.New("node is not set, or its state is not active, draining or leaving")
+	case peer.URL == "":
+		return nil
+	case peer.UsesTLS() != c.config.Cluster.Nodes[0].UsesTLS():
+		return errors.New("url has another scheme than the other nodes' URLs")
+	default:
+		return peer.Validate()
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/nivara-health/quorate/internal/feed"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
-	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -65,8 +64,7 @@ func (l *Ledger) loadChangeLog() {
 func (c *ChangeLog) GetState() *wire.FeedState { return &c.state }
 
 func isFeedAction(action wire.EffectAction) bool {
-	return action == wire.EffectAction_EFFECT_ACTION_ENABLE_FEED ||
-		action == wire.EffectAction_EFFECT_ACTION_DISABLE_FEED
+	return action == wire.EffectAction_EFFECT_ACTION_ENABLE_FEED || action == wire.EffectAction_EFFECT_ACTION_DISABLE_FEED
 }
 
 // applyFeedAction takes effect after the current entry.
@@ -88,7 +86,7 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
 		c.storeBlock()
 	}
 	if encoder.GetSize() == 0 {
-		encoder.BeginBlock(c.lineage.GetEpoch(), session.PackIndex(c.metadata.Term, c.entry.index), leafIndex)
+		encoder.BeginBlock(c.lineage.GetEpoch(), c.entry.index, leafIndex)
 	}
 	encoder.BeginRecord(input.kind, input.unixNanos, input.commandID, input.handler, input.home)
 	if len(input.codeHash) > 0 && audit.Hash(input.codeHash) != (audit.Hash{}) {
@@ -167,9 +165,7 @@ func (c *ChangeLog) finishEntry(treeSize uint64) {
 		return
 	}
 	if c.state.IsEnabled && !c.isRecording {
-		c.state.Start = &wire.FeedPosition{
-			Epoch: c.lineage.GetEpoch(), Term: c.metadata.Term, LogIndex: c.entry.index, LeafIndex: treeSize,
-		}
+		c.state.Start = &wire.FeedPosition{Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: treeSize}
 	} else if !c.state.IsEnabled && c.isRecording {
 		c.state.EndTreeSize = treeSize
 	}
@@ -216,8 +212,7 @@ func (c *ChangeLog) readSegmentChanges(segment *Segment) {
 		}
 		return true
 	})
-	segment.Entries = slices.DeleteFunc(segment.Entries,
-		func(entry group.Entry) bool { return entry.Index > lastIndex })
+	segment.Entries = slices.DeleteFunc(segment.Entries, func(entry group.Entry) bool { return entry.Index > lastIndex })
 }
 
 // trimChangeBlocks drops the blocks after Mark.LastIndex, and adds the others to Mark.ByteCount.

@@ -28,7 +28,6 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	m.ledger.recordEntry(ledgerEpochSuffix, encoded)
 	archive := m.ledger.GetArchiveState()
 	record.ArchivedIndex, record.ArchivedTreeSize = archive.ArchivedIndex, archive.ArchivedTreeSize
-	m.lineage.endTerm()
 	m.lineage.addEpoch(record)
 	if !epoch.Genesis {
 		metadata := m.metadata
@@ -46,15 +45,12 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	})
 }
 
-// Lineage holds the epochs of the partition, and their terms. It writes Metadata.term and Metadata.term_last_index.
+// Lineage holds the epochs of the partition.
 type Lineage struct {
 	// epochs is in ascending order.
 	epochs []*corepb.Epoch
-	// lastIndexByTerm holds each EndedTerm: at most one for each election.
-	lastIndexByTerm map[termID]uint64
 
 	partition group.ID
-	metadata  *corepb.Metadata
 	store     *recordStore
 	entry     *entryState
 }
@@ -91,24 +87,15 @@ const (
 
 // CheckSession compares the positions that vector has for this partition.
 func (l *Lineage) CheckSession(vector session.Vector) SessionState {
-	return l.checkSessionAt(vector, l.entry.index)
-}
-
-// checkSessionAt is CheckSession after the entry at logIndex, which is in the current epoch.
-// Within that epoch the index suffices: a read of an uncommitted entry waits for its commit, and a cold
-// start rolls such entries back, and serves no read until it has applied the first entry of the next epoch.
-func (l *Lineage) checkSessionAt(vector session.Vector, logIndex uint64) SessionState {
 	for _, position := range vector.GetPositions(l.partition) {
-		term, positionIndex := session.UnpackIndex(position.Index)
 		if position.Epoch >= l.GetEpoch() {
-			if position.Epoch > l.GetEpoch() || positionIndex > logIndex {
+			if position.Epoch > l.GetEpoch() || position.Index > l.entry.index {
 				return SessionAhead
 			}
 			continue
 		}
 		index := slices.IndexFunc(l.epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == position.Epoch })
-		if index < 0 || positionIndex >= l.epochs[index+1].FirstIndex ||
-			term != 0 && positionIndex > l.lastIndexByTerm[termID{position.Epoch, term}] {
+		if index < 0 || position.Index >= l.epochs[index+1].FirstIndex {
 			return SessionLost
 		}
 	}

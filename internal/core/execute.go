@@ -9,7 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -50,6 +50,8 @@ type handlerRunner struct {
 	queryDebts []*corepb.RunDebt
 	// referenceIndexes is shared with the workers.
 	referenceIndexes *referenceIndexCache
+	// lastReferenceReader is the last handler that accessed a reference table. Only its runs pay for a prefetch.
+	lastReferenceReader *schema.Handler
 
 	loader   execution.Loader
 	metadata *corepb.Metadata
@@ -68,11 +70,14 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 	if r.candidate != nil {
 		return r.runWithCandidate(*c, fetched, unixNanos, seed)
 	}
+	if c.handler == r.lastReferenceReader {
+		r.referenceIndexes.prefetchRows(c.handler.Request, c.command.Payload)
+	}
 	space := &r.scratch.workspace
 	space.resetForRun(r, c, fetched)
 	space.invocation = execution.Invocation{
 		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed,
-		FuelLimit: c.fuelLimit, AllowsPreparedInput: r.metadata.Version >= version.Second,
+		FuelLimit: c.fuelLimit,
 	}
 	copy(space.invocation.CommandID[:], c.command.Id)
 	space.prepareReferences()
@@ -81,6 +86,9 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 	program, err := r.loadProgram(c.version)
 	if err == nil {
 		returned, err = program.Invoke(&space.invocation, space)
+	}
+	if space.references.version != 0 {
+		r.lastReferenceReader = c.handler
 	}
 	space.consumedFuel = returned.ConsumedFuel
 	if err == nil && returned.Rejection == nil {

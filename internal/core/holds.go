@@ -15,7 +15,7 @@ import (
 // Bounds on the undecided attempts of one home, and so on its locks.
 const (
 	maxAttemptsPerHome  = 4096
-	MaxAttemptsPerRoute = 256
+	maxAttemptsPerRoute = 256
 	// A route whose oldest attempt is older than stalledRouteNanos admits no
 	// more, so that a dead partition strands only what was in flight.
 	stalledRouteNanos = 250 * nanosPerMillisecond
@@ -44,8 +44,6 @@ type hold struct {
 type HoldTable struct {
 	byAttempt      map[attemptID]*hold
 	lockedEntities map[string]struct{}
-	// isUnlockedSince is nil except during EarlierState.RunQuery.
-	isUnlockedSince func(entity string) bool
 	// byDedupKey, byRoute and homeCount cover the attempts whose home is this partition.
 	byDedupKey map[dedupKey]*hold
 	// byRoute lists attempts in the order of their numbers.
@@ -56,7 +54,6 @@ type HoldTable struct {
 	metadata  *corepb.Metadata
 	scratch   *scratchSlot
 	store     *recordStore
-	entry     *entryState
 }
 
 func formatRoute(route []uint32) string {
@@ -82,7 +79,7 @@ func (t *HoldTable) loadHolds() {
 // IsLocked reports whether an undecided attempt holds entity.
 func (t *HoldTable) IsLocked(entity string) bool {
 	_, locked := t.lockedEntities[entity]
-	return locked || t.isUnlockedSince != nil && t.isUnlockedSince(entity)
+	return locked
 }
 
 func (t *HoldTable) addHold(added *hold) {
@@ -115,7 +112,6 @@ func (t *HoldTable) removeHold(removed *hold) {
 	for _, entity := range removed.LockedEntities {
 		delete(t.lockedEntities, entity)
 	}
-	t.entry.applied.UnlockedEntities = append(t.entry.applied.UnlockedEntities, removed.LockedEntities...)
 	if id.home != t.partition {
 		return
 	}
@@ -133,26 +129,12 @@ func (t *HoldTable) removeHold(removed *hold) {
 // admitAttempt returns a refusal if route may not take another attempt now.
 func (t *HoldTable) admitAttempt(route []uint32) Result {
 	undecided := t.byRoute[formatRoute(route)]
-	if !t.isStalled(undecided) && len(undecided) < MaxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
+	if !t.isStalled(undecided) && len(undecided) < maxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
 		return Result{}
 	}
-	return t.refuseRoute(route)
-}
-
-func (t *HoldTable) refuseRoute(route []uint32) Result {
 	stepRouteRefused.Record()
-	undecided := t.byRoute[formatRoute(route)]
-	refusal := newRefusal(wire.Code_CODE_OVERLOADED,
+	return newRefusal(wire.Code_CODE_OVERLOADED,
 		"%d transactions over partitions %v are undecided", len(undecided), route)
-	if !t.isStalled(undecided) && t.homeCount < maxAttemptsPerHome {
-		refusal.FullRoute = formatRoute(route)
-	}
-	return refusal
-}
-
-// CountFreeAttempts returns the number of attempts that fullRoute, a Result.FullRoute, lacks to its limit.
-func (t *HoldTable) CountFreeAttempts(fullRoute string) int {
-	return MaxAttemptsPerRoute - len(t.byRoute[fullRoute])
 }
 
 func (t *HoldTable) listLockedEntityTypes() []string {

@@ -105,8 +105,7 @@ func (t *ModuleTable) listModuleAndCallers(module string) []string {
 // linkPinnedVersions returns the versions of an attempt. The first result is nil unless all of them are staged.
 func (t *ModuleTable) linkPinnedVersions(codeHash, calleeCodeHashes []byte) (*moduleVersion, *linkage) {
 	root := t.getVersion(codeHash)
-	active := t.linkActiveVersions(root)
-	if root == nil || bytes.Equal(active.getCalleeCodeHashes(), calleeCodeHashes) {
+	if active := t.linkActiveVersions(root); root == nil || bytes.Equal(active.getCalleeCodeHashes(), calleeCodeHashes) {
 		return root, active
 	}
 	var pinned linkage

@@ -46,8 +46,6 @@ type Result struct {
 	Conflict bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
-	// FullRoute identifies the route of a CODE_OVERLOADED that the next outcome on that route would end.
-	FullRoute string
 	// SendFailure is why the run of a sent command has not committed.
 	SendFailure *wire.Rejection
 }
@@ -65,9 +63,7 @@ type Applied struct {
 	Completions []Completion
 	// ChangedChannels are the peers whose channel has changed.
 	ChangedChannels []group.ID
-	// UnlockedEntities have had a lock released, and may have been locked again.
-	UnlockedEntities []string
-	OutboxesChanged  bool
+	OutboxesChanged bool
 }
 
 // Machine is one replica's state machine. It is not safe for concurrent use.
@@ -109,7 +105,6 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	treeErr := m.ledger.loadTree(config.Store)
 	m.ledger.loadChangeLog()
 	m.lineage.loadEpochs()
-	m.lineage.loadTerms()
 	m.outboxes.loadOutboxes()
 	m.modules.loadModules()
 	m.holds.loadHolds()
@@ -128,10 +123,7 @@ func (m *Machine) Apply(entry group.Entry) (*Applied, error) {
 	m.dedup.discardRecords()
 	clear(applied.Results)
 	clear(applied.Completions)
-	clear(applied.UnlockedEntities)
-	*applied = Applied{
-		applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], applied.UnlockedEntities[:0], false,
-	}
+	*applied = Applied{applied.Results[:0], applied.Completions[:0], applied.ChangedChannels[:0], false}
 	if entry.Epoch == nil && len(entry.Data) == 0 {
 		return applied, m.Err()
 	}
@@ -162,7 +154,6 @@ func (m *Machine) applyItems(data []byte) {
 		return
 	}
 	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
-	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0

@@ -29,8 +29,6 @@ type ModuleTable struct {
 	lastActive *moduleVersion
 	// activeLinkages caches linkActiveVersions until the next activation.
 	activeLinkages map[*moduleVersion]*linkage
-	// activationIndex is the log index of the last change of active since Open, or 0.
-	activationIndex uint64
 
 	partition group.ID
 	loader    execution.Loader
@@ -122,7 +120,6 @@ func (m *Machine) activateModule(activation *wire.ActivateModule) Result {
 	if !m.modules.setActiveVersion(version, activation) {
 		return Result{}
 	}
-	m.modules.activationIndex = m.entry.index
 	module := version.Manifest.Module
 	for _, affected := range m.modules.listModuleAndCallers(module) {
 		expediteRetries(m.metadata, affected)

@@ -96,11 +96,8 @@ func (p *referencePublisher) findChanges(writes []*corepb.Row) (referenceChanges
 		table, key, isMasterRow := bytes.Cut(write.Key[1:], []byte(masterKeyInfix))
 		stored := p.store.Get(write.Key)
 		if isMasterRow && bytes.IndexByte(table, 0) < 0 && !bytes.Equal(stored, write.Value) {
-			changes.rows = append(changes.rows, &corepb.Row{
-				Key: appendReferenceKey(nil, table, key), Value: write.Value,
-			})
-			changes.bytesByTable[string(table)] += countReferenceBytes(key, write.Value) -
-				countReferenceBytes(key, stored)
+			changes.rows = append(changes.rows, &corepb.Row{Key: appendReferenceKey(nil, table, key), Value: write.Value})
+			changes.bytesByTable[string(table)] += countReferenceBytes(key, write.Value) - countReferenceBytes(key, stored)
 		}
 	}
 	for _, table := range slices.Sorted(maps.Keys(changes.bytesByTable)) {
@@ -126,8 +123,7 @@ func (p *referencePublisher) beginPublication(decision *leafInput, changes refer
 	update := &corepb.ReferenceUpdate{
 		Version: outcome.ReferenceVersion, Rows: changes.rows,
 		CommandId: decision.commandID, CodeHash: decision.codeHash, RequestHash: decision.requestHash[:],
-		UnixNanos: outcome.UnixNanos, DeciderLeafIndex: outcome.DeciderLeafIndex,
-		DeciderLeafHash: outcome.DeciderLeafHash,
+		UnixNanos: outcome.UnixNanos, DeciderLeafIndex: outcome.DeciderLeafIndex, DeciderLeafHash: outcome.DeciderLeafHash,
 	}
 	p.stageUpdate(update)
 	p.sendUpdate(update, max(1, maxStagingBytes/update.SizeVT()))
@@ -177,9 +173,9 @@ func (p *referencePublisher) activateStagedUpdate() {
 	stepActivateReference.Record()
 	update := &corepb.ReferenceUpdate{}
 	p.readPublicationRecord(stagedUpdateSuffix, update)
-	p.indexes.updateTables(update.Rows)
 	for _, row := range update.Rows {
 		p.store.applyWrite(row)
+		p.indexes.discardTable(row.Key)
 	}
 	p.store.Delete([]byte{publicationPrefix, stagedUpdateSuffix})
 	p.metadata.References = &corepb.ReferenceState{Version: update.Version}

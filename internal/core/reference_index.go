@@ -37,33 +37,19 @@ type referenceIndex struct {
 
 // buildReferenceIndex returns nil if the rows under prefix exceed maxIndexedBytes.
 func buildReferenceIndex(store kv.Store, prefix []byte) *referenceIndex {
-	var builder indexBuilder
+	var rows []byte
+	rowCount := 0
 	store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
-		builder.addRow(key[len(prefix):], value)
-		return len(builder.rows) <= maxIndexedBytes
+		rows = protowire.AppendBytes(protowire.AppendBytes(rows, key[len(prefix):]), value)
+		rowCount++
+		return len(rows) <= maxIndexedBytes
 	})
-	return builder.buildIndex()
-}
-
-// indexBuilder collects rows with distinct keys, in the form of referenceIndex.rows.
-type indexBuilder struct {
-	rows     []byte
-	rowCount int
-}
-
-func (b *indexBuilder) addRow(key, value []byte) {
-	b.rows = protowire.AppendBytes(protowire.AppendBytes(b.rows, key), value)
-	b.rowCount++
-}
-
-// buildIndex returns nil if the rows exceed maxIndexedBytes.
-func (b *indexBuilder) buildIndex() *referenceIndex {
-	if len(b.rows) > maxIndexedBytes {
+	if len(rows) > maxIndexedBytes {
 		return nil
 	}
-	bucketCount := 1 + min(len(b.rows)/meanBucketBytes, 2*b.rowCount)
-	index := &referenceIndex{rows: make([]byte, len(b.rows)), bucketOffsets: make([]uint32, bucketCount+1)}
-	index.sortByBucket(b.rows)
+	bucketCount := 1 + min(len(rows)/meanBucketBytes, 2*rowCount)
+	index := &referenceIndex{rows: make([]byte, len(rows)), bucketOffsets: make([]uint32, bucketCount+1)}
+	index.sortByBucket(rows)
 	return index
 }
 
@@ -117,11 +103,8 @@ var sharedIndexes struct {
 	pointers []weak.Pointer[referenceIndex]
 }
 
-// shareIndex returns an index that equals built, byte for byte, or nil if that is nil.
+// shareIndex returns an index that equals built, byte for byte.
 func shareIndex(built *referenceIndex) *referenceIndex {
-	if built == nil {
-		return nil
-	}
 	sharedIndexes.mutex.Lock()
 	defer sharedIndexes.mutex.Unlock()
 	for _, pointer := range slices.Backward(sharedIndexes.pointers) {
@@ -188,11 +171,18 @@ func (c *referenceIndexCache) addTable(key []byte) *indexedTable {
 	if table := c.findTable(key); table != nil {
 		return table
 	}
-	prefix := copyTablePrefix(key)
-	table := indexedTable{prefix, shareIndex(buildReferenceIndex(c.store, prefix))}
+	table := indexedTable{prefix: bytes.Clone(key[:bytes.IndexByte(key, 0)+1])}
+	if built := buildReferenceIndex(c.store, table.prefix); built != nil {
+		table.index = shareIndex(built)
+	}
 	c.tables.Store(new(append(slices.Clone(c.listTables()), table)))
 	return &table
 }
 
-// copyTablePrefix returns the key prefix of the copy that contains key.
-func copyTablePrefix(key []byte) []byte { return bytes.Clone(key[:bytes.IndexByte(key, 0)+1]) }
+// discardTable must accompany each write of key in a copy. No worker may be running.
+func (c *referenceIndexCache) discardTable(key []byte) {
+	if c.findTable(key) != nil {
+		hasKey := func(table indexedTable) bool { return bytes.HasPrefix(key, table.prefix) }
+		c.tables.Store(new(slices.DeleteFunc(slices.Clone(c.listTables()), hasKey)))
+	}
+}

@@ -1,64 +1,71 @@
 package core
 
-import (
-	"bytes"
+// A handler reads a reference table with one host call for each key, so the cache misses in a large index would
+// follow each other. Many keys in one run usually come from a list in the request, such as a claim's lines.
+// Their rows are therefore prefetched together before the run. That changes no result (journal/command-cost.md).
 
-	"github.com/nivara-health/quorate/internal/execution"
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/nivara-health/quorate/internal/prefetch"
-	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// An index below minPrefetchedIndexBytes is likely to be in the CPU's cache.
-const minPrefetchedIndexBytes = 32 << 10
+const (
+	// An index below minPrefetchedIndexBytes is likely to be in the CPU's cache.
+	minPrefetchedIndexBytes = 32 << 10
+	// These bound the cost for a handler that reads none of the rows.
+	maxPrefetchedKeyCount   = 16
+	maxPrefetchedTableCount = 2
+)
 
-var _ execution.ReferencePrefetcher = (*workspace)(nil)
-
-// announcedTable is an indexed copy that version may read. Get then needs neither a store key nor the table's checks.
-type announcedTable struct {
-	*indexedTable
-	version *moduleVersion
-}
-
-// PrefetchReferenceRows implements execution.ReferencePrefetcher.
-func (w *workspace) PrefetchReferenceRows(entity []byte, keys [][]byte) {
-	if w.references.isWriter || w.references.isQuery || w.invocation.ReferenceAccess == execution.ReferenceAccessNone ||
-		!schema.IsReferenceEntity(w.call.version.Module, entity) {
-		return
-	}
-	w.setReferenceKey(entity, nil)
-	table := w.runner.referenceIndexes.findTable(w.key)
-	if table == nil || table.index == nil {
-		return
-	}
-	w.references.announced = announcedTable{table, w.call.version}
-	if len(table.index.rows) >= minPrefetchedIndexBytes {
-		table.index.prefetchKeys(keys)
+// prefetchRows prefetches the rows whose keys are strings in the lists of request.
+func (c *referenceIndexCache) prefetchRows(fields []*wire.Field, request []byte) {
+	tableCount := 0
+	for _, table := range c.listTables() {
+		if table.index == nil || len(table.index.rows) < minPrefetchedIndexBytes {
+			continue
+		}
+		table.index.prefetchKeys(appendListedStrings(make([][]byte, 0, maxPrefetchedKeyCount), fields, request, false))
+		if tableCount++; tableCount == maxPrefetchedTableCount {
+			return
+		}
 	}
 }
 
-func (w *workspace) isAnnounced(entity, table []byte) bool {
-	announced := &w.references.announced
-	if announced.version != w.call.version || string(table) != schema.ReferenceTableName {
-		return false
+// appendListedStrings appends the strings within the lists of a canonical struct. It stops
+// when keys has no spare capacity, and at a field number above 15, whose tag has several bytes.
+func appendListedStrings(keys [][]byte, fields []*wire.Field, encoded []byte, isInList bool) [][]byte {
+	for len(encoded) > 0 && encoded[0] < 0x80 && len(fields) > 0 && len(keys) < cap(keys) {
+		field, wireType := fields[0], protowire.Type(encoded[0]&7)
+		if field.Number != uint32(encoded[0]>>3) {
+			fields = fields[1:]
+			continue
+		}
+		value, length := binary.Uvarint(encoded[1:])
+		if wireType == protowire.Fixed64Type {
+			length = min(8, len(encoded)-1)
+		}
+		if encoded = encoded[1+max(length, 0):]; wireType != protowire.BytesType {
+			continue
+		}
+		content := encoded[:min(value, uint64(len(encoded)))]
+		switch isListed := isInList || field.Repeated; {
+		case field.Kind == wire.FieldKind_FIELD_KIND_STRUCT:
+			keys = appendListedStrings(keys, field.Fields, content, isListed)
+		case field.Kind == wire.FieldKind_FIELD_KIND_STRING && isListed:
+			keys = append(keys, content)
+		}
+		encoded = encoded[len(content):]
 	}
-	name, isReference := bytes.CutSuffix(entity, []byte(":"+schema.ReferenceEntityID))
-	return isReference && bytes.Equal(name, announced.prefix[1:len(announced.prefix)-1])
-}
-
-// getAnnouncedRow must have the effects of Get's general path, which a replica without the index takes.
-func (w *workspace) getAnnouncedRow(key []byte) ([]byte, bool, error) {
-	table := w.references.announced.indexedTable
-	w.references.version = w.runner.metadata.References.GetVersion()
-	stored := table.index.getValue(key)
-	if err := w.countReadBytes(len(table.prefix) + len(key) + len(stored)); err != nil || stored == nil {
-		return nil, false, err
-	}
-	return stored[1:], true, nil
+	return keys
 }
 
 // prefetchKeys overlaps the cache misses of keys: first those of the offsets, then those of the buckets.
 func (x *referenceIndex) prefetchKeys(keys [][]byte) {
-	bucketIndexes := make([]uint64, 0, execution.MaxPrefetchedKeyCount)
+	bucketIndexes := make([]uint64, 0, maxPrefetchedKeyCount)
 	for _, key := range keys {
 		index := x.getBucketIndex(key)
 		prefetch.LoadLine(&x.bucketOffsets[index])

@@ -7,12 +7,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/kv/kvtest"
-	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/schema/schematest"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
-func TestLargeReferenceIndexFindsEveryRow(t *testing.T) {
+var fieldsWithLines = []*wire.Field{
+	schematest.NewString(1, "claim_id"),
+	{
+		Number: 2, Name: "lines", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Repeated: true,
+		Fields: []*wire.Field{schematest.NewString(1, "code"), schematest.NewInt(2, "cents")},
+	},
+}
+
+const requestWithLines = "\x0a\x02id\x12\x05\x0a\x011\x10\x07\x12\x04\x0a\x0222"
+
+func TestAppendListedStrings(t *testing.T) {
+	for capacity, expected := range []string{"[]", "[1]", "[1 22]", "[1 22]"} {
+		keys := appendListedStrings(make([][]byte, 0, capacity), fieldsWithLines, []byte(requestWithLines), false)
+		require.Equal(t, expected, fmt.Sprintf("%s", keys))
+	}
+}
+
+func TestLargeReferenceIndexFindsEveryRowAndPrefetchesAnyRequest(t *testing.T) {
 	const rowCount = 3000
 	store, prefix := kvtest.NewStore(), appendReferenceKey(nil, []byte("fees"), nil)
 	for number := range rowCount {
@@ -27,27 +44,11 @@ func TestLargeReferenceIndexFindsEveryRow(t *testing.T) {
 		require.True(t, isIndexed)
 		require.Equal(t, store.Get(key), value)
 	}
-	index, keys := cache.findTable(prefix).index, make([][]byte, execution.MaxPrefetchedKeyCount)
-	require.Zero(t, testing.AllocsPerRun(100, func() { index.prefetchKeys(keys) }))
-}
-
-func TestAnnouncedReadHasTheEffectsOfAnyOther(t *testing.T) {
-	c := newTestCluster(t, 0).addReferenceTables()
-	c.publishScript("put:@fees:k:1 put:@rates:k:22")
-	machine := c.partitions[0].Machine
-	resolved, _ := machine.modules.resolveActiveCall(&schema.Resolver{}, c.newCommand("x", "a/1"))
-	readRow := func(announcedEntity, entity, table, key string) string {
-		var w workspace
-		w.resetForRun(&machine.runner, &resolved, nil)
-		w.prepareReferences()
-		w.PrefetchReferenceRows([]byte(announcedEntity), nil)
-		require.Equal(t, announcedEntity != "", w.isAnnounced([]byte("fees:reference"), []byte("_rows")))
-		value, found, err := w.Get([]byte(entity), []byte(table), []byte(key))
-		return fmt.Sprint(string(value), found, err, w.readBytes, w.references.version, len(w.entities))
+	for mutation := range 256 * len(requestWithLines) {
+		request := []byte(requestWithLines)
+		request[mutation/256] = byte(mutation)
+		cache.prefetchRows(fieldsWithLines, request)
 	}
-	for _, entity := range []string{"fees:reference", "rates:reference", "fees:other", "fees"} {
-		for _, row := range [][2]string{{"_rows", "k"}, {"_rows", "absent"}, {"other", "k"}} {
-			require.Equal(t, readRow("", entity, row[0], row[1]), readRow("fees:reference", entity, row[0], row[1]))
-		}
-	}
+	request := []byte(strings.Repeat(requestWithLines, maxPrefetchedKeyCount))
+	require.Zero(t, testing.AllocsPerRun(100, func() { cache.prefetchRows(fieldsWithLines, request) }))
 }

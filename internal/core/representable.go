@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -13,14 +14,15 @@ func (w *workspace) checkRepresentable(result []byte, intents []*wire.Intent) er
 	if w.runner.metadata.Version < version.Second {
 		return nil
 	}
-	if err := w.call.handler.ResultType.CheckRepresentable(result); err != nil {
+	if err := schema.CheckRepresentable(w.call.handler.Result, result); err != nil {
 		return newRuleError("result: %v", err)
 	}
 	for _, intent := range intents {
 		if !bytes.Equal(intent.CodeHash, w.getCalleeCodeHash()) {
 			continue
 		}
-		if err := w.call.version.GetPayloadType(intent.Effect).CheckRepresentable(intent.Payload); err != nil {
+		fields := w.call.version.GetEffect(intent.Effect).Payload
+		if err := schema.CheckRepresentable(fields, intent.Payload); err != nil {
 			return newRuleError("payload of effect %s: %v", intent.Effect, err)
 		}
 	}

@@ -1,14 +1,12 @@
 package core
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -47,12 +45,7 @@ func TestUnrepresentableOutputIsRejectedFromProtocolTwo(t *testing.T) {
 			machine := c.partitions[0].Machine
 			machine.runner.loader, machine.speculator.workers = binaryProgram{machine.runner.loader, isPayload}, workers
 			module, fields := machine.modules.getActiveVersion("script"), []*wire.Field{schematest.NewString(1, "cursor")}
-			manifest := module.Manifest.CloneVT()
-			manifest.Handlers[module.GetHandler("run1").Index].Result = fields
-			manifest.Effects[slices.Index(module.Manifest.Effects, module.GetEffect("payout"))].Payload = fields
-			var err error
-			module.Module, err = schema.Compile(manifest)
-			require.NoError(t, err)
+			module.GetHandler("run1").Result, module.GetEffect("payout").Payload = fields, fields
 			submitPair := func() *wire.Rejection {
 				items := []*corepb.Item{makeCommandItem(c.newCommand("x", "a/1")), makeCommandItem(c.newCommand("x", "a/2"))}
 				return c.applyItems(0, items...)[0].Record.Rejection

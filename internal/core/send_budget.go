@@ -102,7 +102,7 @@ func (t *HoldTable) isSendShareFull(module string, route []uint32) bool {
 			attemptCount++
 		}
 	}
-	return attemptCount >= MaxAttemptsPerRoute/2 || attemptCount > 0 && t.homeCount >= maxAttemptsPerHome/2
+	return attemptCount >= maxAttemptsPerRoute/2 || attemptCount > 0 && t.homeCount >= maxAttemptsPerHome/2
 }
 
 // decideWithinBudget is decideAttempt, except that a throttled module's

@@ -142,11 +142,11 @@ func TestFullShareOfTheQueueStopsOnlyItsModule(t *testing.T) {
 func TestSendsLeaveHalfOfARouteToClients(t *testing.T) {
 	c := newSendingCluster(t, 0, 1)
 	c.deployReceiver("v3", 3)
-	const sendCount = MaxAttemptsPerRoute + 64
+	const sendCount = maxAttemptsPerRoute + 64
 	for index := range sendCount {
 		c.submit(c.newCommand(fmt.Sprintf("send:a/%d+b/1:receiver:add.b/1.a", index), "a/sender"))
 	}
-	require.Equal(t, uint64(MaxAttemptsPerRoute/2), c.partitions[0].GetStatus().PendingAttemptCount)
+	require.Equal(t, uint64(maxAttemptsPerRoute/2), c.partitions[0].GetStatus().PendingAttemptCount)
 	require.Equal(t, "1", c.run("add:b/2:a", "a/client", "b/2"))
 	c.runSendsFor(time.Second)
 	c.runSendsFor(time.Second)

@@ -1,26 +1,21 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // CheckRoute returns the refusal that command would get from a stalled route if it were applied
-// now, and otherwise the zero Result. Each Result.FullRoute in fullRoutes counts as still full.
-// It changes nothing. Check Err afterwards.
-func (m *Machine) CheckRoute(command *wire.Command, fullRoutes []string) Result {
-	if len(fullRoutes) == 0 && !m.holds.hasStalledRoute() {
+// now, and otherwise the zero Result. It changes nothing. Check Err afterwards.
+func (m *Machine) CheckRoute(command *wire.Command) Result {
+	if !m.holds.hasStalledRoute() {
 		return Result{}
 	}
 	resolved, refusal := m.modules.resolveActiveCall(&schema.Resolver{}, command)
 	if refusal.Code != wire.Code_CODE_OK || resolved.isAllLocal {
 		return Result{}
 	}
-	if route := m.locator.planRoute(&resolved, nil); slices.Contains(fullRoutes, formatRoute(route)) {
-		refusal = m.holds.refuseRoute(route)
-	} else if refusal = m.holds.admitAttempt(route); refusal.Code == wire.Code_CODE_OK {
+	if refusal = m.holds.admitAttempt(m.locator.planRoute(&resolved, nil)); refusal.Code == wire.Code_CODE_OK {
 		return Result{}
 	}
 	// A retry joins its attempt or gets its receipt, whatever the state of its route.

@@ -12,20 +12,16 @@ import (
 
 // Summary describes a Machine after one entry.
 type Summary struct {
-	// Position has no term, so its Index is the log index of the entry.
-	Position session.Position
-	// TokenPosition identifies the same state in session tokens and cursors.
-	TokenPosition session.Position
-	OutputDigest  uint64
-	TreeSize      uint64
-	AuditRoot     []byte
+	Position     session.Position
+	OutputDigest uint64
+	TreeSize     uint64
+	AuditRoot    []byte
 	// HaltReason is empty unless the partition has halted.
 	HaltReason string
 
 	// peerPositions is a session token.
 	peerPositions    []byte
 	allChannelsAgree bool
-	queryInputs      queryInputs
 }
 
 // Summarize describes the Machine after its last entry.
@@ -33,20 +29,18 @@ func (m *Machine) Summarize() Summary {
 	position := session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index}
 	return Summary{
 		Position:         position,
-		TokenPosition:    m.lineage.getTokenPosition(),
 		OutputDigest:     m.metadata.OutputDigest,
 		TreeSize:         m.ledger.tree.GetSize(),
 		AuditRoot:        m.ledger.tree.GetRoot(),
 		HaltReason:       m.channels.GetHaltReason(),
 		peerPositions:    m.channels.positions.GetToken(),
 		allChannelsAgree: !m.channels.IsHalted() && !m.channels.comparison.hasUncomparedPeer,
-		queryInputs:      m.getQueryInputs(),
 	}
 }
 
 // EncodePositions returns a token with the partition's position, and every position of another that it has seen.
 func (s Summary) EncodePositions() []byte {
-	return session.AddNewestPosition(s.peerPositions, s.TokenPosition)
+	return session.AddNewestPosition(s.peerPositions, s.Position)
 }
 
 // GetPositions is EncodePositions, decoded.

@@ -65,9 +65,7 @@ type exportPageReader struct {
 
 // ReadExportPage returns about maxBytes of the rows of tables from startKey on, which is nil for the first page.
 // It uses no Machine, so it may run off the apply loop. The error is ErrCorruptValue, or that of snapshot.
-func ReadExportPage(
-	snapshot RowScanner, tables []*wire.ExportedTable, startKey []byte, maxBytes int,
-) (ExportPage, error) {
+func ReadExportPage(snapshot RowScanner, tables []*wire.ExportedTable, startKey []byte, maxBytes int) (ExportPage, error) {
 	r := &exportPageReader{snapshot: snapshot, maxBytes: maxBytes}
 	for len(tables) > 0 && r.NextKey == nil {
 		entityType, names := tables[0].EntityType, map[string]bool{}

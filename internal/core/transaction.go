@@ -190,8 +190,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		share := m.selectShare(outcome, group.ID(holder))
 		share.Home, share.Number = holders[0], attempt.Number
 		if index == 0 {
-			share.Result, share.Rejection, share.ThrottleNanos =
-				outcome.Result, outcome.Rejection, outcome.ThrottleNanos
+			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
 		}
 		if group.ID(holder) == m.partition {

@@ -111,7 +111,7 @@ func TestOldBatchesChangeNothingInALaterAttempt(t *testing.T) {
 
 func TestStalledDeciderStrandsBoundedLocks(t *testing.T) {
 	c := newTestCluster(t, 0, 1, 2)
-	for index := range MaxAttemptsPerRoute {
+	for index := range maxAttemptsPerRoute {
 		require.NotZero(t, c.submit(c.newCommand("get:b/1:a", fmt.Sprint("a/", index), "b/1")).PendingAttempt)
 	}
 	require.Equal(t, wire.Code_CODE_OVERLOADED, c.submit(c.newCommand("get:b/1:a", "a/x", "b/1")).Code)

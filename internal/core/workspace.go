@@ -182,9 +182,6 @@ func (w *workspace) openRow(entityName, table, key []byte) (touchedEntity, error
 
 // Get implements execution.Host.
 func (w *workspace) Get(entityName, table, key []byte) ([]byte, bool, error) {
-	if w.isAnnounced(entityName, table) {
-		return w.getAnnouncedRow(key)
-	}
 	entity, err := w.openRow(entityName, table, key)
 	if err != nil {
 		return nil, false, err

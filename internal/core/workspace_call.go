@@ -9,7 +9,6 @@ package core
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/execution"
@@ -41,8 +40,6 @@ type callStack struct {
 type callFrame struct {
 	moduleIndex int
 	invocation  execution.Invocation
-	// resultBuffer saves the allocation of a short result, which the caller copies before its next call.
-	resultBuffer [256]byte
 }
 
 type overwrite struct {
@@ -138,17 +135,21 @@ func (w *workspace) resolveCallee(importName []byte) (*schema.Callee, error) {
 }
 
 // pushFrame gives each call a seed of its own, so that two calls never generate the same IDs.
-// A seed is only the key of generators, for which distinct keys suffice.
 func (w *workspace) pushFrame(callee *schema.Callee, request []byte, fuelLimit uint64) *execution.Invocation {
 	w.calls.callCount++
 	frame := extendList(&w.calls.frames)
-	frame.moduleIndex, frame.invocation = callee.ModuleIndex, w.invocation
+	*frame = callFrame{callee.ModuleIndex, w.invocation}
 	invocation := &frame.invocation
 	invocation.HandlerIndex, invocation.Request = callee.Handler.Index, request
-	invocation.FuelLimit, invocation.IsCall, invocation.ResultBuffer = fuelLimit, true, frame.resultBuffer[:0]
-	binary.LittleEndian.PutUint64(invocation.Seed[:], binary.LittleEndian.Uint64(invocation.Seed[:])+w.calls.callCount)
+	invocation.FuelLimit, invocation.IsCall = fuelLimit, true
+	digester := &w.runner.scratch.digester
+	invocation.Seed = digester.AddBytes(w.invocation.Seed[:]).AddUint64(callSeedDomain | w.calls.callCount).Sum()
 	return invocation
 }
+
+// callSeedDomain separates the seeds of calls from a change digest, which also hashes a seed and a
+// count. A label would do the same, but would take a second block of SHA-256.
+const callSeedDomain = 1 << 63
 
 func (w *workspace) popFrame() {
 	depth := len(w.calls.frames) - 1

@@ -20,8 +20,7 @@ type referenceUse struct {
 	// isQuery selects the store instead of the index, whose rows have no checksum: no majority confirms a query.
 	isQuery bool
 	// version is 0 until the run accesses a reference table.
-	version   uint64
-	announced announcedTable
+	version uint64
 }
 
 // prepareReferences follows the assignment of w.call and w.invocation.
@@ -72,11 +71,6 @@ func (w *workspace) openReferenceRow(entity, key []byte) (touchedEntity, error) 
 		}
 		w.references.needsOwner = false
 	}
-	w.setReferenceKey(entity, key)
-	return touchedEntity{local: true, isReferenceCopy: true}, nil
-}
-
-// setReferenceKey sets w.key to the store key of a row in the copy of the reference table entity.
-func (w *workspace) setReferenceKey(entity, key []byte) {
 	w.key = appendReferenceKey(w.key[:0], entity[:len(entity)-len(":"+schema.ReferenceEntityID)], key)
+	return touchedEntity{local: true, isReferenceCopy: true}, nil
 }

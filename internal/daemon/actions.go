@@ -105,20 +105,16 @@ func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) e
 	operationID, hash := uuid.Must(uuid.NewV7()), sha256.Sum256(wire.Marshal(action))
 	// The index is stored, so that retries while the control group is down add no further leaves.
 	if action.LeafIndex == nil {
-		response, err := h.executeRequest(ctx,
-			&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
-				OperationId: operationID[:], Action: wire.EffectAction_EFFECT_ACTION_RECORD,
-				Note: hex.EncodeToString(hash[:]),
-			}}})
+		response, err := h.execute(ctx, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: &wire.EffectOperation{
+			OperationId: operationID[:], Action: wire.EffectAction_EFFECT_ACTION_RECORD, Note: hex.EncodeToString(hash[:]),
+		}}})
 		if err != nil {
 			return fmt.Errorf("add the action's leaf to partition 0: %w", err)
 		}
 		action.LeafIndex = new(response.Receipt.GetLeafIndex())
 		h.EndAction(action)
 	}
-	if err := h.executeAdministration(ctx, &wire.AdministrationRequest{
-		Operation: &wire.AdministrationRequest_RecordAction{RecordAction: action},
-	}); err != nil {
+	if err := h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RecordAction{RecordAction: action}}); err != nil {
 		return fmt.Errorf("store the action in the control group: %w", err)
 	}
 	return os.Remove(h.getPath(action))

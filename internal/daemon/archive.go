@@ -39,8 +39,7 @@ func IsRestoreMarkerName(name string) bool { return restoreMarkerPattern.MatchSt
 
 // applyArchiveDefaults returns archive with the default paths, relative to the directory of the config files.
 func applyArchiveDefaults(archive config.Archive) config.Archive {
-	archive.URL, archive.KeyFile = cmp.Or(archive.URL, defaultArchiveName), cmp.Or(archive.KeyFile,
-		defaultArchiveKeysName)
+	archive.URL, archive.KeyFile = cmp.Or(archive.URL, defaultArchiveName), cmp.Or(archive.KeyFile, defaultArchiveKeysName)
 	return archive
 }
 
@@ -94,11 +93,9 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		cancel()
 		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
-	ledgerArchive := ledger.NewArchive(store)
-	ledgerArchive.KeepFeedStreams(ctx)
-	var client checkpoint.ArchiveClient = ledgerArchive
+	var client checkpoint.ArchiveClient = ledger.NewArchive(store)
 	if isFirstStart {
-		newClient := &newArchiveClient{Archive: ledgerArchive}
+		newClient := &newArchiveClient{Archive: ledger.NewArchive(store)}
 		startContext, cancelStart := context.WithTimeout(ctx, archiveInitializationTimeout)
 		_ = newClient.initializeOnce(startContext) // A first segment tries again, and logs the error.
 		cancelStart()

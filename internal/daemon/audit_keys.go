@@ -29,8 +29,7 @@ func CertifyNodes(authorityKey string, cluster *config.Cluster, nodes []*config.
 		}
 	}
 	// ClusterOptions.ConfigureNode may have changed the placement in the nodes' configs.
-	cluster.AuditMemberships = authority.CertifyPartitions(nodes[0].Cluster.PartitionReplicas,
-		func(id group.NodeID) *audit.Signer { return signers[id] })
+	cluster.AuditMemberships = authority.CertifyPartitions(nodes[0].Cluster.PartitionReplicas, func(id group.NodeID) *audit.Signer { return signers[id] })
 	for _, node := range nodes {
 		node.Cluster.AuditMemberships = cluster.AuditMemberships
 	}

@@ -37,8 +37,7 @@ func (i *instance) configureClock(nodeConfig *node.Config) {
 	nodeConfig.SaveClockBaseline = func(baseline int64) {
 		fileLoop.Post(func() {
 			if err := config.WriteFileAtomically(path, fmt.Appendf(nil, baselineFormat, bootID, baseline)); err != nil {
-				i.logger.Error("cannot save the clock baseline; a step across the next restart would go unnoticed",
-					"error", err)
+				i.logger.Error("cannot save the clock baseline; a step across the next restart would go unnoticed", "error", err)
 			}
 		})
 	}
@@ -49,8 +48,7 @@ func readBaseline(path, bootID string) int64 {
 	content, _ := os.ReadFile(path)
 	var savedBootID string
 	var baseline int64
-	_, err := fmt.Sscanf(string(content), baselineFormat, &savedBootID, &baseline)
-	if err != nil || savedBootID != bootID {
+	if _, err := fmt.Sscanf(string(content), baselineFormat, &savedBootID, &baseline); err != nil || savedBootID != bootID {
 		return 0
 	}
 	return baseline

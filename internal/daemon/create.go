@@ -38,13 +38,11 @@ type ClusterOptions struct {
 	ReplicaCount   int
 	DedupRetention time.Duration
 	Gateways       []config.Gateway
-	// Archive defaults to the directory archive and the key file archive-keys in Directory.
-	// A missing key file is created.
+	// Archive defaults to the directory archive and the key file archive-keys in Directory. A missing key file is created.
 	Archive config.Archive
 	// Original is set by RestoreCluster to the cluster that the new one continues.
 	Original *config.Cluster
-	// AuditAuthorityKey continues the trust root of a restored cluster.
-	// If it is empty, a new key is written to Directory.
+	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
 	// UseHugePages is copied to each node's config.
 	UseHugePages bool
@@ -107,8 +105,7 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 			dataDirectory = filepath.Join(directory, dataDirectory)
 		}
 		created.Nodes = append(created.Nodes, CreatedNode{
-			ID: node.ID, URL: cluster.Nodes[index].URL, ConfigPath: GetConfigPath(directory, node.ID),
-			DataDirectory: dataDirectory,
+			ID: node.ID, URL: cluster.Nodes[index].URL, ConfigPath: GetConfigPath(directory, node.ID), DataDirectory: dataDirectory,
 		})
 	}
 	if err := writeClusterFiles(created, nodes, trustRoot); err != nil {
@@ -118,8 +115,7 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 		return nil, err
 	}
 	if options.AuditAuthorityKey == "" {
-		err := config.WriteFileAtomically(GetAuditAuthorityKeyPath(directory), []byte(authorityKey+"\n"))
-		if err != nil {
+		if err := config.WriteFileAtomically(GetAuditAuthorityKeyPath(directory), []byte(authorityKey+"\n")); err != nil {
 			return nil, err
 		}
 	}
@@ -155,9 +151,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		ReplaceAfter:    config.Duration(options.ReplaceAfter),
 	}
 	for index, url := range options.NodeURLs {
-		cluster.Nodes = append(cluster.Nodes, config.Peer{
-			ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/"),
-		})
+		cluster.Nodes = append(cluster.Nodes, config.Peer{ID: group.NodeID(index + 1), URL: strings.TrimSuffix(url, "/")})
 	}
 	for index, zone := range options.NodeZones {
 		cluster.Nodes[index].Zone = zone
@@ -169,8 +163,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		cluster.ID, cluster.Placement = makeSuccessorID(original.ID), original.Placement
 		cluster.IsRestored = true
 	}
-	topology.PlaceReplicas(cluster, options.ReplicaCount,
-		max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
+	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()
 }
 
@@ -202,9 +195,7 @@ func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) 
 
 func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot []byte) error {
 	for _, node := range created.Nodes {
-		for _, path := range []string{
-			node.ConfigPath, node.DataDirectory, filepath.Join(filepath.Dir(node.ConfigPath), CertificateDirectoryName),
-		} {
+		for _, path := range []string{node.ConfigPath, node.DataDirectory, filepath.Join(filepath.Dir(node.ConfigPath), CertificateDirectoryName)} {
 			if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 				return errors.Join(fmt.Errorf("cannot create a cluster: %s exists or is not accessible", path), err)
 			}
@@ -217,8 +208,7 @@ func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot 
 		configPath := created.Nodes[index].ConfigPath
 		// A restored node must never found an empty group.
 		if _, restoreTime := splitClusterID(node.Cluster.ID); restoreTime == 0 {
-			err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n"))
-			if err != nil {
+			if err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
 				return err
 			}
 		}

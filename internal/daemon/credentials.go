@@ -74,9 +74,7 @@ func (f *credentialFile) SaveCredentials() error {
 	if f.isSaved && slices.Equal(credentials, f.saved) {
 		return nil
 	}
-	content, err := protojson.Marshal(&wire.CredentialSet{
-		FormatVersion: credentialFormatVersion, ClusterId: f.clusterID, Credentials: credentials,
-	})
+	content, err := protojson.Marshal(&wire.CredentialSet{FormatVersion: credentialFormatVersion, ClusterId: f.clusterID, Credentials: credentials})
 	if err == nil {
 		err = config.WriteFileAtomically(f.path, content)
 	}
@@ -94,10 +92,8 @@ func (h *host) synchronizeCredentials(ctx context.Context) error {
 	h.registry.Merge(current.GetCredentials())
 	err := h.SaveCredentials()
 	if _, missing := access.Merge(current.GetCredentials(), h.registry.GetSet()); len(missing) > 0 {
-		merge := &wire.AdministrationRequest_MergeCredentials{
-			MergeCredentials: &wire.CredentialSet{Credentials: missing},
-		}
-		err = errors.Join(err, h.executeAdministration(ctx, &wire.AdministrationRequest{Operation: merge}))
+		merge := &wire.AdministrationRequest_MergeCredentials{MergeCredentials: &wire.CredentialSet{Credentials: missing}}
+		err = errors.Join(err, h.administer(ctx, &wire.AdministrationRequest{Operation: merge}))
 	}
 	return err
 }

@@ -95,11 +95,7 @@ func Run(ctx context.Context, options Options) error {
 			err = loadFirstScopes(options.ConfigPath, nodeConfig)
 		}
 		if err == nil {
-			err = (&instance{
-				configPath: options.ConfigPath, executable: options.Executable,
-				compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger,
-				certificates: certificates, writeHandlerLog: options.WriteHandlerLog,
-			}).runNode(ctx)
+			err = (&instance{configPath: options.ConfigPath, executable: options.Executable, compilerArguments: options.CompilerArguments, config: nodeConfig, disk: nodeDisk, logger: logger, certificates: certificates, writeHandlerLog: options.WriteHandlerLog}).run(ctx)
 		}
 		if isDiskFull(err) {
 			if err := space.waitForSpace(ctx, err); err != nil || ctx.Err() != nil {
@@ -110,16 +106,12 @@ func Run(ctx context.Context, options Options) error {
 		if !errors.Is(err, storage.ErrCorrupt) {
 			return err
 		}
-		quarantineTimes = slices.DeleteFunc(quarantineTimes, func(at time.Time) bool {
-			return time.Since(at) > quarantineWindow
-		})
+		quarantineTimes = slices.DeleteFunc(quarantineTimes, func(at time.Time) bool { return time.Since(at) > quarantineWindow })
 		if len(quarantineTimes) == maxQuarantineCount {
-			return fmt.Errorf("the data was corrupt %d times within %s; replace the disk: %w",
-				maxQuarantineCount+1, quarantineWindow, err)
+			return fmt.Errorf("the data was corrupt %d times within %s; replace the disk: %w", maxQuarantineCount+1, quarantineWindow, err)
 		}
 		quarantineTimes = append(quarantineTimes, time.Now())
-		logger.Error("the data is corrupt; setting it aside to rebuild it from the peers",
-			"data_directory", nodeConfig.DataDirectory, "error", err)
+		logger.Error("the data is corrupt; setting it aside to rebuild it from the peers", "data_directory", nodeConfig.DataDirectory, "error", err)
 		if err := disk.Quarantine(); err != nil {
 			return fmt.Errorf("set the corrupt data aside: %w", err)
 		}

@@ -37,8 +37,7 @@ func loadFirstScopes(configPath string, node *config.Node) error {
 	saved, err := readFirstScopes(configPath, node)
 	if saved == nil && err == nil {
 		var gateways []config.Gateway
-		isFirstStart, _ := hasBootstrapMarker(configPath, node)
-		if isFirstStart || isConfigUnchanged(configPath, node) {
+		if isFirstStart, _ := hasBootstrapMarker(configPath, node); isFirstStart || isConfigUnchanged(configPath, node) {
 			gateways = node.Cluster.Gateways
 		}
 		saved, err = writeFirstScopes(configPath, node, gateways)
@@ -101,8 +100,7 @@ func writeFirstScopes(configPath string, node *config.Node, gateways []config.Ga
 func isConfigUnchanged(configPath string, node *config.Node) bool {
 	var opening, target, link unix.Stat_t
 	openingPath := osdisk.FindOpeningFile(node.DataDirectory)
-	if errors.Join(unix.Stat(openingPath, &opening), unix.Stat(configPath, &target),
-		unix.Lstat(configPath, &link)) != nil {
+	if errors.Join(unix.Stat(openingPath, &opening), unix.Stat(configPath, &target), unix.Lstat(configPath, &link)) != nil {
 		return false
 	}
 	openedAt := opening.Mtim.Nano()

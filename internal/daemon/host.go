@@ -68,8 +68,7 @@ func (h *host) Restart(ctx context.Context) error {
 		return fmt.Errorf("run %s version: %w", h.executable, err)
 	}
 	if active := h.GetProtocolVersion(); !build.ProtocolVersions.Contains(active) {
-		return fmt.Errorf("%s implements protocol versions %s, but the cluster runs %d",
-			h.executable, build.ProtocolVersions, active)
+		return fmt.Errorf("%s implements protocol versions %s, but the cluster runs %d", h.executable, build.ProtocolVersions, active)
 	}
 	select {
 	case h.restarts <- struct{}{}:
@@ -83,9 +82,7 @@ func (h *host) startSynchronizing() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	// Each task has its own goroutine, so that an unavailable partition 0 does not delay a revocation.
-	for name, task := range map[string]func(context.Context) error{
-		"tokens": h.synchronizeCredentials, "operator actions": h.forwardActions,
-	} {
+	for name, task := range map[string]func(context.Context) error{"tokens": h.synchronizeCredentials, "operator actions": h.forwardActions} {
 		running.Go(func() {
 			for hasFailed := false; ctx.Err() == nil; {
 				err := task(ctx)
@@ -106,8 +103,8 @@ func (h *host) startSynchronizing() (stop func()) {
 	}
 }
 
-// executeRequest returns the response if it is CODE_OK.
-func (h *host) executeRequest(ctx context.Context, request *wire.Request) (*wire.Response, error) {
+// execute returns the response if it is CODE_OK.
+func (h *host) execute(ctx context.Context, request *wire.Request) (*wire.Response, error) {
 	responses := make(chan *wire.Response, 1)
 	h.Handle(request, func(response *wire.Response) { responses <- response })
 	select {
@@ -121,9 +118,7 @@ func (h *host) executeRequest(ctx context.Context, request *wire.Request) (*wire
 	}
 }
 
-func (h *host) executeAdministration(ctx context.Context, request *wire.AdministrationRequest) error {
-	_, err := h.executeRequest(ctx, &wire.Request{
-		Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: request},
-	})
+func (h *host) administer(ctx context.Context, request *wire.AdministrationRequest) error {
+	_, err := h.execute(ctx, &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: request}})
 	return err
 }

@@ -4,12 +4,9 @@ import (
 	"context"
 	"runtime"
 	"strings"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/nivara-health/quorate/internal/delay"
 )
 
 const (
@@ -17,9 +14,6 @@ const (
 	hugeHeapBytes        = 1280 << 20
 	initialHugeHeapBytes = 384 << 20
 	hugePageBytes        = 2 << 20
-	// Populating takes 1/populateTimeDivisor of the time, because it blocks each mmap of the
-	// process and occupies a core. Without pauses it delays a start (journal/failover.md).
-	populateTimeDivisor = 10
 )
 
 // startHugeHeap backs the lowest addresses of the heap, which the allocator prefers, with huge
@@ -34,26 +28,19 @@ func startHugeHeap(ctx context.Context) {
 	}
 	// Go never unmaps its heap, and populating changes no content, so the range may hold other objects.
 	address := uintptr(unsafe.Pointer(&reserve[0]))
-	go func() {
-		runtime.GC() // Frees reserve.
-		populatePages(ctx, address, initialHugeHeapBytes)
-		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(ctx, address, liveBytes+garbageBytes*5/4) })
-	}()
-}
-
-// populatePages makes the first size bytes of the huge heap at address resident.
-func populatePages(ctx context.Context, address uintptr, size uint64) {
-	var pause time.Duration
-	for offset := uintptr(0); offset < uintptr(min(size, hugeHeapBytes)) && ctx.Err() == nil; offset += hugePageBytes {
-		start := time.Now()
+	populatePages := func(size uint64) {
 		// A call holds the lock of the address space, so each takes one page. It fails before Linux 5.14.
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address+offset, 1, unix.MADV_POPULATE_WRITE)
-		// A resident page takes far less time than the shortest sleep.
-		if pause += time.Since(start) * (populateTimeDivisor - 1); pause >= time.Millisecond {
-			delay.SleepFor(ctx, min(pause, heapCheckInterval))
-			pause = 0
+		for offset := uintptr(0); offset < uintptr(min(size, hugeHeapBytes)); offset += hugePageBytes {
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, address+offset, 1, unix.MADV_POPULATE_WRITE)
 		}
 	}
+	go func() {
+		populatePages(initialHugeHeapBytes)
+		runtime.KeepAlive(reserve)
+		reserve = nil
+		runtime.GC()
+		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes + garbageBytes*5/4) })
+	}()
 }
 
 // allocateUninitialized touches only the first of size bytes. make would clear them all, and so make

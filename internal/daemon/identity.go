@@ -26,8 +26,7 @@ func formatOwner(node *config.Node) string {
 }
 
 func writeIdentity(node *config.Node) error {
-	return config.WriteFileAtomically(filepath.Join(node.DataDirectory, identityFileName),
-		[]byte(encodeIdentity(formatOwner(node))))
+	return config.WriteFileAtomically(filepath.Join(node.DataDirectory, identityFileName), []byte(encodeIdentity(formatOwner(node))))
 }
 
 // checkIdentity claims an empty data directory and refuses another node's.
@@ -39,8 +38,7 @@ func checkIdentity(node *config.Node, device disk.Disk) error {
 	}
 	if owner, _, _ := strings.Cut(string(content), "\n"); string(content) == encodeIdentity(owner) {
 		if owner != formatOwner(node) {
-			return fmt.Errorf("data directory %s belongs to %s, but this is %s",
-				node.DataDirectory, owner, formatOwner(node))
+			return fmt.Errorf("data directory %s belongs to %s, but this is %s", node.DataDirectory, owner, formatOwner(node))
 		}
 		return nil
 	}

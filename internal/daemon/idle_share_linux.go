@@ -38,8 +38,7 @@ func readCPUSample() cpuSample {
 }
 
 func getProcessShare(first, last cpuSample, processorCount int) float64 {
-	return (last.processSeconds - first.processSeconds) /
-		(last.time.Sub(first.time).Seconds() * float64(processorCount))
+	return (last.processSeconds - first.processSeconds) / (last.time.Sub(first.time).Seconds() * float64(processorCount))
 }
 
 // getIdleShare returns the lesser of what other processes leave of the CPUs, and of what

@@ -21,7 +21,6 @@ import (
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
-	"github.com/nivara-health/quorate/internal/replica/health"
 	"github.com/nivara-health/quorate/internal/restartmarker"
 	"github.com/nivara-health/quorate/internal/sandbox"
 	"github.com/nivara-health/quorate/internal/server"
@@ -72,7 +71,7 @@ func (i *instance) reportFault(err error) {
 	}
 }
 
-func (i *instance) runNode(ctx context.Context) (err error) {
+func (i *instance) run(ctx context.Context) (err error) {
 	var closeArchive func()
 	if i.archive, closeArchive, err = i.openArchive(); err != nil {
 		return err
@@ -85,7 +84,7 @@ func (i *instance) runNode(ctx context.Context) (err error) {
 	}
 	defer stopWatching()
 	defer i.openRestartMarker()()
-	i.runtime = systemloop.NewAligned(health.TickPeriod)
+	i.runtime = systemloop.New()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{
 		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),
@@ -96,8 +95,8 @@ func (i *instance) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	i.loader = sandbox.NewLoader(sandbox.Options{
-		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")),
-		Logger:         i.logger, WriteHandlerLog: i.writeHandlerLog, CompilerArguments: i.compilerArguments,
+		CacheDirectory: cmp.Or(i.config.CacheDirectory, filepath.Join(i.config.DataDirectory, "cache")), Logger: i.logger,
+		WriteHandlerLog: i.writeHandlerLog, CompilerArguments: i.compilerArguments,
 	})
 	i.transport = i.createTransport()
 	i.gatewayClient = httpgateway.New()
@@ -116,13 +115,12 @@ func (i *instance) runNode(ctx context.Context) (err error) {
 		return err
 	}
 	i.logger.Info("serving", "url", self.URL, "data_directory", i.config.DataDirectory)
-	return i.serveClients(ctx, listener)
+	return i.serve(ctx, listener)
 }
 
 func (i *instance) createTransport() *transport.Transport {
 	transportConfig := transport.Config{
-		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret,
-		Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
+		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
 	transportConfig.OnFault, transportConfig.Runtime = i.reportFault, i.runtime
 	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
@@ -147,8 +145,7 @@ func (i *instance) startNode() error {
 		return err
 	}
 	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.Placement.PartitionCount {
-		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d",
-			len(cluster.AuditMemberships), cluster.Placement.PartitionCount)
+		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.Placement.PartitionCount)
 	}
 	signer, err := audit.NewSigner(i.config.SigningKey)
 	if err != nil {
@@ -157,11 +154,9 @@ func (i *instance) startNode() error {
 	created := make(chan struct{})
 	nodeConfig := node.Config{
 		ID: i.config.ID, Cluster: &i.config.Cluster, Runtime: i.runtime, Network: i.transport, Store: i.store,
-		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger,
-		ProcessorCount: runtime.GOMAXPROCS(0),
-		SetPeers:       func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
-		Signer:         signer, Create: isFirstStart, OnCreated: func() { close(created) },
-		OnFault: i.reportFault, Archive: i.archive,
+		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
+		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
+		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
 		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(),
 	}
 	i.configureClock(&nodeConfig)
@@ -185,7 +180,7 @@ func (i *instance) startNode() error {
 	}
 }
 
-func (i *instance) serveClients(ctx context.Context, listener net.Listener) error {
+func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	metrics := newMetrics(i.node, i.transport, i.store)
 	host, err := i.openHost()
 	if err != nil {
@@ -200,9 +195,7 @@ func (i *instance) serveClients(ctx context.Context, listener net.Listener) erro
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})
-	httpServer := &http.Server{
-		Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn),
-	}
+	httpServer := &http.Server{Handler: i.createHandler(clientServer), ErrorLog: slog.NewLogLogger(i.logger.Handler(), slog.LevelWarn)}
 	server.ConfigureHTTPServer(httpServer)
 	defer httpServer.Close()
 	defer clientServer.Close()
@@ -244,9 +237,7 @@ func (i *instance) createProfiler() http.Handler {
 		return nil
 	}
 	mux := http.NewServeMux()
-	for path, handler := range map[string]http.HandlerFunc{
-		"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace,
-	} {
+	for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
 		mux.Handle("/debug/pprof/"+path, handler)
 	}
 	return mux

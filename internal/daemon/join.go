@@ -15,8 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 )
 
-// ListNodeConfigs returns the paths of the node configs in directory, in ascending order of node ID.
-// There is at least one.
+// ListNodeConfigs returns the paths of the node configs in directory, in ascending order of node ID. There is at least one.
 func ListNodeConfigs(directory string) ([]string, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
@@ -52,8 +51,7 @@ func BuildJoiningNode(directory string, self config.Peer, seeds []config.Peer) (
 	node.ID, node.SigningKey = self.ID, audit.GenerateNodeKey(self.ID)
 	node.ListenAddress, node.DialAddresses = "", nil
 	node.WallOffsetFile, node.DiskFaultFile, node.RowFaultDirectory = "", "", ""
-	node.Cluster.Nodes, node.Cluster.PartitionReplicas, node.Cluster.ControlReplicas = append([]config.Peer{self},
-		seeds...), nil, nil
+	node.Cluster.Nodes, node.Cluster.PartitionReplicas, node.Cluster.ControlReplicas = append([]config.Peer{self}, seeds...), nil, nil
 	ConfigureTLS(node, self)
 	if err := node.Validate(); err != nil {
 		return nil, fmt.Errorf("config of %s: %w", self.ID, err)
@@ -69,8 +67,7 @@ func SaveJoiningNode(directory string, node *config.Node) (CreatedNode, error) {
 	}
 	self, path := node.Cluster.Nodes[0], GetConfigPath(directory, node.ID)
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		err := IssueCertificates(directory, node.Cluster.ID, []config.Peer{self}, certificate.DefaultValidity)
-		if err != nil {
+		if err := IssueCertificates(directory, node.Cluster.ID, []config.Peer{self}, certificate.DefaultValidity); err != nil {
 			return CreatedNode{}, err
 		}
 		if err := node.Save(path); err != nil {

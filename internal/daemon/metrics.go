@@ -36,10 +36,8 @@ func newMetrics(served *node.Node, transport *transport.Transport, store *storag
 	m.requests = prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "quorate_requests_total", Help: "Client requests that this node routed, by response code.",
 	}, []string{"code"})
-	m.commandDurations = newDurationHistogram("command_duration_seconds",
-		"Time from a command's arrival at this node to its receipt.")
-	m.queryDurations = newDurationHistogram("query_duration_seconds",
-		"Time from a query's arrival at this node to its result.")
+	m.commandDurations = newDurationHistogram("command_duration_seconds", "Time from a command's arrival at this node to its receipt.")
+	m.queryDurations = newDurationHistogram("query_duration_seconds", "Time from a query's arrival at this node to its result.")
 	for number, name := range wire.Code_name {
 		if code := wire.Code(number); code != wire.Code_CODE_NOT_LEADER {
 			m.requestCounters[code] = m.requests.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, "CODE_")))
@@ -73,7 +71,7 @@ func (m *metrics) newHandler(collectHost func(emitter)) http.Handler {
 	registry := prometheus.NewRegistry()
 	collect := func(output chan<- prometheus.Metric) {
 		emit := newEmitter(output)
-		m.emitMetrics(emit)
+		m.collect(emit)
 		m.collectGroups(emit)
 		collectHost(emit)
 	}
@@ -98,12 +96,11 @@ func newEmitter(output chan<- prometheus.Metric) emitter {
 		if strings.HasSuffix(name, "_total") {
 			valueType = prometheus.CounterValue
 		}
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("quorate_"+name, help, labelPair[:half], nil),
-			valueType, value, labelPair[half:]...)
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("quorate_"+name, help, labelPair[:half], nil), valueType, value, labelPair[half:]...)
 	}
 }
 
-func (m *metrics) emitMetrics(emit emitter) {
+func (m *metrics) collect(emit emitter) {
 	emit("ready", "1 if the node is ready.", convertBool(m.IsReady()))
 	emit("clock_trusted", "1 if the wall clock may stamp entries.", convertBool(m.GetUnixNanos() != 0))
 	emit("cpu_busy_ratio", "Share of the node's processors that any process uses.", m.GetBusyShare())
@@ -114,32 +111,23 @@ func (m *metrics) emitMetrics(emit emitter) {
 	for _, report := range m.ListReplicas() {
 		name := node.FormatGroupID(report.Group)
 		emit("replica_leading", "1 if the replica leads.", convertBool(report.Status.Leading), "group", name)
-		emit("replica_caught_up",
-			"1 if the replica has rejoined and caught up.", convertBool(report.Status.CaughtUp), "group", name)
-		emit("replica_divergences_total", "Times that the replica differed from the majority and was rebuilt.",
-			float64(report.Divergence.Count), "group", name)
-		emit("replica_diverged_index", "The log index at which it last differed; 0 if it never has.",
-			float64(report.Divergence.LogIndex), "group", name)
-		emit("replica_commit_index",
-			"The last log index known to be committed.", float64(report.Details.CommitIndex), "group", name)
-		emit("replica_applied_index",
-			"The last log index applied.", float64(report.Details.AppliedIndex), "group", name)
+		emit("replica_caught_up", "1 if the replica has rejoined and caught up.", convertBool(report.Status.CaughtUp), "group", name)
+		emit("replica_divergences_total", "Times that the replica differed from the majority and was rebuilt.", float64(report.Divergence.Count), "group", name)
+		emit("replica_diverged_index", "The log index at which it last differed; 0 if it never has.", float64(report.Divergence.LogIndex), "group", name)
+		emit("replica_commit_index", "The last log index known to be committed.", float64(report.Details.CommitIndex), "group", name)
+		emit("replica_applied_index", "The last log index applied.", float64(report.Details.AppliedIndex), "group", name)
 	}
 	for _, backlog := range m.ListArchiveBacklogs() {
 		name := node.FormatGroupID(backlog.Partition)
-		emit("archive_backlog_bytes",
-			"Size of the ledger that the archive lacks.", float64(backlog.ByteCount), "group", name)
-		emit("archive_lag_seconds",
-			"Age of the oldest entry that the archive lacks.", backlog.Lag.Seconds(), "group", name)
+		emit("archive_backlog_bytes", "Size of the ledger that the archive lacks.", float64(backlog.ByteCount), "group", name)
+		emit("archive_lag_seconds", "Age of the oldest entry that the archive lacks.", backlog.Lag.Seconds(), "group", name)
 	}
 	traffic := m.transport.GetStatistics()
 	emit("peer_sent_messages_total", "Messages written to peers.", float64(traffic.SentMessageCount))
 	emit("peer_sent_bytes_total", "Bytes written to peers.", float64(traffic.SentBytes))
 	emit("peer_flushes_total", "Batches written to peers.", float64(traffic.FlushCount))
-	emit("peer_refused_messages_total",
-		"Messages refused for lack of a connection or of queue space.", float64(traffic.RefusedMessageCount))
-	emit("peer_duplicate_refusals_total",
-		"Refused connections of a second process with a peer's identity.", float64(traffic.DuplicateCount))
+	emit("peer_refused_messages_total", "Messages refused for lack of a connection or of queue space.", float64(traffic.RefusedMessageCount))
+	emit("peer_duplicate_refusals_total", "Refused connections of a second process with a peer's identity.", float64(traffic.DuplicateCount))
 	stored := m.store.GetStatistics()
 	emit("key_filter_bytes", "Size of the key filters.", float64(stored.FilterBytes))
 	emit("read_cache_allocated_bytes_total", "Bytes added to the read cache.", float64(stored.ReadCacheAllocatedBytes))

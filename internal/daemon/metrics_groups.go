@@ -16,27 +16,23 @@ func (m *metrics) collectGroups(emit emitter) {
 	description := m.Describe()
 	for _, described := range append([]*wire.GroupDescription{description.Control}, description.Partitions...) {
 		if described.LeaderNode == 0 {
-			emit("group_without_leader", "Present while this node knows no leader of the group.",
-				1, "group", node.FormatGroupID(group.ID(described.Id)))
+			emit("group_without_leader", "Present while this node knows no leader of the group.", 1, "group", node.FormatGroupID(group.ID(described.Id)))
 		}
 	}
 	reports := m.ListReplicas()
 	responses, requestCount := make(chan *wire.Response, len(reports)), 0
 	for _, report := range reports {
 		name := node.FormatGroupID(report.Group)
-		emit("replica_apply_delay_seconds",
-			"How long the apply loop has been blocked.", report.ApplyDelay.Seconds(), "group", name)
+		emit("replica_apply_delay_seconds", "How long the apply loop has been blocked.", report.ApplyDelay.Seconds(), "group", name)
 		if !report.Status.Leading {
 			continue
 		}
 		emit("group_voters", "Machines that hold a vote.", float64(len(report.Status.Voters)), "group", name)
-		emit("group_current_voters",
-			"Voters whose replica is running and current.", float64(len(report.Status.CurrentNodes)), "group", name)
+		emit("group_current_voters", "Voters whose replica is running and current.", float64(len(report.Status.CurrentNodes)), "group", name)
 		if report.Group != group.ControlID {
 			requestCount++
 			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: true}}
-			m.Node.Handle(&wire.Request{Group: uint32(report.Group), Operation: operation},
-				func(response *wire.Response) { responses <- response })
+			m.Node.Handle(&wire.Request{Group: uint32(report.Group), Operation: operation}, func(response *wire.Response) { responses <- response })
 		}
 	}
 	timeout := time.After(partitionStatusTimeout)
@@ -55,8 +51,7 @@ func (m *metrics) collectGroups(emit emitter) {
 func collectPartition(emit emitter, status *wire.PartitionStatus) {
 	name := node.FormatGroupID(group.ID(status.Partition))
 	emit("partition_serving", "1 if the leader admits commands.", convertBool(status.Serving), "group", name)
-	emit("partition_halted",
-		"1 if the partition has halted and needs a restore.", convertBool(status.HaltReason != ""), "group", name)
+	emit("partition_halted", "1 if the partition has halted and needs a restore.", convertBool(status.HaltReason != ""), "group", name)
 	emit("partition_audit_leaves", "Size of the audit tree.", float64(status.TreeSize), "group", name)
 	emit("partition_locks", "Entities locked by undecided transactions.", float64(status.LockCount), "group", name)
 	emit("partition_dedup_records", "Command IDs that are remembered.", float64(status.DedupRecordCount), "group", name)
@@ -77,13 +72,10 @@ func collectPartition(emit emitter, status *wire.PartitionStatus) {
 		}
 		emitOutbox("effects_pending", "Intents without a result.", float64(outbox.PendingCount))
 		emitOutbox("effects_needing_review", "Intents that wait for an operator.", float64(outbox.NeedsReviewCount))
-		emitOutbox("effects_failed_callbacks",
-			"Results whose callback has failed.", float64(outbox.CallbackFailedCount))
-		emitOutbox("effects_completed_total",
-			"Intents that the gateway has applied or declined.", float64(outbox.AppliedCount+outbox.DeclinedCount))
+		emitOutbox("effects_failed_callbacks", "Results whose callback has failed.", float64(outbox.CallbackFailedCount))
+		emitOutbox("effects_completed_total", "Intents that the gateway has applied or declined.", float64(outbox.AppliedCount+outbox.DeclinedCount))
 		emitOutbox("effects_paused", "1 if an operator has paused delivery.", convertBool(outbox.Paused))
-		emitOutbox("effects_held",
-			"1 while no call is made because payments have not been matched.", convertBool(outbox.Hold != nil))
+		emitOutbox("effects_held", "1 while no call is made because payments have not been matched.", convertBool(outbox.Hold != nil))
 		emitOutbox("effects_lost_payments", "Payments that the history lacks and no operator has acknowledged.",
 			float64(outbox.Matching.GetUnacknowledgedCount()))
 	}

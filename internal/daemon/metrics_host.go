@@ -19,16 +19,12 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 
 	var statistics unix.Statfs_t
 	if unix.Statfs(i.config.DataDirectory, &statistics) == nil {
-		emit("disk_free_bytes",
-			"Free space on the data directory's file system.", float64(statistics.Bavail)*float64(statistics.Bsize))
-		emit("disk_size_bytes",
-			"Size of the data directory's file system.", float64(statistics.Blocks)*float64(statistics.Bsize))
+		emit("disk_free_bytes", "Free space on the data directory's file system.", float64(statistics.Bavail)*float64(statistics.Bsize))
+		emit("disk_size_bytes", "Size of the data directory's file system.", float64(statistics.Blocks)*float64(statistics.Bsize))
 	}
 	if i.certificates != nil {
-		emit("certificate_expiry_timestamp_seconds",
-			"When the node's certificate expires.", float64(i.certificates.GetExpiry().Unix()))
-		emit("certificate_reload_failed", "1 if the certificate files are invalid, and earlier ones are in use.",
-			convertBool(i.certificates.HasReloadFailed()))
+		emit("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(i.certificates.GetExpiry().Unix()))
+		emit("certificate_reload_failed", "1 if the certificate files are invalid, and earlier ones are in use.", convertBool(i.certificates.HasReloadFailed()))
 	}
 
 	const refusalHelp = "Requests refused because of their token."
@@ -36,8 +32,7 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 	emit("token_refusals_total", refusalHelp, float64(unauthenticatedCount), "code", "unauthenticated")
 	emit("token_refusals_total", refusalHelp, float64(forbiddenCount), "code", "forbidden")
 	if paths, err := host.listActionFiles(); err == nil {
-		emit("operator_actions_pending",
-			"Operator actions that this node holds until the cluster records them.", float64(len(paths)))
+		emit("operator_actions_pending", "Operator actions that this node holds until the cluster records them.", float64(len(paths)))
 	}
 }
 
@@ -45,7 +40,5 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 var durationBuckets = []float64{.001, .002, .004, .007, .01, .015, .025, .05, .1, .25, .5, 1, 2}
 
 func newDurationHistogram(name, help string) prometheus.Histogram {
-	return prometheus.NewHistogram(prometheus.HistogramOpts{
-		Namespace: "quorate", Name: name, Help: help, Buckets: durationBuckets,
-	})
+	return prometheus.NewHistogram(prometheus.HistogramOpts{Namespace: "quorate", Name: name, Help: help, Buckets: durationBuckets})
 }

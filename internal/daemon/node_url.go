@@ -31,8 +31,7 @@ func (i *instance) watchURLs(ctx context.Context) {
 			if !found || configured.URL == registered.Url {
 				continue
 			}
-			err := fmt.Errorf("the config has url %s for %s, but the cluster has registered %s; correct the config, "+
-				"or run 'quorate cluster set-url %s %s'",
+			err := fmt.Errorf("the config has url %s for %s, but the cluster has registered %s; correct the config, or run 'quorate cluster set-url %s %s'",
 				configured.URL, configured.ID, registered.Url, configured.ID, configured.URL)
 			if configured.ID == i.config.ID && !i.node.HasTokenLease() {
 				i.reportFault(err)

@@ -51,8 +51,7 @@ type RestoreOptions struct {
 func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluster, *backup.Report, error) {
 	original := options.Cut.Manifest.Cluster
 	options.Cluster.Original = original
-	options.Cluster.PartitionCount, options.Cluster.DedupRetention =
-		original.Placement.PartitionCount, time.Duration(original.DedupRetention)
+	options.Cluster.PartitionCount, options.Cluster.DedupRetention = original.Placement.PartitionCount, time.Duration(original.DedupRetention)
 	options.Cluster.ReplaceAfter = time.Duration(original.ReplaceAfter)
 	if err := checkAuditAuthority(options.Cluster.AuditAuthorityKey, original); err != nil {
 		return nil, nil, err
@@ -68,8 +67,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 	defer archiveStore.Close()
 	if !options.DryRun {
 		if _, err := os.Lstat(directory); !errors.Is(err, fs.ErrNotExist) {
-			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory",
-				directory), err)
+			return nil, nil, errors.Join(fmt.Errorf("%s exists or is not accessible, expected a new directory", directory), err)
 		}
 		if _, err := buildCluster(&options.Cluster); err != nil {
 			return nil, nil, err
@@ -87,9 +85,7 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		return nil, nil, fmt.Errorf("create the scratch directory: %w", err)
 	}
 	defer os.RemoveAll(scratchDirectory)
-	loader := sandbox.NewLoader(sandbox.Options{
-		CacheDirectory: filepath.Join(scratchDirectory, "cache"), Logger: slog.Default(),
-	})
+	loader := sandbox.NewLoader(sandbox.Options{CacheDirectory: filepath.Join(scratchDirectory, "cache"), Logger: slog.Default()})
 	defer loader.Close()
 
 	var (

@@ -45,8 +45,7 @@ func parseSpecification(content []byte) (ClusterOptions, error) {
 		return ClusterOptions{}, err
 	}
 	options := ClusterOptions{
-		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways,
-		Archive:        source.Archive,
+		PartitionCount: source.PartitionCount, ReplicaCount: source.ReplicaCount, Gateways: source.Gateways, Archive: source.Archive,
 		DedupRetention: time.Duration(source.DedupRetention), ReplaceAfter: time.Duration(source.ReplaceAfter),
 	}
 	for _, node := range source.Nodes {

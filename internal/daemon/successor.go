@@ -34,8 +34,8 @@ type successorWatch struct {
 	logger    *slog.Logger
 }
 
-// checkRestoreMarkers returns only ErrSuperseded. A node must run while its archive is unreachable.
-func (w *successorWatch) checkRestoreMarkers(ctx context.Context) error {
+// check returns only ErrSuperseded. A node must run while its archive is unreachable.
+func (w *successorWatch) check(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, successorCheckTimeout)
 	defer cancel()
 	originalID, ownTime := splitClusterID(w.clusterID)
@@ -46,8 +46,7 @@ func (w *successorWatch) checkRestoreMarkers(ctx context.Context) error {
 		newestTime = max(newestTime, restoreTime)
 	}
 	if newestTime > ownTime {
-		return fmt.Errorf("%w: the archive records a restore at %s",
-			ErrSuperseded, time.UnixMicro(newestTime).UTC().Format(time.RFC3339))
+		return fmt.Errorf("%w: the archive records a restore at %s", ErrSuperseded, time.UnixMicro(newestTime).UTC().Format(time.RFC3339))
 	}
 	if err == nil && newestTime < ownTime {
 		err = w.store.Write(ctx, restoreMarkerPrefix+w.clusterID, []byte(w.clusterID))
@@ -72,21 +71,21 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 		poller.Wait()
 		_ = store.Close() // The store buffers nothing.
 	}
-	if err := watch.checkRestoreMarkers(ctx); err != nil {
+	if err := watch.check(ctx); err != nil {
 		stop()
 		return nil, err
 	}
-	poller.Go(func() { watch.pollRestoreMarkers(ctx, i.reportFault) })
+	poller.Go(func() { watch.poll(ctx, i.reportFault) })
 	return stop, nil
 }
 
-// pollRestoreMarkers reports ErrSuperseded to onFault, unless ctx ends first.
-func (w *successorWatch) pollRestoreMarkers(ctx context.Context, onFault func(error)) {
+// poll reports ErrSuperseded to onFault, unless ctx ends first.
+func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
 	for {
 		if !delay.SleepFor(ctx, successorPollInterval) {
 			return
 		}
-		if err := w.checkRestoreMarkers(ctx); err != nil {
+		if err := w.check(ctx); err != nil {
 			onFault(err)
 			return
 		}

@@ -30,8 +30,7 @@ func ConfigureTLS(node *config.Node, peer config.Peer) {
 		AuthorityFile:   filepath.Join(CertificateDirectoryName, certificate.AuthorityFileName),
 	}
 	// A DNS name may resolve to a loopback or translated address on the node's own machine.
-	host, port, err := net.SplitHostPort(peer.GetAddress())
-	if err == nil && net.ParseIP(host) == nil && host != "localhost" {
+	if host, port, err := net.SplitHostPort(peer.GetAddress()); err == nil && net.ParseIP(host) == nil && host != "localhost" {
 		node.ListenAddress = ":" + port
 	}
 }
@@ -62,8 +61,7 @@ func ListTLSNodes(directory string) (clusterID string, peers []config.Peer, err 
 			return "", nil, err
 		}
 		if !node.TLS.IsEnabled() || node.Cluster.ID != cmp.Or(clusterID, node.Cluster.ID) {
-			return "", nil, fmt.Errorf("%s does not use TLS, or belongs to another cluster than the other configs",
-				filepath.Base(path))
+			return "", nil, fmt.Errorf("%s does not use TLS, or belongs to another cluster than the other configs", filepath.Base(path))
 		}
 		self, _ := node.Cluster.GetPeer(node.ID)
 		clusterID, peers = node.Cluster.ID, append(peers, self)
@@ -92,8 +90,7 @@ func (i *instance) openListener(self config.Peer) (net.Listener, error) {
 	return tls.NewListener(listener, i.certificates.NewServerConfig()), nil
 }
 
-// getConnectionLimit leaves half of the file descriptors to the store, the archive, and connections to peers
-// and gateways.
+// getConnectionLimit leaves half of the file descriptors to the store, the archive, and connections to peers and gateways.
 func getConnectionLimit() int {
 	const maxConnectionCount = 65536
 	descriptors := syscall.Rlimit{Cur: 1024}

@@ -49,8 +49,7 @@ type demo struct {
 // Run runs the demo, and returns an error if a check fails. It leaves no process or file behind.
 func Run(ctx context.Context, options Options) (err error) {
 	if options.CommandCount < minCommandCount || options.CommandCount > MaxCommandCount {
-		return fmt.Errorf("command count is %d, expected %d to %d",
-			options.CommandCount, minCommandCount, MaxCommandCount)
+		return fmt.Errorf("command count is %d, expected %d to %d", options.CommandCount, minCommandCount, MaxCommandCount)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -74,8 +73,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("seed %d: %w", d.Seed, err)
 	}
-	expected := d.cluster.PartitionCount * localcluster.DefaultReplicaCount
-	if report.ReplicaCount != expected || report.TooOldCount+report.ExpiredRetryCount > 0 {
+	if expected := d.cluster.PartitionCount * localcluster.DefaultReplicaCount; report.ReplicaCount != expected || report.TooOldCount+report.ExpiredRetryCount > 0 {
 		return fmt.Errorf("%d replicas answered and %d commands were too old, expected %d and 0",
 			report.ReplicaCount, report.TooOldCount+report.ExpiredRetryCount, expected)
 	}
@@ -98,8 +96,7 @@ func (d *demo) setUpWorkload(ctx context.Context) (err error) {
 }
 
 func (d *demo) settleClaims(ctx context.Context) error {
-	d.printLine("Settling claims on %d partitions with %d replicas each",
-		d.cluster.PartitionCount, localcluster.DefaultReplicaCount)
+	d.printLine("Settling claims on %d partitions with %d replicas each", d.cluster.PartitionCount, localcluster.DefaultReplicaCount)
 	var err error
 	if d.killedNode, err = d.cluster.GetLeader(ctx, hotPartition); err != nil {
 		return err
@@ -108,8 +105,7 @@ func (d *demo) settleClaims(ctx context.Context) error {
 	shouldContinue := func(sentCount int) bool {
 		if sentCount == d.CommandCount/2 {
 			d.killedNode.Kill()
-			display.PrintLine("killed %s, the leader of the busiest partition, with commands in flight",
-				d.killedNode.Name)
+			display.PrintLine("killed %s, the leader of the busiest partition, with commands in flight", d.killedNode.Name)
 		}
 		return sentCount < d.CommandCount
 	}
@@ -133,14 +129,11 @@ func (d *demo) retryCommands(ctx context.Context) error {
 
 func (d *demo) printSummary(report workload.Report, elapsed time.Duration) {
 	d.printLine("")
-	d.printLine(
-		"Claims    %d settled (%d across partitions) and %d reversed; every result matches an independent model",
+	d.printLine("Claims    %d settled (%d across partitions) and %d reversed; every result matches an independent model",
 		report.ClaimCount, report.CrossPartitionClaimCount, report.ReversalCount)
 	d.printLine("Retries   %d returned their original receipt", report.IdenticalRetryCount)
-	d.printLine("Balances  %d provider ledgers and %d yearly member totals match to the cent",
-		report.LedgerCount, report.MemberYearCount)
-	d.printLine("Audit     %d proofs lead to a majority-signed checkpoint and the trust root; "+
-		"all %d replicas agree on their roots", report.ProofCount, report.ReplicaCount)
+	d.printLine("Balances  %d provider ledgers and %d yearly member totals match to the cent", report.LedgerCount, report.MemberYearCount)
+	d.printLine("Audit     %d proofs lead to a majority-signed checkpoint and the trust root; all %d replicas agree on their roots", report.ProofCount, report.ReplicaCount)
 	d.printLine("Bank      %d payouts of $%d.%02d in total, each applied exactly once",
 		report.AppliedPayoutCount, report.AppliedPayoutCents/100, report.AppliedPayoutCents%100)
 	d.printLine("All checks passed in %.1f s (seed %d).", elapsed.Seconds(), d.Seed)

@@ -41,13 +41,8 @@ type Invocation struct {
 	FuelLimit uint64
 	// IsCall is set if another invocation waits for this one. It changes no result.
 	IsCall bool
-	// ResultBuffer is memory that Outcome.Result may use.
-	ResultBuffer []byte
 	// ReferenceAccess reaches only a module that has reference tables.
 	ReferenceAccess ReferenceAccess
-	// AllowsPreparedInput lets the sandbox decode Request before it enters the guest. That changes ConsumedFuel,
-	// so it is set only from protocol 2.
-	AllowsPreparedInput bool
 }
 
 // Outcome is a handler's result or, if Rejection is set, its rejection.

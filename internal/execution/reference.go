@@ -12,12 +12,3 @@ const (
 	// ReferenceAccessFull means that the Host answers reads.
 	ReferenceAccessFull
 )
-
-// MaxPrefetchedKeyCount bounds the keys of one PrefetchReferenceRows.
-const MaxPrefetchedKeyCount = 16
-
-// ReferencePrefetcher is a Host that can overlap the cache misses of several reads.
-type ReferencePrefetcher interface {
-	// PrefetchReferenceRows announces a Get of each of keys in the reference table entity. It changes no result.
-	PrefetchReferenceRows(entity []byte, keys [][]byte)
-}

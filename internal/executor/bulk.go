@@ -159,8 +159,7 @@ func (c *bulkCall) receiveLines(lines []byte) {
 // parseBulkLine returns Status 0 for a malformed line. The results alias line.
 func parseBulkLine(line []byte) (key []byte, reply Reply) {
 	var members [5][]byte
-	findMembers(trimByteOrderMark(line), members[:], "idempotency_key", "http_status", "body",
-		"replayed", "retry_after")
+	findMembers(trimByteOrderMark(line), members[:], "idempotency_key", "http_status", "body", "replayed", "retry_after")
 	status, err := strconv.Atoi(string(members[1]))
 	if err != nil || status < 200 || status > 599 {
 		return nil, Reply{}

@@ -16,14 +16,12 @@ type completionQueue struct {
 	isPosted bool
 }
 
-// postCompletion is safe for concurrent use. A success does not wake the loop if its result would only wait
-// for a flush.
+// postCompletion is safe for concurrent use. A success does not wake the loop if its result would only wait for a flush.
 func (e *Executor) postCompletion(completed completion) {
 	q := &e.completions
 	q.mutex.Lock()
 	q.completions = append(q.completions, completed)
-	canWait := completed.verdict.signal == signalSuccess && len(q.completions) < maxResultBatch &&
-		e.isFlushScheduled.Load()
+	canWait := completed.verdict.signal == signalSuccess && len(q.completions) < maxResultBatch && e.isFlushScheduled.Load()
 	needsPost := !q.isPosted && !canWait
 	q.isPosted = q.isPosted || needsPost
 	q.mutex.Unlock()

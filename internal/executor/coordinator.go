@@ -128,9 +128,7 @@ func (c *coordinator) handleReport(from group.NodeID, report *budgetpb.BudgetMes
 		source, destination := &c.pools[index], &sender.accounts[index]
 		source.recordUsage(destination, usage)
 		if destination.hasTarget && len(c.members) > c.nodeCount/2 {
-			answer.Grants = append(answer.Grants, &budgetpb.Grant{
-				Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare(),
-			})
+			answer.Grants = append(answer.Grants, &budgetpb.Grant{Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare()})
 		}
 	}
 	return answer
@@ -210,9 +208,7 @@ func divideCapacity(capacity float64, weights, amounts []float64) {
 		order[index] = index
 		totalWeight += weights[index]
 	}
-	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Compare(amounts[a]/weights[a], amounts[b]/weights[b])
-	})
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(amounts[a]/weights[a], amounts[b]/weights[b]) })
 	for _, index := range order {
 		amounts[index] = min(amounts[index], capacity, capacity*weights[index]/totalWeight)
 		capacity -= amounts[index]

@@ -47,8 +47,7 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 	margin := retention / retentionMarginDivisor
 	safePeriod := retention - margin
 	// The real retention may be below the configured one, so any doubt is worth a look-up.
-	isOutcomeUnknown := d.mayBeApplied || reconcileSinceUnixNanos != 0 ||
-		e.now.elapsed < e.stallTime+stallRecoveryPeriod
+	isOutcomeUnknown := d.mayBeApplied || reconcileSinceUnixNanos != 0 || e.now.elapsed < e.stallTime+stallRecoveryPeriod
 
 	var remaining time.Duration
 	switch {

@@ -194,7 +194,5 @@ func (d *Dispatcher) selectNextCoordinator() {
 }
 
 func (d *Dispatcher) sendMessage(to group.NodeID, message *budgetpb.BudgetMessage) bool {
-	return d.config.Network.Send(to, network.LaneUrgent, network.Message{
-		Kind: network.KindGatewayBudget, Payload: wire.Marshal(message),
-	})
+	return d.config.Network.Send(to, network.LaneUrgent, network.Message{Kind: network.KindGatewayBudget, Payload: wire.Marshal(message)})
 }

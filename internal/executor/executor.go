@@ -94,8 +94,7 @@ func (d *Dispatcher) NewExecutor(applyLoop loop.Loop, outbox Outbox) *Executor {
 
 // Notify reports that the outbox or the confirmed tree size may have changed.
 func (e *Executor) Notify() {
-	// New intents of a gateway with bulk calls would wait anyway, so they are loaded together, by the flush at
-	// the latest.
+	// New intents of a gateway with bulk calls would wait anyway, so they are loaded together, by the flush at the latest.
 	isUrgent := func(w *window) bool { return w.limiter.bulkSender == nil || len(w.unsent) > 0 }
 	if !e.isFlushScheduled.Load() || e.loop.GetElapsed()-e.now.elapsed >= bulkInterval ||
 		slices.ContainsFunc(e.orderedWindows, isUrgent) {
@@ -120,8 +119,7 @@ func (e *Executor) getWindow(gateway string) *window {
 		w = newWindow(e, target)
 		e.orderedWindows = append(e.orderedWindows, w)
 	} else {
-		e.dispatcher.config.Logger.Error("intents stay pending because their gateway is not configured",
-			"gateway", gateway)
+		e.dispatcher.config.Logger.Error("intents stay pending because their gateway is not configured", "gateway", gateway)
 	}
 	e.windows[gateway] = w
 	return w

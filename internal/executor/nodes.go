@@ -29,8 +29,7 @@ func (d *Dispatcher) SetNodes(coordinators []group.NodeID, nodeCount int) {
 }
 
 func (d *Dispatcher) isReportDue() bool {
-	return d.coordinator.nodeCount <= maxEagerNodeCount ||
-		d.config.Loop.GetElapsed()-d.reportTime >= idleReportInterval-reportPeriod/2 ||
+	return d.coordinator.nodeCount <= maxEagerNodeCount || d.config.Loop.GetElapsed()-d.reportTime >= idleReportInterval-reportPeriod/2 ||
 		slices.ContainsFunc(d.limiters, (*limiter).hasWork)
 }
 

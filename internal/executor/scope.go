@@ -47,8 +47,7 @@ func (t *scopeTracker) inheritIntents(state *wire.OutboxState, reservedSequence 
 		t.sentSequence = t.inheritedSequence
 	}
 	t.foreignSequence = t.sentSequence
-	if state.KeyScope == t.initial ||
-		state.KeyScope == wire.ScopeUnrecorded && t.gateway.FirstProtocolScope == t.initial {
+	if state.KeyScope == t.initial || state.KeyScope == wire.ScopeUnrecorded && t.gateway.FirstProtocolScope == t.initial {
 		t.foreignSequence = state.ForeignSequence
 	}
 	t.inheritedForeignSequence = t.foreignSequence

@@ -188,8 +188,7 @@ func (w *window) extendReservation(state *wire.OutboxState, sendLimit uint64) {
 		nextUnsent = w.unsent[0].sequence
 	}
 	lead := max(w.currentStartCount, w.previousStartCount, implicitReservation/2)
-	if nextUnsent+lead/2 <= max(sendLimit, w.proposedReservation) ||
-		w.resultCount > w.countCommitted(state)+maxUncommittedResults {
+	if nextUnsent+lead/2 <= max(sendLimit, w.proposedReservation) || w.resultCount > w.countCommitted(state)+maxUncommittedResults {
 		return
 	}
 	w.proposedReservation = nextUnsent + lead

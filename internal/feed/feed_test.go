@@ -50,9 +50,7 @@ func encodeText(text string) []byte { return append([]byte{0x0a, byte(len(text))
 
 // encodeSampleBlock returns four records with every kind of element.
 func encodeSampleBlock() []byte {
-	intent := &wire.Intent{
-		Effect: "pay", Entity: "account:A", Key: "k", Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED,
-	}
+	intent := &wire.Intent{Effect: "pay", Entity: "account:A", Key: "k", Outcome: wire.EffectOutcome_EFFECT_OUTCOME_DECLINED}
 	sent := &wire.Command{Id: sentID, Module: "billing", Handler: "run"}
 	var e feed.Encoder
 	e.BeginBlock(7, 50, firstLeafIndex)
@@ -87,9 +85,7 @@ func formatPage(converter feed.Converter, block []byte, leafIndex uint64, limit 
 }
 
 // decodePage also requires that the client's types hold every member.
-func decodePage(
-	t *testing.T, converter feed.Converter, leafIndex uint64, limit uint32,
-) (page client.ChangePage, text string) {
+func decodePage(t *testing.T, converter feed.Converter, leafIndex uint64, limit uint32) (page client.ChangePage, text string) {
 	encoded, err := formatPage(converter, encodeSampleBlock(), leafIndex, limit)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(encoded, &page))
@@ -112,8 +108,7 @@ func TestRecordsAreDecodedWithTheVersionsThatWroteThem(t *testing.T) {
 		`"effects":[{"effect":"pay","entity_type":"account","entity_id":"A","key":"k"}]`,
 		`"timer":"expiry","key":"k:1","due_at":"1970-01-01T00:00:03Z","command_id":`,
 		`"timer":"expiry","key":"","is_cancelled":true}`,
-		`"callees":[{"module":"shipping","code_hash":"0300`, `"is_sent":true`, `"result":{"text":"","added":""}`,
-		`"row_base64":"CgH/"`,
+		`"callees":[{"module":"shipping","code_hash":"0300`, `"is_sent":true`, `"result":{"text":"","added":""}`, `"row_base64":"CgH/"`,
 		`"rejection":{"code":"closed","message":"secret"},"effect_result":{"effect":"pay",`, `"outcome":"declined"`,
 		`"kind":"epoch","time":"1970-01-01T00:00:01Z","changes":[]}`,
 	} {
@@ -126,9 +121,7 @@ func TestRecordsAreDecodedWithTheVersionsThatWroteThem(t *testing.T) {
 func TestPageMayBeginAndEndWithinABlock(t *testing.T) {
 	page, _ := decodePage(t, feed.Converter{}, firstLeafIndex+1, 2)
 	require.Len(t, page.Records, 2)
-	require.Equal(t, []uint64{101, 103, 7}, []uint64{
-		page.Records[0].LeafIndex, page.NextLeafIndex, page.RemainingCount,
-	})
+	require.Equal(t, []uint64{101, 103, 7}, []uint64{page.Records[0].LeafIndex, page.NextLeafIndex, page.RemainingCount})
 	position, err := feed.ParseCursor(page.Cursor, 3)
 	require.NoError(t, err)
 	require.Equal(t, feed.Position{Epoch: 7, LogIndex: 50, LeafIndex: 103}, position)

@@ -224,8 +224,7 @@ func (c *Converter) appendRun(output []byte, record *Record) ([]byte, error) {
 	if record.HasResult {
 		handler := version.GetHandler(string(record.Handler))
 		if handler == nil {
-			return nil, fmt.Errorf("leaf %d: version %x lacks handler %q",
-				record.LeafIndex, record.CodeHashes[0], record.Handler)
+			return nil, fmt.Errorf("leaf %d: version %x lacks handler %q", record.LeafIndex, record.CodeHashes[0], record.Handler)
 		}
 		output = c.appendValue(output, "result", handler.Result, record.Result)
 	}
@@ -302,8 +301,7 @@ func (c *Converter) appendChange(output []byte, change Change) ([]byte, error) {
 		table = owner.GetTables(string(entityType))[string(change.Table)]
 	}
 	if table == nil {
-		return nil, fmt.Errorf("none of %d versions declares the table %s/%s",
-			len(c.versions), entityType, change.Table)
+		return nil, fmt.Errorf("none of %d versions declares the table %s/%s", len(c.versions), entityType, change.Table)
 	}
 	output = appendText(append(appendSeparator(output), '{'), "module", owner.Manifest.Module)
 	output = appendKey(appendText(appendEntity(output, change.Entity), "table", change.Table), change.Key)

@@ -172,9 +172,7 @@ func (s Source) copyPartitions(ctx context.Context, writer *pageWriter, options 
 	}
 }
 
-func (s Source) copyPartition(
-	ctx context.Context, request client.ChangeRequest, writer *pageWriter, options ReadOptions,
-) error {
+func (s Source) copyPartition(ctx context.Context, request client.ChangeRequest, writer *pageWriter, options ReadOptions) error {
 	endLeafIndex := uint64(math.MaxUint64)
 	if !options.Follows {
 		end, err := s.findEnd(ctx, request.Partition)
@@ -187,8 +185,7 @@ func (s Source) copyPartition(
 		request.From = client.FeedStart
 	}
 	for page, err := range s.Client.FollowChanges(ctx, request) {
-		if options.Follows && client.GetCode(err).IsRetryable() && ctx.Err() == nil &&
-			!errors.Is(err, client.ErrClosed) {
+		if options.Follows && client.GetCode(err).IsRetryable() && ctx.Err() == nil && !errors.Is(err, client.ErrClosed) {
 			options.OnRetry(fmt.Errorf("partition %d: %w", request.Partition, err))
 			continue
 		} else if err == nil {
@@ -213,8 +210,7 @@ func ExportRows(ctx context.Context, source Source, cursorPath string, output io
 	err = source.runPartitions(ctx, maxExportConcurrency, func(ctx context.Context, partition int) error {
 		for page, err := range source.Client.ExportRows(ctx, partition, source.Tables...) {
 			if err == nil && cursorPath != "" && page.TreeSize > 0 && page.Cursor == "" {
-				err = errors.New(
-					"the change feed is disabled, so no cursor follows the export; 'quorate feed enable' enables it")
+				err = errors.New("the change feed is disabled, so no cursor follows the export; 'quorate feed enable' enables it")
 			} else if err == nil {
 				err = writePage(writer, page.Rows, partition, page.Cursor)
 			}

@@ -105,8 +105,7 @@ func ParseRequest(request Request) *PendingCall {
 	case request.Key == "" || len(request.Key) > maxKeyBytes || !utf8.ValidString(request.Key):
 		request.Fault = "the idempotency key must be 1 to 255 bytes of UTF-8"
 	case request.IsLookup:
-	case len(request.Body) > MaxBodyBytes || json.Compact(&compacted, request.Body) != nil ||
-		compacted.Bytes()[0] != '{':
+	case len(request.Body) > MaxBodyBytes || json.Compact(&compacted, request.Body) != nil || compacted.Bytes()[0] != '{':
 		request.Fault = "the body must be a JSON object of at most 2 MiB"
 	}
 	request.Body = compacted.Bytes()

@@ -77,8 +77,7 @@ func (s *server) handleBulkCall(writer http.ResponseWriter, httpRequest *http.Re
 			forwarding.Go(func() {
 				// The lines of a shard that fails are left out, so their outcome is unknown.
 				var answer bytes.Buffer
-				if s.shards.copyResponse(httpRequest.Context(), &answer, index, http.MethodPost,
-					BulkPath, body) == nil {
+				if s.shards.copyResponse(httpRequest.Context(), &answer, index, http.MethodPost, BulkPath, body) == nil {
 					answers[index] = answer.Bytes()
 				}
 			})

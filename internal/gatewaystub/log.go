@@ -87,8 +87,7 @@ func OpenCallLog(source string) (io.ReadCloser, error) {
 		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, errors.Join(fmt.Errorf("%s answered status %d, expected 200", source, response.StatusCode),
-			response.Body.Close())
+		return nil, errors.Join(fmt.Errorf("%s answered status %d, expected 200", source, response.StatusCode), response.Body.Close())
 	}
 	return response.Body, nil
 }
@@ -109,8 +108,7 @@ func scanCalls(content io.Reader, name string, visit func(*Call, Location) error
 		if err != nil {
 			return offset, fmt.Errorf("%s line %d: %w", name, lineNumber, err)
 		}
-		if err := visit(call,
-			Location{offset + int64(bytes.Index(line, call.Body)), int32(len(call.Body))}); err != nil {
+		if err := visit(call, Location{offset + int64(bytes.Index(line, call.Body)), int32(len(call.Body))}); err != nil {
 			return offset, err
 		}
 		offset += int64(len(line))

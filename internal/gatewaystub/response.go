@@ -79,8 +79,7 @@ func (d *decision) buildResponse(request *Request) Response {
 		body = appendJSONString(append(body, `,"detail":`...), request.Fault)
 	}
 	return Response{
-		Status: cmp.Or(d.status, statusByOutcome[d.outcome]), Body: append(body, "}\n"...),
-		Replayed: d.outcome == OutcomeReplayed,
+		Status: cmp.Or(d.status, statusByOutcome[d.outcome]), Body: append(body, "}\n"...), Replayed: d.outcome == OutcomeReplayed,
 	}
 }
 

@@ -85,9 +85,7 @@ func TestRepeatsReplayAndOtherBodiesAreRefused(t *testing.T) {
 func TestStoredAnswersSurviveARestartWithATornLine(t *testing.T) {
 	dataDirectory := t.TempDir()
 	s := startStub(t, dataDirectory)
-	statusBySetting := map[string]int{
-		"latency_ms": 200, "decline_percent": 402, "cached_error_percent": 500, "unpaid_cached_error_percent": 500,
-	}
+	statusBySetting := map[string]int{"latency_ms": 200, "decline_percent": 402, "cached_error_percent": 500, "unpaid_cached_error_percent": 500}
 	for name, status := range statusBySetting {
 		s.updateSetting(name, 100)
 		require.Equal(t, status, s.sendPayout(name, payoutBody))
@@ -130,12 +128,8 @@ func TestExpiredKeyPaysAgainAndIsStillFound(t *testing.T) {
 
 func TestRefusedCallsAreNotRemembered(t *testing.T) {
 	s := startStub(t, t.TempDir())
-	for notAfter, expected := range map[string]int{
-		"2020-01-01T00:00:00.5Z": 408, "Wed, 01 Jan 2020 00:00:00 GMT": 408, "soon": 400,
-	} {
-		status, _ := s.sendRequest(http.MethodPost, gatewaystub.PayoutsPath, payoutBody, http.Header{
-			"Idempotency-Key": {"k"}, "Not-After": {notAfter},
-		})
+	for notAfter, expected := range map[string]int{"2020-01-01T00:00:00.5Z": 408, "Wed, 01 Jan 2020 00:00:00 GMT": 408, "soon": 400} {
+		status, _ := s.sendRequest(http.MethodPost, gatewaystub.PayoutsPath, payoutBody, http.Header{"Idempotency-Key": {"k"}, "Not-After": {notAfter}})
 		require.Equal(t, expected, status)
 	}
 	for _, body := range []string{"", "[]", "{", `{"a":"` + strings.Repeat("x", gatewaystub.MaxBodyBytes) + `"}`} {
@@ -175,11 +169,8 @@ func TestConcurrentRepeatsPayOnce(t *testing.T) {
 
 func TestInvalidSettingsChangeNothing(t *testing.T) {
 	s := startStub(t, t.TempDir())
-	for name, value := range map[string]any{
-		"decline_percent": 101, "latency_ms": -1, "latency": 5, "requests_per_second": "many",
-	} {
-		require.ErrorContains(t,
-			gatewaystub.UpdateSettings(t.Context(), s.URL, map[string]any{"down": true, name: value}), name)
+	for name, value := range map[string]any{"decline_percent": 101, "latency_ms": -1, "latency": 5, "requests_per_second": "many"} {
+		require.ErrorContains(t, gatewaystub.UpdateSettings(t.Context(), s.URL, map[string]any{"down": true, name: value}), name)
 	}
 	require.Equal(t, 200, s.sendPayout("k", payoutBody))
 }

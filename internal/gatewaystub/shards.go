@@ -177,8 +177,7 @@ var errForeignKey = errors.New("a logged key belongs to another shard; keep the 
 // checkOwnership refuses a logged call that another list of shards has put here, since its key could pay again.
 func (s *shardSet) checkOwnership(call *Call) error {
 	if owner := s.findOwner(call.Key); owner != s.ownIndex && call.Outcome.isStored() {
-		return fmt.Errorf("%w: its shard is %s, expected %s",
-			errForeignKey, s.formatShard(owner), s.formatShard(s.ownIndex))
+		return fmt.Errorf("%w: its shard is %s, expected %s", errForeignKey, s.formatShard(owner), s.formatShard(s.ownIndex))
 	}
 	return nil
 }

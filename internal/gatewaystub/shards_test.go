@@ -28,8 +28,7 @@ func startShards(t *testing.T) (stubs []testStub, options []gatewaystub.Options)
 	}
 	for index := range urls {
 		options = append(options, gatewaystub.Options{
-			Address: strings.TrimPrefix(urls[index], "http://"), DataDirectory: t.TempDir(),
-			ShardURLs: urls, ShardIndex: index,
+			Address: strings.TrimPrefix(urls[index], "http://"), DataDirectory: t.TempDir(), ShardURLs: urls, ShardIndex: index,
 		})
 		stubs = append(stubs, testStub{stubtest.StartWithOptions(t, options[index]), t})
 	}
@@ -40,8 +39,7 @@ func startShards(t *testing.T) (stubs []testStub, options []gatewaystub.Options)
 func (s testStub) sendBulkPayouts(keyCount int) string {
 	var lines strings.Builder
 	for index := range keyCount {
-		fmt.Fprintf(&lines, `{"idempotency_key":"k%d","not_after":"2999-01-01T00:00:00Z","body":%s}`+"\n", index,
-			payoutBody)
+		fmt.Fprintf(&lines, `{"idempotency_key":"k%d","not_after":"2999-01-01T00:00:00Z","body":%s}`+"\n", index, payoutBody)
 	}
 	_, answer := s.sendRequest(http.MethodPost, gatewaystub.BulkPath, lines.String(), http.Header{})
 	return answer
@@ -69,8 +67,7 @@ func TestKeyPaysOnceThroughAnyShard(t *testing.T) {
 		require.Contains(t, stub.readOutcomes(), "applied")
 		counts, err := stub.countOutcomes("")
 		require.NoError(t, err)
-		require.Equal(t, map[gatewaystub.Outcome]int{"applied": keyCount, "replayed": 63, "mismatch": 3, "found": 3},
-			counts)
+		require.Equal(t, map[gatewaystub.Outcome]int{"applied": keyCount, "replayed": 63, "mismatch": 3, "found": 3}, counts)
 		counts, err = stub.countOutcomes(`"k7"`)
 		require.NoError(t, err)
 		require.Equal(t, map[gatewaystub.Outcome]int{"applied": 1, "replayed": 5, "mismatch": 3}, counts)

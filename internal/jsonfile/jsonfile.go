@@ -157,12 +157,10 @@ func (d *Document) explainError(err error) error {
 	case !errors.As(err, &semantic):
 		return err
 	case errors.Is(err, json.ErrUnknownName):
-		return d.formatError(semantic.ByteOffset,
-			"unknown field %q; keys are lower-case", semantic.JSONPointer.LastToken())
+		return d.formatError(semantic.ByteOffset, "unknown field %q; keys are lower-case", semantic.JSONPointer.LastToken())
 	}
 	return d.formatError(semantic.ByteOffset, "%s is invalid, expected %s",
-		strings.ReplaceAll(strings.TrimPrefix(string(semantic.JSONPointer), "/"), "/", "."),
-		describeType(semantic.GoType))
+		strings.ReplaceAll(strings.TrimPrefix(string(semantic.JSONPointer), "/"), "/", "."), describeType(semantic.GoType))
 }
 
 func describeType(expected reflect.Type) string {

@@ -28,13 +28,6 @@ type Store interface {
 // once and rarely read, so a store need not cache them.
 const LedgerPrefix = 'L'
 
-// LeafRunPrefix follows LedgerPrefix in the keys of the audit tree's leaves, and DedupPrefix begins those of
-// dedup records. Both kinds are written and deleted in about ascending order.
-const (
-	LeafRunPrefix = 'l'
-	DedupPrefix   = 'd'
-)
-
 // RowPrefix begins the keys of entities' rows, and is followed by the entity. They are written in no order.
 const RowPrefix = 'r'
 

@@ -36,11 +36,10 @@ type Archive struct {
 	store *blobstore.Store
 	// lastSegments maps a partition to the segmentLocation that this process wrote last. It only saves a listing.
 	lastSegments *sync.Map
-	streams      *streamPool
 }
 
 // NewArchive returns the Archive in store, which belongs to one cluster and its restored successors.
-func NewArchive(store *blobstore.Store) *Archive { return &Archive{store, &sync.Map{}, &streamPool{}} }
+func NewArchive(store *blobstore.Store) *Archive { return &Archive{store, &sync.Map{}} }
 
 // Lineage is one history of a partition.
 type Lineage struct {
@@ -147,8 +146,7 @@ func (a *Archive) ReadLineage(ctx context.Context, partition group.ID, epochID u
 		return nil, fmt.Errorf("decode %s: %w", name, err)
 	}
 	if record.Version != formatVersion || len(record.Epochs) == 0 || record.PartitionCount == 0 {
-		return nil, fmt.Errorf(
-			"%s has version %d, %d epochs and %d partitions, expected version %d and at least 1 of each",
+		return nil, fmt.Errorf("%s has version %d, %d epochs and %d partitions, expected version %d and at least 1 of each",
 			name, record.Version, len(record.Epochs), record.PartitionCount, formatVersion)
 	}
 	lineage := &Lineage{

@@ -8,10 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/transparency-dev/merkle/compact"
-
 	"github.com/nivara-health/quorate/internal/audit"
-	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
@@ -32,22 +29,18 @@ type Entry struct {
 	// Leaves are the encoded leaves that the entry appended, and TreeSize is the size after them.
 	Leaves   [][]byte
 	TreeSize uint64
-	// AuditRoot is the root after the entry if a segment ends there or ReadEntries begins there, and otherwise nil.
-	// The first one shows whether the caller's state is in this history, which its Position does not.
+	// AuditRoot is the root after the entry if a segment ends there, and otherwise nil.
 	AuditRoot []byte
 }
 
 // ReadEntries yields the archived entries after a position, in order, and then
 // at most one error. It follows the lineage of epochID or, if that is 0, of the newest
 // epoch. Entries that change nothing are not archived, so indexes may skip.
-func (a *Archive) ReadEntries(
-	ctx context.Context, partition group.ID, epochID uint64, after Position,
-) iter.Seq2[*Entry, error] {
+func (a *Archive) ReadEntries(ctx context.Context, partition group.ID, epochID uint64, after Position) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
 		lineage, err := a.ReadLineage(ctx, partition, epochID)
 		if err == nil {
-			err = (&entryReader{archive: a, partition: partition, position: after, yield: yield}).readLineage(ctx,
-				lineage)
+			err = (&entryReader{archive: a, partition: partition, position: after, yield: yield}).readLineage(ctx, lineage)
 		}
 		if err != nil && !errors.Is(err, errStopped) {
 			yield(nil, err)
@@ -63,7 +56,6 @@ type entryReader struct {
 	// yield is nil to check only the segments' names, and only then may acceptedGaps hold the last indexes of gaps.
 	yield        func(*Entry, error) bool
 	acceptedGaps []uint64
-	hasYielded   bool
 }
 
 func (r *entryReader) readLineage(ctx context.Context, lineage *Lineage) error {
@@ -98,85 +90,47 @@ func (r *entryReader) skipGap(index uint64) error {
 }
 
 func (r *entryReader) readEpoch(ctx context.Context, epochPrefix string, endIndex uint64) error {
-	extents := r.archive.selectSegments(epochPrefix, r.position, endIndex)
-	if r.yield == nil {
-		return extents(ctx, func(extent segmentRange) error {
-			err := r.skipGap(extent.afterIndex)
-			if err == nil {
-				r.position.Index = min(extent.lastIndex, endIndex-1)
-			}
+	firstLeafIndex := r.position.TreeSize - min(r.position.TreeSize, core.MaxSegmentLeafCount)
+	for extent, err := range r.archive.scanSegments(ctx, epochPrefix, firstLeafIndex) {
+		switch {
+		case err != nil || extent.afterIndex+1 >= endIndex:
 			return err
-		})
-	}
-	segments := loadAhead(r.archive.openSegmentsAhead(epochPrefix, extents, readAheadBytes), readAheadBytes,
-		func(segment *segmentReader) int64 { return segment.object.CountBytes() },
-		func(ctx context.Context, segment *segmentReader) (*segmentReader, error) {
-			if segment.object.CountBytes() <= blobstore.InitialReadBytes {
-				return segment, nil
-			}
-			// The header is read again, because a new leader may have replaced the object.
-			return openSegment(ctx, r.archive.store.LoadObject, epochPrefix, segment.segmentRange)
-		})
-	return segments(ctx, func(segment *segmentReader) error { return r.readSegment(ctx, segment, endIndex) })
-}
-
-// selectSegments returns an epoch's segments that each add entries after a position, and begin before endIndex.
-func (a *Archive) selectSegments(epochPrefix string, after Position, endIndex uint64) source[segmentRange] {
-	return func(ctx context.Context, visit func(segmentRange) error) error {
-		lastIndex, firstLeafIndex := after.Index, after.TreeSize-min(after.TreeSize, core.MaxSegmentLeafCount)
-		for extent, err := range a.scanSegments(ctx, epochPrefix, firstLeafIndex) {
-			switch {
-			case err != nil || extent.afterIndex+1 >= endIndex:
-				return err
-			case extent.lastIndex <= lastIndex:
-				continue
-			}
-			if err := visit(extent); err != nil {
-				return err
-			}
-			lastIndex = extent.lastIndex
+		case extent.lastIndex <= r.position.Index:
+			continue
 		}
-		return nil
+		if err := r.skipGap(extent.afterIndex); err != nil {
+			return err
+		}
+		if r.yield == nil {
+			r.position.Index = min(extent.lastIndex, endIndex-1)
+		} else if err := r.readSegment(ctx, epochPrefix, extent, endIndex); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
-func (r *entryReader) readSegment(ctx context.Context, segment *segmentReader, endIndex uint64) error {
-	if err := r.skipGap(segment.afterIndex); err != nil {
+func (r *entryReader) readSegment(ctx context.Context, epochPrefix string, extent segmentRange, endIndex uint64) error {
+	segment, err := openSegment(ctx, r.archive.store.LoadObject, epochPrefix, extent)
+	if err != nil {
 		return err
 	}
 	entries, err := segment.readEntries(ctx)
 	if err != nil {
 		return err
 	}
-	for index, entry := range entries {
+	for _, entry := range entries {
 		if entry.Index <= r.position.Index || entry.Index >= endIndex {
 			continue
 		}
 		if begin := entry.TreeSize - uint64(len(entry.Leaves)); begin != r.position.TreeSize {
-			return fmt.Errorf("%w: entry %d of partition %d begins at tree size %d, expected %d",
-				ErrGap, entry.Index, r.partition, begin, r.position.TreeSize)
+			return fmt.Errorf("%w: entry %d of partition %d begins at tree size %d, expected %d", ErrGap, entry.Index, r.partition, begin, r.position.TreeSize)
 		}
-		if !r.hasYielded && entry.AuditRoot == nil {
-			if entry.AuditRoot, err = segment.computeRoot(entries[:index+1]); err != nil {
-				return fmt.Errorf("segment %s: %w", segment.name, err)
-			}
-		}
-		r.hasYielded = true
 		if r.position = (Position{entry.Index, entry.TreeSize}); !r.yield(entry, nil) {
 			return errStopped
 		}
 	}
 	return nil
-}
-
-// computeRoot returns the root after firstEntries, which are a prefix of the segment's.
-func (s *segmentReader) computeRoot(firstEntries []*Entry) ([]byte, error) {
-	var leaves [][]byte
-	for _, entry := range firstEntries {
-		leaves = append(leaves, entry.Leaves...)
-	}
-	frontier := append([][]byte{}, s.header.Frontier...) // HashLeaves checks its length unless it is nil.
-	return audit.HashLeaves(s.beginLeaf, frontier, leaves, func(compact.NodeID, []byte) {})
 }
 
 func (s *segmentReader) readEntries(ctx context.Context) ([]*Entry, error) {

@@ -15,8 +15,7 @@ import (
 )
 
 const (
-	// maxSearchedDirectories bounds the search for the segment of a leaf.
-	// One entry would need 256,000 leaves to exceed it.
+	// maxSearchedDirectories bounds the search for the segment of a leaf. One entry would need 256,000 leaves to exceed it.
 	maxSearchedDirectories = 64
 	maxParallelReadCount   = 8
 )
@@ -28,18 +27,16 @@ type segmentLocation struct {
 
 // treeFetcher performs one FetchTree.
 type treeFetcher struct {
-	*segmentFinder
+	segmentFinder
 	partition group.ID
 	epochs    []*corepb.Epoch
-	// mutex guards the results while segments are searched and read.
+	// mutex guards archived while segments are read.
 	mutex    sync.Mutex
 	archived *audit.Archived
 }
 
 // FetchTree reads the leaves and nodes that archived marks as missing, from the history that epochs describes.
-func (a *Archive) FetchTree(
-	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived,
-) error {
+func (a *Archive) FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error {
 	var missing []compact.NodeID
 	for id, hash := range archived.Nodes {
 		if hash == nil {
@@ -51,10 +48,15 @@ func (a *Archive) FetchTree(
 			missing = append(missing, compact.NewNodeID(0, index))
 		}
 	}
-	f := &treeFetcher{segmentFinder: newSegmentFinder(a), partition: partition, epochs: epochs, archived: archived}
-	idsBySegment, err := f.findSegments(ctx, missing)
-	if err != nil {
-		return err
+	f := &treeFetcher{partition: partition, epochs: epochs, archived: archived}
+	f.segmentFinder = segmentFinder{a, map[string][]segmentRange{}}
+	idsBySegment := map[segmentLocation][]compact.NodeID{}
+	for _, id := range missing {
+		location, err := f.findSegment(ctx, getLastLeafIndex(id))
+		if err != nil {
+			return err
+		}
+		idsBySegment[location] = append(idsBySegment[location], id)
 	}
 	var readers errgroup.Group
 	readers.SetLimit(maxParallelReadCount)
@@ -69,81 +71,37 @@ func getLastLeafIndex(id compact.NodeID) uint64 {
 	return end - 1
 }
 
-// getLeafEpochPrefix returns the prefix of the epoch that archived leafIndex, in the history that epochs describes.
-func getLeafEpochPrefix(partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) string {
-	epoch := epochs[0]
-	for _, candidate := range epochs {
+func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmentLocation, error) {
+	epoch := f.epochs[0]
+	for _, candidate := range f.epochs {
 		if candidate.ArchivedTreeSize <= leafIndex {
 			epoch = candidate
 		}
 	}
-	return getEpochPrefix(partition, epoch.Id)
+	return f.searchSegments(ctx, getEpochPrefix(f.partition, epoch.Id), leafIndex, func(r segmentRange) bool {
+		return r.beginLeaf <= leafIndex && leafIndex < r.endLeaf
+	})
 }
 
-func (r segmentRange) hasLeaf(index uint64) bool { return r.beginLeaf <= index && index < r.endLeaf }
-
-// findSegments groups ids by the segments of their last leaves. It searches from their directories concurrently.
-func (f *treeFetcher) findSegments(
-	ctx context.Context, ids []compact.NodeID,
-) (map[segmentLocation][]compact.NodeID, error) {
-	idsByDirectory, idsBySegment := map[uint64][]compact.NodeID{}, map[segmentLocation][]compact.NodeID{}
-	for _, id := range ids {
-		number := getLastLeafIndex(id) >> directoryLevel
-		idsByDirectory[number] = append(idsByDirectory[number], id)
-	}
-	var searches errgroup.Group
-	searches.SetLimit(maxParallelReadCount)
-	for _, directoryIDs := range idsByDirectory {
-		searches.Go(func() error {
-			for _, id := range directoryIDs {
-				leafIndex := getLastLeafIndex(id)
-				location, err := f.searchSegments(ctx, getLeafEpochPrefix(f.partition, f.epochs, leafIndex), leafIndex,
-					func(r segmentRange) bool { return r.hasLeaf(leafIndex) })
-				if err != nil {
-					return err
-				}
-				f.mutex.Lock()
-				idsBySegment[location] = append(idsBySegment[location], id)
-				f.mutex.Unlock()
-			}
-			return nil
-		})
-	}
-	return idsBySegment, searches.Wait()
-}
-
-// segmentFinder lists each directory at most once. It is safe for concurrent use.
+// segmentFinder lists each directory at most once.
 type segmentFinder struct {
-	archive      *Archive
-	listingMutex sync.Mutex
-	listings     map[string]func() ([]segmentRange, error)
-}
-
-func newSegmentFinder(archive *Archive) *segmentFinder {
-	return &segmentFinder{archive: archive, listings: map[string]func() ([]segmentRange, error){}}
-}
-
-func (f *segmentFinder) listOnce(ctx context.Context, epochPrefix, directory string) ([]segmentRange, error) {
-	f.listingMutex.Lock()
-	getListing := f.listings[directory]
-	if getListing == nil {
-		getListing = sync.OnceValues(func() ([]segmentRange, error) {
-			return f.archive.listSegments(ctx, epochPrefix, directory)
-		})
-		f.listings[directory] = getListing
-	}
-	f.listingMutex.Unlock()
-	return getListing()
+	archive  *Archive
+	listings map[string][]segmentRange
 }
 
 // searchSegments returns a matching segment from the directory of leafIndex or an earlier one.
-func (f *segmentFinder) searchSegments(
+func (f segmentFinder) searchSegments(
 	ctx context.Context, epochPrefix string, leafIndex uint64, isMatch func(segmentRange) bool,
 ) (segmentLocation, error) {
 	for distance := range min(leafIndex>>directoryLevel+1, maxSearchedDirectories) {
-		segments, err := f.listOnce(ctx, epochPrefix, getDirectory(epochPrefix, leafIndex-distance<<directoryLevel))
-		if err != nil {
-			return segmentLocation{}, err
+		directory := getDirectory(epochPrefix, leafIndex-distance<<directoryLevel)
+		segments, isListed := f.listings[directory]
+		if !isListed {
+			var err error
+			if segments, err = f.archive.listSegments(ctx, epochPrefix, directory); err != nil {
+				return segmentLocation{}, err
+			}
+			f.listings[directory] = segments
 		}
 		if index := slices.IndexFunc(segments, isMatch); index >= 0 {
 			return segmentLocation{epochPrefix, segments[index]}, nil
@@ -188,9 +146,7 @@ func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, i
 }
 
 // hashLeafBlock fills in the nodes that are keys of hashes, and their leaves, if they end in the block of leafIndex.
-func (s *segmentReader) hashLeafBlock(
-	ctx context.Context, leafIndex uint64, hashes map[compact.NodeID][]byte, leaves map[uint64][]byte,
-) error {
+func (s *segmentReader) hashLeafBlock(ctx context.Context, leafIndex uint64, hashes map[compact.NodeID][]byte, leaves map[uint64][]byte) error {
 	block, err := s.readLeafBlock(ctx, leafIndex)
 	if err != nil {
 		return err

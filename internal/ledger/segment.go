@@ -28,8 +28,7 @@ const (
 	rangeFormat = "%016x-%016x-%016x-%016x"
 )
 
-// segmentRange is what a segment's name says: it has the entries in (afterIndex, lastIndex] and the leaves in
-// [beginLeaf, endLeaf).
+// segmentRange is what a segment's name says: it has the entries in (afterIndex, lastIndex] and the leaves in [beginLeaf, endLeaf).
 type segmentRange struct {
 	afterIndex, lastIndex, beginLeaf, endLeaf uint64
 }
@@ -43,8 +42,7 @@ func getDirectory(epochPrefix string, leafIndex uint64) string {
 }
 
 func (r segmentRange) formatName(epochPrefix string) string {
-	return getDirectory(epochPrefix, r.beginLeaf) +
-		fmt.Sprintf(rangeFormat, r.afterIndex, r.lastIndex, r.beginLeaf, r.endLeaf)
+	return getDirectory(epochPrefix, r.beginLeaf) + fmt.Sprintf(rangeFormat, r.afterIndex, r.lastIndex, r.beginLeaf, r.endLeaf)
 }
 
 func parseSegmentName(epochPrefix, name string) (r segmentRange, err error) {
@@ -110,14 +108,11 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 		return nil, err
 	}
 	header := &ledgerpb.SegmentHeader{Version: formatVersion, Frontier: segment.Frontier}
-	header.AuditRoot, err = audit.HashLeaves(extent.beginLeaf, segment.Frontier, leaves,
-		func(id compact.NodeID, hash []byte) {
-			if id.Level >= blockLevel {
-				header.Nodes = append(header.Nodes, &ledgerpb.Node{
-					Level: uint32(id.Level), Index: id.Index, Hash: hash,
-				})
-			}
-		})
+	header.AuditRoot, err = audit.HashLeaves(extent.beginLeaf, segment.Frontier, leaves, func(id compact.NodeID, hash []byte) {
+		if id.Level >= blockLevel {
+			header.Nodes = append(header.Nodes, &ledgerpb.Node{Level: uint32(id.Level), Index: id.Index, Hash: hash})
+		}
+	})
 	if err != nil || !bytes.Equal(header.AuditRoot, mark.AuditRoot) {
 		return nil, fmt.Errorf("the stored leaves in [%d, %d) do not lead to root %x",
 			extent.beginLeaf, extent.endLeaf, mark.AuditRoot)
@@ -138,9 +133,7 @@ func encodeSegment(segment *core.Segment, extent segmentRange) ([][]byte, error)
 	}
 	list := &ledgerpb.EntryList{}
 	for _, entry := range segment.Entries {
-		list.Entries = append(list.Entries, &ledgerpb.Entry{
-			Index: entry.Index, Data: entry.Data, Epoch: core.EncodeEpoch(entry.Epoch),
-		})
+		list.Entries = append(list.Entries, &ledgerpb.Entry{Index: entry.Index, Data: entry.Data, Epoch: core.EncodeEpoch(entry.Epoch)})
 	}
 	return append(append(blocks, wire.Marshal(list)), changeLists...), nil
 }
@@ -155,9 +148,7 @@ type segmentReader struct {
 
 type openObjectFunc func(ctx context.Context, name string) (*blobstore.Object, error)
 
-func openSegment(
-	ctx context.Context, openObject openObjectFunc, epochPrefix string, extent segmentRange,
-) (*segmentReader, error) {
+func openSegment(ctx context.Context, openObject openObjectFunc, epochPrefix string, extent segmentRange) (*segmentReader, error) {
 	s := &segmentReader{segmentRange: extent, name: extent.formatName(epochPrefix), header: &ledgerpb.SegmentHeader{}}
 	var err error
 	if s.object, err = openObject(ctx, s.name); err != nil {
@@ -172,9 +163,7 @@ func openSegment(
 	return s, nil
 }
 
-func (s *segmentReader) decodeBlock(
-	ctx context.Context, index int, message interface{ UnmarshalVTUnsafe([]byte) error },
-) error {
+func (s *segmentReader) decodeBlock(ctx context.Context, index int, message interface{ UnmarshalVTUnsafe([]byte) error }) error {
 	block, err := s.object.ReadBlock(ctx, index)
 	if err != nil {
 		return err

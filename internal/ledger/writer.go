@@ -73,7 +73,7 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 		return err
 	}
 	err = a.store.UsePinned(ctx, func(store *blobstore.Store) error {
-		pinned, name := &Archive{store, a.lastSegments, a.streams}, location.formatName(location.epochPrefix)
+		pinned, name := &Archive{store, a.lastSegments}, location.formatName(location.epochPrefix)
 		return pinned.writeChecked(ctx, end, name, func() error {
 			if err := store.Write(ctx, name, blocks...); err != nil {
 				return err
@@ -172,7 +172,8 @@ func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
 	location, _ := cached.(segmentLocation)
 	if location.epochPrefix != epochPrefix || !isMatch(location.segmentRange) {
 		var err error
-		if location, err = newSegmentFinder(a).searchSegments(ctx, epochPrefix, end.TreeSize, isMatch); err != nil {
+		finder := segmentFinder{a, map[string][]segmentRange{}}
+		if location, err = finder.searchSegments(ctx, epochPrefix, end.TreeSize, isMatch); err != nil {
 			return err
 		}
 	}

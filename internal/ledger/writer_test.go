@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,13 +136,9 @@ type switchingBackend struct {
 	blobstore.Backend
 	empty                           blobstore.Backend
 	callCount, dropCall, returnCall int
-	// mutex guards callCount during concurrent reads.
-	mutex sync.Mutex
 }
 
 func (b *switchingBackend) selectBackend() blobstore.Backend {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	if b.callCount++; b.dropCall <= b.callCount && b.callCount < b.returnCall {
 		return b.empty
 	}

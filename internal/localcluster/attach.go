@@ -19,9 +19,7 @@ func Attach(ctx context.Context, file *client.ClusterFile) (*Cluster, error) {
 		clusterClient.Close()
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
 	}
-	c := &Cluster{
-		PartitionCount: len(status.Partitions), Client: clusterClient, authorityPath: file.CertificateAuthority,
-	}
+	c := &Cluster{PartitionCount: len(status.Partitions), Client: clusterClient, authorityPath: file.CertificateAuthority}
 	c.state.Token = file.Token
 	for _, node := range file.Nodes {
 		c.Nodes = append(c.Nodes, &Node{Process: &Process{Name: node.ID}, URL: node.URL})

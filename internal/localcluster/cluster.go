@@ -102,9 +102,7 @@ func (c *Cluster) ensureModule(ctx context.Context, isNew bool) error {
 		if err != nil {
 			return fmt.Errorf("list modules: %w", err)
 		}
-		if slices.ContainsFunc(modules, func(module client.Module) bool {
-			return module.ActiveCodeHash != client.Hash{}
-		}) {
+		if slices.ContainsFunc(modules, func(module client.Module) bool { return module.ActiveCodeHash != client.Hash{} }) {
 			return nil
 		}
 		if artifact, err = c.buildModule(ctx); err != nil {
@@ -192,9 +190,7 @@ func (c *Cluster) GetClusterFile() *client.ClusterFile {
 
 		Token:     c.state.Token,
 		TrustRoot: daemon.GetTrustRootPath(c.Directory),
-		Gateway: client.ClusterGateway{
-			URL: c.GetGatewayURL(), CallLog: c.getPath(gatewayDirectoryName, gatewaystub.CallLogName),
-		},
+		Gateway:   client.ClusterGateway{URL: c.GetGatewayURL(), CallLog: c.getPath(gatewayDirectoryName, gatewaystub.CallLogName)},
 	}
 	for _, node := range c.Nodes {
 		file.Nodes = append(file.Nodes, client.ClusterNode{

@@ -42,8 +42,7 @@ func (c *Cluster) RedeployModule(ctx context.Context) (client.Hash, error) {
 
 func (c *Cluster) explainDeploymentError(err error) error {
 	if client.GetCode(err) == client.CodeInvalidRequest {
-		return fmt.Errorf("%w\nTo discard the earlier versions and their data, stop the cluster and delete %s",
-			err, c.Directory)
+		return fmt.Errorf("%w\nTo discard the earlier versions and their data, stop the cluster and delete %s", err, c.Directory)
 	}
 	return err
 }

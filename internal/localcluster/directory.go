@@ -34,7 +34,7 @@ type savedState struct {
 	BasePort      int    `json:"base_port"`
 }
 
-func (s *savedState) validateFields() error {
+func (s *savedState) validate() error {
 	switch {
 	case s.FormatVersion != stateFormatVersion:
 		return fmt.Errorf("format_version is %d, expected %d", s.FormatVersion, stateFormatVersion)
@@ -83,7 +83,7 @@ func (c *Cluster) prepareFiles() error {
 	if err := os.Remove(c.GetClusterFilePath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err := jsonfile.Load(c.getPath(stateFileName), &c.state, c.state.validateFields)
+	err := jsonfile.Load(c.getPath(stateFileName), &c.state, c.state.validate)
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.createFiles()
 	}
@@ -172,8 +172,7 @@ func (c *Cluster) resumeFiles() error {
 	return nil
 }
 
-// updateNodeConfig saves the settings that the options change.
-// The gateway's name is fixed, since queued effects refer to it.
+// updateNodeConfig saves the settings that the options change. The gateway's name is fixed, since queued effects refer to it.
 func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) error {
 	if len(nodeConfig.Cluster.Gateways) == 0 {
 		return fmt.Errorf("%s has no gateway, expected the stub", configPath)
@@ -197,10 +196,7 @@ func (c *Cluster) updateNodeConfig(configPath string, nodeConfig *config.Node) e
 		return err
 	}
 	// LoadNode made the paths absolute; relative ones keep the directory movable.
-	for _, path := range []*string{
-		&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory, &nodeConfig.TLS.CertificateFile,
-		&nodeConfig.TLS.AuthorityFile,
-	} {
+	for _, path := range []*string{&nodeConfig.DataDirectory, &nodeConfig.CacheDirectory, &nodeConfig.TLS.CertificateFile, &nodeConfig.TLS.AuthorityFile} {
 		if relativePath, err := filepath.Rel(c.Directory, *path); err == nil && filepath.IsLocal(relativePath) {
 			*path = relativePath
 		}

@@ -98,10 +98,7 @@ func startLink(target string) (*link, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &link{
-		listener: listener, target: target, stateChanged: sync.NewCond(&sync.Mutex{}),
-		connections: map[net.Conn]struct{}{},
-	}
+	l := &link{listener: listener, target: target, stateChanged: sync.NewCond(&sync.Mutex{}), connections: map[net.Conn]struct{}{}}
 	l.goroutines.Go(func() {
 		for {
 			source, err := listener.Accept()

@@ -99,8 +99,7 @@ func (o *Options) checkConflicts(existing *config.Cluster, nodeCount, basePort i
 		checkConflict("tls", o.UseTLS, existing.Nodes[0].UsesTLS()),
 	)
 	if err != nil {
-		return fmt.Errorf("%s holds a cluster with other settings; omit these flags or use another directory:\n%w",
-			o.Directory, err)
+		return fmt.Errorf("%s holds a cluster with other settings; omit these flags or use another directory:\n%w", o.Directory, err)
 	}
 	return nil
 }

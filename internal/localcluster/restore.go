@@ -60,7 +60,5 @@ func (r *Restoration) WriteFiles(directory, token string) error {
 	if err := os.Symlink(r.GatewayDirectory, filepath.Join(directory, gatewayDirectoryName)); err != nil {
 		return err
 	}
-	return config.WriteJSONFile(filepath.Join(directory, stateFileName), savedState{
-		FormatVersion: stateFormatVersion, Token: token, BasePort: r.BasePort,
-	})
+	return config.WriteJSONFile(filepath.Join(directory, stateFileName), savedState{FormatVersion: stateFormatVersion, Token: token, BasePort: r.BasePort})
 }

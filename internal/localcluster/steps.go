@@ -16,8 +16,7 @@ func (c *Cluster) ReadStepCounts(ctx context.Context, node *Node) (map[string]in
 	return c.readCounter(ctx, node, "quorate_protocol_steps_total", "step")
 }
 
-// ReadDivergenceCounts returns, by group, how often a replica in the running process of node has differed from
-// the majority.
+// ReadDivergenceCounts returns, by group, how often a replica in the running process of node has differed from the majority.
 func (c *Cluster) ReadDivergenceCounts(ctx context.Context, node *Node) (map[string]int, error) {
 	return c.readCounter(ctx, node, "quorate_replica_divergences_total", "group")
 }

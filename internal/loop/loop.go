@@ -12,15 +12,11 @@ import (
 	"time"
 )
 
-// WakePeriod is the period at whose multiples, by GetElapsed, a node is awake
-// anyway. A timer at any other time costs an idle process three or four wake-ups.
-const WakePeriod = 25 * time.Millisecond
-
 // Clock is safe for concurrent use.
 type Clock interface {
 	// GetUnixNanos reads the wall clock, which may be wrong and may step.
 	GetUnixNanos() int64
-	// GetElapsed reads the monotonic clock. Its origin is at or just before the start of the process.
+	// GetElapsed reads the monotonic clock. Its origin is the start of the process.
 	GetElapsed() time.Duration
 }
 
@@ -46,7 +42,7 @@ type Runtime interface {
 	// NewLoop starts a loop; name labels it in profiles and traces.
 	NewLoop(name string) Loop
 	// NewSharedLoop starts a loop for short tasks. All shared loops take turns on one
-	// thread, and a task that blocks delays the others by up to about WakePeriod.
+	// thread, and a task that blocks delays the others by a few milliseconds.
 	NewSharedLoop(name string) Loop
 	// NewPooledLoop starts a loop that takes turns with the shared loops, but whose
 	// tasks may be long. Other threads then take over, and RunInline never runs them.

@@ -119,7 +119,7 @@ func (g *gatewayMatcher) runTick() {
 	}
 	g.isRunning = true
 	startTime := g.Loop.GetElapsed()
-	(&pass{gatewayMatcher: g}).runPass(func(err error) {
+	(&pass{gatewayMatcher: g}).run(func(err error) {
 		now := g.Loop.GetElapsed()
 		g.isRunning, g.nextPassTime = false, now+min(restFactor*(now-startTime), maxRest)
 		if err != nil && err.Error() != g.lastError {

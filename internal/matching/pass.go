@@ -33,7 +33,7 @@ type pass struct {
 	hasOtherScope bool
 }
 
-func (p *pass) runPass(done func(error)) {
+func (p *pass) run(done func(error)) {
 	finish := func(err error) {
 		if errors.Is(err, errNothingToDo) {
 			err = nil

@@ -26,9 +26,7 @@ const (
 )
 
 // AddNode registers a node and writes its config beside the cluster file. A repeat returns the same node.
-func AddNode(
-	ctx context.Context, clusterClient *client.Client, clusterFilePath string, address client.NodeAddress,
-) (client.ClusterNode, error) {
+func AddNode(ctx context.Context, clusterClient *client.Client, clusterFilePath string, address client.NodeAddress) (client.ClusterNode, error) {
 	list, err := clusterClient.ListNodes(ctx)
 	if err != nil {
 		return client.ClusterNode{}, err
@@ -49,12 +47,10 @@ func AddNode(
 	created, err := daemon.SaveJoiningNode(directory, nodeConfig)
 	executable, executableErr := os.Executable()
 	if err := errors.Join(err, executableErr); err != nil {
-		return client.ClusterNode{}, fmt.Errorf(
-			"%s is registered, but its files are incomplete; repeat the command: %w", self.ID, err)
+		return client.ClusterNode{}, fmt.Errorf("%s is registered, but its files are incomplete; repeat the command: %w", self.ID, err)
 	}
 	added := client.ClusterNode{
-		ID: self.ID.String(), URL: self.URL, DataDirectory: created.DataDirectory,
-		Command: []string{executable, "node", "--config", created.ConfigPath},
+		ID: self.ID.String(), URL: self.URL, DataDirectory: created.DataDirectory, Command: []string{executable, "node", "--config", created.ConfigPath},
 	}
 	return added, editClusterFile(clusterFilePath, func(file *client.ClusterFile) {
 		if !slices.ContainsFunc(file.Nodes, func(node client.ClusterNode) bool { return node.ID == added.ID }) {
@@ -65,9 +61,7 @@ func AddNode(
 
 // chooseIdentity gives address the ID that it has, or else the next one. The
 // seeds are spread over the other nodes that hold replicas, and so over their zones.
-func chooseIdentity(
-	list *client.NodeList, address client.NodeAddress,
-) (self config.Peer, seeds []config.Peer, err error) {
+func chooseIdentity(list *client.NodeList, address client.NodeAddress) (self config.Peer, seeds []config.Peer, err error) {
 	self = config.Peer{URL: address.URL, Zone: address.Zone}
 	var candidates []config.Peer
 	var lastID group.NodeID
@@ -76,8 +70,7 @@ func chooseIdentity(
 			return self, nil, err
 		}
 		if node.State != client.NodeRemoved && (node.Zone == "") != (address.Zone == "") {
-			return self, nil, fmt.Errorf("the new node's zone is %q and that of %s is %q, "+
-				"expected a zone for all nodes or for none", address.Zone, node.ID, node.Zone)
+			return self, nil, fmt.Errorf("the new node's zone is %q and that of %s is %q, expected a zone for all nodes or for none", address.Zone, node.ID, node.Zone)
 		}
 		if node.URL == address.URL && node.State != client.NodeRemoved {
 			self.ID = lastID
@@ -97,9 +90,7 @@ func chooseIdentity(
 
 // WaitUntilEmpty returns once the named nodes have no replica and none is still
 // leaving. It calls onProgress with each new count of the replicas that remain.
-func WaitUntilEmpty(
-	ctx context.Context, clusterClient *client.Client, names []string, onProgress func(replicaCount int),
-) error {
+func WaitUntilEmpty(ctx context.Context, clusterClient *client.Client, names []string, onProgress func(replicaCount int)) error {
 	for previousCount := 0; ; {
 		list, err := clusterClient.ListNodes(ctx)
 		if err != nil {
@@ -136,9 +127,7 @@ func ForgetNodes(clusterFilePath string, names []string) error {
 		}
 	}
 	return editClusterFile(clusterFilePath, func(file *client.ClusterFile) {
-		file.Nodes = slices.DeleteFunc(file.Nodes, func(node client.ClusterNode) bool {
-			return slices.Contains(names, node.ID)
-		})
+		file.Nodes = slices.DeleteFunc(file.Nodes, func(node client.ClusterNode) bool { return slices.Contains(names, node.ID) })
 	})
 }
 

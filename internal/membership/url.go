@@ -35,12 +35,10 @@ func SetNodeURL(ctx context.Context, clusterClient *client.Client, clusterFilePa
 		return err
 	}
 	if err := daemon.SaveNodeURL(filepath.Dir(clusterFilePath), changed); err != nil {
-		return fmt.Errorf("the URL of %s is registered, but its files are incomplete; repeat the command: %w",
-			name, err)
+		return fmt.Errorf("the URL of %s is registered, but its files are incomplete; repeat the command: %w", name, err)
 	}
 	return editClusterFile(clusterFilePath, func(file *client.ClusterFile) {
-		index := slices.IndexFunc(file.Nodes, func(node client.ClusterNode) bool { return node.ID == name })
-		if index >= 0 {
+		if index := slices.IndexFunc(file.Nodes, func(node client.ClusterNode) bool { return node.ID == name }); index >= 0 {
 			file.Nodes[index].URL = changed.URL
 		}
 	})
@@ -53,8 +51,7 @@ func waitUntilStopped(ctx context.Context, clusterClient *client.Client, changed
 	}
 	for deadline := time.Now().Add(stopDetectionTimeout); ; {
 		list, err := clusterClient.ListNodes(ctx)
-		if err != nil || len(list.Nodes) == 1 || !slices.ContainsFunc(list.Nodes, isRunning) ||
-			time.Now().After(deadline) {
+		if err != nil || len(list.Nodes) == 1 || !slices.ContainsFunc(list.Nodes, isRunning) || time.Now().After(deadline) {
 			return err
 		}
 		if !delay.SleepFor(ctx, pollInterval) {

@@ -78,9 +78,7 @@ func BuildExample(ctx context.Context, directory string, revision int) (*wire.Ar
 	}
 	moduleDirectory := filepath.Join(sourceDirectory, directory)
 	if revision != 0 {
-		err := os.WriteFile(filepath.Join(moduleDirectory, "revision.go"),
-			fmt.Appendf(nil, revisionSource, revision), 0o600)
-		if err != nil {
+		if err := os.WriteFile(filepath.Join(moduleDirectory, "revision.go"), fmt.Appendf(nil, revisionSource, revision), 0o600); err != nil {
 			return nil, fmt.Errorf("write revision %d: %w", revision, err)
 		}
 	}
@@ -99,9 +97,7 @@ func BuildExample(ctx context.Context, directory string, revision int) (*wire.Ar
 // returns a hash of everything that determines the artifact built from them.
 func extractSources(ctx context.Context, directory string) (cacheKey []byte, err error) {
 	hash := sha256.New()
-	err = extractTree(directory, ".", func(path string, content []byte) {
-		fmt.Fprintf(hash, "%q %d %s", path, len(content), content)
-	})
+	err = extractTree(directory, ".", func(path string, content []byte) { fmt.Fprintf(hash, "%q %d %s", path, len(content), content) })
 	if err != nil {
 		return nil, fmt.Errorf("extract the claims sources: %w", err)
 	}
@@ -119,8 +115,7 @@ func extractSources(ctx context.Context, directory string) (cacheKey []byte, err
 func removeRequirements(goMod []byte) []byte {
 	var kept []byte
 	for line := range strings.Lines(string(goMod)) {
-		directive, _, _ := strings.Cut(line, " ")
-		if directive == "module" || directive == "go" || directive == "toolchain" {
+		if directive, _, _ := strings.Cut(line, " "); directive == "module" || directive == "go" || directive == "toolchain" {
 			kept = append(kept, line...)
 		}
 	}

@@ -37,9 +37,8 @@ func writeExternalModule(t *testing.T, source string) string {
 	repositoryDirectory, err := filepath.Abs("../..")
 	require.NoError(t, err)
 	directory := t.TempDir()
-	goMod := fmt.Sprintf(
-		"module example.com/external\n\ngo 1.26.0\n\nrequire github.com/nivara-health/quorate v0.0.0\n\n"+
-			"replace github.com/nivara-health/quorate => %q\n", repositoryDirectory)
+	goMod := fmt.Sprintf("module example.com/external\n\ngo 1.26.0\n\nrequire github.com/nivara-health/quorate v0.0.0\n\n"+
+		"replace github.com/nivara-health/quorate => %q\n", repositoryDirectory)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "go.mod"), []byte(goMod), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "main.go"), []byte(source), 0o600))
 	return directory
@@ -104,18 +103,11 @@ func TestBuildExternalModule(t *testing.T) {
 
 func TestBuildReportsInvalidModules(t *testing.T) {
 	for name, test := range map[string]struct{ source, expectedError string }{
-		"syntax error": {
-			"package main\n\nfunc main() { undefinedFunction() }\n", "main.go:3:15: undefined: undefinedFunction",
-		},
-		"library": {"package library\n", "contains package library, expected package main"},
-		"no SDK":  {"package main\n\nfunc main() {}\n", "quorate_"},
-		"no Register": {
-			"package main\n\nimport _ \"github.com/nivara-health/quorate/sdk\"\n\nfunc main() {}\n",
-			"does not call sdk.Register",
-		},
-		"bad tag": {
-			fmt.Sprintf(externalModuleSource, `json:"id"`), `handler "echo": request: field main.request.ID: tag`,
-		},
+		"syntax error": {"package main\n\nfunc main() { undefinedFunction() }\n", "main.go:3:15: undefined: undefinedFunction"},
+		"library":      {"package library\n", "contains package library, expected package main"},
+		"no SDK":       {"package main\n\nfunc main() {}\n", "quorate_"},
+		"no Register":  {"package main\n\nimport _ \"github.com/nivara-health/quorate/sdk\"\n\nfunc main() {}\n", "does not call sdk.Register"},
+		"bad tag":      {fmt.Sprintf(externalModuleSource, `json:"id"`), `handler "echo": request: field main.request.ID: tag`},
 		"bad template": {fmt.Sprintf(externalModuleSource, `quorate:"1,name"`), `"id" is not a required string field`},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -85,8 +85,7 @@ func newClaimsFixture(t testing.TB) *claimsFixture {
 	require.NoError(t, err)
 	loader := sandbox.NewLoader(sandbox.Options{})
 	t.Cleanup(func() { loader.Close() })
-	fixture.program, err = loader.Load(execution.ComputeCodeHash(artifact),
-		func() (*wire.Artifact, error) { return artifact, nil })
+	fixture.program, err = loader.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
 	require.NoError(t, err)
 
 	fixture.callJSON("enroll_member", `{"member_id": "r05/M17", "deductible_cents": 5000, "coinsurance_percent": 20,
@@ -105,9 +104,7 @@ func (f *claimsFixture) buildInvocation(name, request string) *execution.Invocat
 func (f *claimsFixture) buildCallback(payload []byte) *execution.Invocation {
 	return &execution.Invocation{
 		HandlerIndex: f.module.GetHandler(f.module.GetEffect("payout").Callback).Index,
-		Request: wire.Marshal(&wire.CallbackRequest{
-			Payload: payload, Key: "key", Applied: true, EntityId: "r05/P3",
-		}),
+		Request:      wire.Marshal(&wire.CallbackRequest{Payload: payload, Key: "key", Applied: true, EntityId: "r05/P3"}),
 	}
 }
 
@@ -135,8 +132,7 @@ func (f *claimsFixture) callJSON(name, request string) string {
 
 func formatClaim(claimID string, lineCount int) string {
 	lines := slices.Repeat([]string{`{"procedure_code": "99213", "billed_cents": 12000}`}, lineCount)
-	return fmt.Sprintf(
-		`{"claim_id": %q, "member_id": "r05/M17", "provider_id": "r05/P3", "service_date": "2027-03-15", "lines": [%s]}`,
+	return fmt.Sprintf(`{"claim_id": %q, "member_id": "r05/M17", "provider_id": "r05/P3", "service_date": "2027-03-15", "lines": [%s]}`,
 		claimID, strings.Join(lines, ","))
 }
 
@@ -159,25 +155,19 @@ func TestClaimsInSandbox(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, outcome.Rejection)
 
-	require.JSONEq(t, "{"+amounts+"}",
-		fixture.callJSON("reverse_claim", `{"claim_id": "C1", "member_id": "r05/M17", "provider_id": "r05/P3"}`))
-	require.JSONEq(t, `{"status": "reversed", `+amounts+"}",
-		fixture.callJSON("get_claim", `{"claim_id": "C1", "member_id": "r05/M17"}`))
-	require.JSONEq(t,
-		`{"claim_count": 0, "payable_cents": 0, "payout_issued_cents": 10720, "payout_settled_cents": 10720,
-		"payout_failed_cents": 0, "overpayment_cents": 10720}`,
-		fixture.callJSON("get_ledger", `{"provider_id": "r05/P3"}`))
+	require.JSONEq(t, "{"+amounts+"}", fixture.callJSON("reverse_claim", `{"claim_id": "C1", "member_id": "r05/M17", "provider_id": "r05/P3"}`))
+	require.JSONEq(t, `{"status": "reversed", `+amounts+"}", fixture.callJSON("get_claim", `{"claim_id": "C1", "member_id": "r05/M17"}`))
+	require.JSONEq(t, `{"claim_count": 0, "payable_cents": 0, "payout_issued_cents": 10720, "payout_settled_cents": 10720,
+		"payout_failed_cents": 0, "overpayment_cents": 10720}`, fixture.callJSON("get_ledger", `{"provider_id": "r05/P3"}`))
 	require.JSONEq(t, `{"next_cursor": "", "claims": [{"claim_id": "C1", "member_id": "r05/M17", "status": "reversed",
-		"plan_paid_cents": 10720, "payout_cents": 10720, "payout_status": "settled"}]}`,
-		fixture.callJSON("list_claims", `{"provider_id": "r05/P3"}`))
+		"plan_paid_cents": 10720, "payout_cents": 10720, "payout_status": "settled"}]}`, fixture.callJSON("list_claims", `{"provider_id": "r05/P3"}`))
 	require.Contains(t, fixture.callJSON("submit_claim", formatClaim("C2", 999)), `"allowed_cents":9190800`)
 
 	// A full page of long IDs exceeds the guest's arena.
 	for index := range 1001 {
 		fixture.callJSON("submit_claim", formatClaim(fmt.Sprintf("%0200d", index), 1))
 	}
-	require.Equal(t, 1000,
-		strings.Count(fixture.callJSON("list_claims", `{"provider_id": "r05/P3", "limit": 1000}`), "claim_id"))
+	require.Equal(t, 1000, strings.Count(fixture.callJSON("list_claims", `{"provider_id": "r05/P3", "limit": 1000}`), "claim_id"))
 }
 
 // TestUnusualRowsInSandbox covers the rows that the sandbox's decoder does not complete in its first attempt.
@@ -186,11 +176,9 @@ func TestUnusualRowsInSandbox(t *testing.T) {
 	fixture := newClaimsFixture(t)
 	// The second unknown field exceeds the guest's arena.
 	for index, length := range []int{3, 100_000} {
-		unknown := protowire.AppendBytes(protowire.AppendTag(nil, protowire.Number(100+index), protowire.BytesType),
-			make([]byte, length))
+		unknown := protowire.AppendBytes(protowire.AppendTag(nil, protowire.Number(100+index), protowire.BytesType), make([]byte, length))
 		fixture.rows[providerAddress] = append(fixture.rows[providerAddress], unknown...)
-		require.Contains(t, fixture.callJSON("submit_claim", formatClaim(fmt.Sprint("C", index), 1)),
-			`"allowed_cents":9200`)
+		require.Contains(t, fixture.callJSON("submit_claim", formatClaim(fmt.Sprint("C", index), 1)), `"allowed_cents":9200`)
 		require.True(t, bytes.HasSuffix(fixture.rows[providerAddress], unknown))
 	}
 	require.Contains(t, fixture.callJSON("get_ledger", `{"provider_id": "r05/P3"}`), `"claim_count":2`)
@@ -199,8 +187,7 @@ func TestUnusualRowsInSandbox(t *testing.T) {
 	accumulators := bytes.Repeat([]byte("\x3a\x02\x08\x02"), 50)
 	// Fields 8 and 9, the generation and the upper-case mask, follow the accumulators.
 	laterFields := []byte("\x40\x02\x48\x01")
-	fixture.rows[memberAddress] = slices.Concat(bytes.TrimSuffix(fixture.rows[memberAddress], laterFields),
-		accumulators, laterFields)
+	fixture.rows[memberAddress] = slices.Concat(bytes.TrimSuffix(fixture.rows[memberAddress], laterFields), accumulators, laterFields)
 	require.Contains(t, fixture.callJSON("submit_claim", formatClaim("C2", 1)), `"deductible_cents":0`)
 	require.True(t, bytes.HasSuffix(fixture.rows[memberAddress], slices.Concat(accumulators, laterFields)))
 
@@ -225,8 +212,7 @@ func BenchmarkClaimsInSandbox(b *testing.B) {
 	} {
 		b.Run(benchmark.name, func(b *testing.B) {
 			for b.Loop() {
-				if outcome, err := fixture.program.Invoke(benchmark.invocation, fixture); err != nil ||
-					outcome.Rejection != nil {
+				if outcome, err := fixture.program.Invoke(benchmark.invocation, fixture); err != nil || outcome.Rejection != nil {
 					b.Fatal(err, outcome.Rejection)
 				}
 			}

@@ -80,15 +80,12 @@ func (r *hazardReport) checkImportedState() error {
 	}
 	return fmt.Errorf("%s\nThe cluster resets package state after each command, so a counter, generator or cache "+
 		"starts again. Use ctx.NewID, ctx.GetRandom or a table. If no result depends on that state, "+
-		"add this line to the main package:\n%s%s", formatFindings(refused), allowResetDirective,
-		refused[0].PackagePath)
+		"add this line to the main package:\n%s%s", formatFindings(refused), allowResetDirective, refused[0].PackagePath)
 }
 
 // getBuildTags links the time zone database, which the sandbox has no files for, into a module that uses it.
 func (r *hazardReport) getBuildTags() string {
-	if slices.ContainsFunc(r.findings, func(finding hazard.Finding) bool {
-		return finding.Kind == hazard.TimeZoneLookup
-	}) {
+	if slices.ContainsFunc(r.findings, func(finding hazard.Finding) bool { return finding.Kind == hazard.TimeZoneLookup }) {
 		return "timetzdata"
 	}
 	return ""
@@ -107,8 +104,7 @@ func formatFindings(findings []hazard.Finding) string {
 
 func (p *goPackage) checkTypes(positions *token.FileSet, imports types.Importer) *hazard.Package {
 	checked := &hazard.Package{Info: &types.Info{
-		Types: map[ast.Expr]types.TypeAndValue{}, Defs: map[*ast.Ident]types.Object{},
-		Uses: map[*ast.Ident]types.Object{},
+		Types: map[ast.Expr]types.TypeAndValue{}, Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{},
 	}}
 	for _, name := range p.GoFiles {
 		if file, err := parser.ParseFile(positions, filepath.Join(p.Dir, name), nil, parser.ParseComments); err == nil {
@@ -135,8 +131,7 @@ func (i *packageImporter) Import(path string) (*types.Package, error) {
 	}
 	imported, err := i.compiled.Import(path)
 	if err != nil && i.exportFiles[path] != "" && i.err == nil {
-		i.err = fmt.Errorf("read the types of package %s; the Go toolchain may be newer than this binary: %w",
-			path, err)
+		i.err = fmt.Errorf("read the types of package %s; the Go toolchain may be newer than this binary: %w", path, err)
 	}
 	return imported, err
 }

@@ -69,8 +69,7 @@ func listPackages(ctx context.Context, directory string) ([]goPackage, error) {
 	return packages, nil
 }
 
-// checkPackages requires a main package, and no forbidden import.
-// This is a diagnostic: the sandbox enforces the isolation.
+// checkPackages requires a main package, and no forbidden import. This is a diagnostic: the sandbox enforces the isolation.
 func checkPackages(ctx context.Context, directory string) error {
 	packages, err := listPackages(ctx, directory)
 	if err != nil {
@@ -86,8 +85,7 @@ func checkPackages(ctx context.Context, directory string) error {
 		}
 	}
 	if len(failures) > 0 {
-		return fmt.Errorf("%w\nEvery replica runs a handler and must get the same result. To call another system, "+
-			"emit an effect (sdk.NewEffect)", errors.Join(failures...))
+		return fmt.Errorf("%w\nEvery replica runs a handler and must get the same result. To call another system, emit an effect (sdk.NewEffect)", errors.Join(failures...))
 	}
 	return nil
 }

@@ -57,8 +57,7 @@ func CreateProject(directory, name string) error {
 	}
 	// The prefix keeps a name such as "time" from shadowing a standard package.
 	goMod := strings.Replace(string(sdkGoMod), sdkModulePath+"\n", "modules/"+name+"\n\n", 1) +
-		fmt.Sprintf("\nrequire %[1]s v0.0.0\n\n// 'quorate module update-sdk .' rewrites this copy.\nreplace "+
-			"%[1]s => ./%s\n", sdkModulePath, SDKDirectory)
+		fmt.Sprintf("\nrequire %[1]s v0.0.0\n\n// 'quorate module update-sdk .' rewrites this copy.\nreplace %[1]s => ./%s\n", sdkModulePath, SDKDirectory)
 	failures := []error{os.WriteFile(filepath.Join(directory, "go.mod"), []byte(goMod), 0o644)}
 	for _, fileName := range []string{"main.go", "main_test.go"} {
 		source, err := quorate.ModuleSources.ReadFile(path.Join("examples", templateName, fileName))
@@ -83,8 +82,7 @@ func UpdateSDK(directory string) error {
 	}
 	// Any other entry, such as the .git of a full checkout, is not this function's to overwrite.
 	if entries, _ := os.ReadDir(sdkDirectory); modfile.ModulePath(goMod) != sdkModulePath || len(entries) > 2 {
-		return fmt.Errorf("%s is not a copy of the SDK, expected only go.mod of %s and sdk",
-			sdkDirectory, sdkModulePath)
+		return fmt.Errorf("%s is not a copy of the SDK, expected only go.mod of %s and sdk", sdkDirectory, sdkModulePath)
 	}
 	if err := os.RemoveAll(filepath.Join(sdkDirectory, "sdk")); err != nil {
 		return err
@@ -102,8 +100,7 @@ func writeSDK(directory string) (goMod []byte, err error) {
 	return goMod, err
 }
 
-// extractTree writes the embedded file or directory root, without tests, below directory, and calls observe
-// for each file.
+// extractTree writes the embedded file or directory root, without tests, below directory, and calls observe for each file.
 func extractTree(directory, root string, observe func(path string, content []byte)) error {
 	return fs.WalkDir(quorate.ModuleSources, root, func(path string, entry fs.DirEntry, err error) error {
 		switch {

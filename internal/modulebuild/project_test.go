@@ -49,8 +49,7 @@ func TestProjectCommandsOverwriteNothing(t *testing.T) {
 func TestForbiddenImportsAreReportedWithTheirPositions(t *testing.T) {
 	t.Parallel()
 	directory := createTestProject(t)
-	writeSource(t, directory, "extra.go",
-		"package main\n\nimport _ \"net\"\nimport _ \"net/url\"\nimport _ \"modules/my_wallet/shell\"\n")
+	writeSource(t, directory, "extra.go", "package main\n\nimport _ \"net\"\nimport _ \"net/url\"\nimport _ \"modules/my_wallet/shell\"\n")
 	writeSource(t, directory, "shell/shell.go", "package shell\n\n\nimport _ \"os/exec\"\n")
 	_, err := CompileWasm(t.Context(), directory)
 	require.ErrorContains(t, err, `extra.go:3:8: package modules/my_wallet imports "net"`)
@@ -61,8 +60,7 @@ func TestForbiddenImportsAreReportedWithTheirPositions(t *testing.T) {
 func TestWatcherReportsOnlyChangesOfInputs(t *testing.T) {
 	t.Parallel()
 	directory := createTestProject(t)
-	writeSource(t, directory, "fees/fees.go",
-		"package fees\n\nimport _ \"embed\"\n\n//go:embed fees.csv\nvar Table string\n")
+	writeSource(t, directory, "fees/fees.go", "package fees\n\nimport _ \"embed\"\n\n//go:embed fees.csv\nvar Table string\n")
 	writeSource(t, directory, "fees/fees.csv", "A,1")
 	watcher := NewWatcher(t.Context(), directory)
 	waitForChange := func(timeout time.Duration) error {

@@ -156,8 +156,7 @@ func replayRecordings(ctx context.Context, artifact *wire.Artifact, paths []stri
 	loader := sandbox.NewLoader(sandbox.Options{})
 	defer loader.Close()
 	r := &replayer{manifestHash: sha256.Sum256(artifact.Manifest)}
-	r.program, err = loader.Load(execution.ComputeCodeHash(artifact),
-		func() (*wire.Artifact, error) { return artifact, nil })
+	r.program, err = loader.Load(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil })
 	if err = errors.Join(err, r.manifest.UnmarshalVT(artifact.Manifest)); err != nil {
 		return 0, err
 	}
@@ -197,7 +196,6 @@ func (r *replayer) replayFile(ctx context.Context, path string) error {
 func (r *replayer) replayInvocation(recorded *recording.Invocation) error {
 	invocation := &execution.Invocation{
 		Request: recorded.Request, UnixNanos: recorded.UnixNanos, ReferenceAccess: execution.ReferenceAccessFull,
-		AllowsPreparedInput: true,
 	}
 	invocation.HandlerIndex = slices.IndexFunc(r.manifest.Handlers, func(handler *wire.Handler) bool {
 		return handler.Name == recorded.HandlerName
@@ -236,8 +234,7 @@ func explainDivergence(ctx context.Context, directory string, divergence error) 
 	if err == nil && len(report.findings) > 0 {
 		divergence = fmt.Errorf("%w\nPossible causes:\n%s", divergence, formatFindings(report.findings))
 	}
-	return fmt.Errorf(
-		"the module in %s fails its check: %w\nOn the cluster, package state is reset after each command, "+
-			"there are no files or environment variables, and maps and goroutines run in another order. "+
-			"Use tables, //go:embed, ctx.Now, ctx.NewID and ctx.GetRandom", directory, errors.Join(divergence, err))
+	return fmt.Errorf("the module in %s fails its check: %w\nOn the cluster, package state is reset after each command, "+
+		"there are no files or environment variables, and maps and goroutines run in another order. "+
+		"Use tables, //go:embed, ctx.Now, ctx.NewID and ctx.GetRandom", directory, errors.Join(divergence, err))
 }

@@ -76,8 +76,7 @@ func TestBuildRefusesWhatPassesOnlyOutsideTheSandbox(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, _, err := BuildAndReplayTests(t.Context(),
-				writeKeyedModule(t, test.importPath, test.declarations, test.body))
+			_, _, err := BuildAndReplayTests(t.Context(), writeKeyedModule(t, test.importPath, test.declarations, test.body))
 			require.ErrorContains(t, err, "TestInsert: handler insert behaves differently in the sandbox")
 			require.ErrorContains(t, err, test.expected)
 		})
@@ -127,8 +126,7 @@ func TestProjectWithAnOldSDKIsCheckedInACopy(t *testing.T) {
 
 func TestBuildInsideARecordedTestRunsNoTests(t *testing.T) {
 	t.Setenv(recording.DirectoryVariable, t.TempDir())
-	_, replayedCount, err := BuildAndReplayTests(t.Context(),
-		writeKeyedModule(t, "strconv", "", "return strconv.Itoa(1)"))
+	_, replayedCount, err := BuildAndReplayTests(t.Context(), writeKeyedModule(t, "strconv", "", "return strconv.Itoa(1)"))
 	require.NoError(t, err)
 	require.Zero(t, replayedCount)
 }

@@ -77,8 +77,7 @@ func (w *Watcher) readVersions() map[string]fileVersion {
 	for directory := range w.directories {
 		entries, _ := os.ReadDir(directory)
 		for _, entry := range entries {
-			name := entry.Name()
-			if strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") && !strings.HasPrefix(name, ".") {
+			if name := entry.Name(); strings.HasSuffix(name, ".go") && !strings.HasSuffix(name, "_test.go") && !strings.HasPrefix(name, ".") {
 				addFile(filepath.Join(directory, name))
 			}
 		}

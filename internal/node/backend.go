@@ -27,16 +27,14 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 	case *wire.Request_Administration, *wire.Request_ChangeNode, *wire.Request_Deploy:
 		request.Group = uint32(group.ControlID)
 	case *wire.Request_StageModule, *wire.Request_ActivateModule:
-		respondWithError(request, respond, wire.Code_CODE_FORBIDDEN,
-			"only the control group may stage or activate a module")
+		respondWithError(request, respond, wire.Code_CODE_FORBIDDEN, "only the control group may stage or activate a module")
 		return
 	case nil:
 		respondWithError(request, respond, wire.Code_CODE_INVALID_REQUEST, "operation is not set")
 		return
 	default:
 		if request.Group == uint32(group.ControlID) {
-			respondWithError(request, respond, wire.Code_CODE_NOT_FOUND,
-				"group is the control group, expected a partition")
+			respondWithError(request, respond, wire.Code_CODE_NOT_FOUND, "group is the control group, expected a partition")
 			return
 		}
 	}
@@ -58,7 +56,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		ClusterId:       cluster.ID,
 		PartitionCount:  uint32(cluster.Placement.PartitionCount),
 		PlacementGroups: make(map[string]uint32, len(cluster.Placement.NamedGroups)),
-		Control:         n.directory.getControl().describeGroup(),
+		Control:         n.directory.getControl().describe(),
 		ServerUnixNanos: n.GetUnixNanos(),
 	}
 	if current := n.GetCatalog(); current != nil {
@@ -71,15 +69,13 @@ func (n *Node) Describe() *wire.ClusterDescription {
 		description.Nodes = append(description.Nodes, &wire.NodeDescription{Id: member.Id, Url: member.Url})
 	}
 	for _, entry := range n.directory.getPartitions() {
-		description.Partitions = append(description.Partitions, entry.describeGroup())
+		description.Partitions = append(description.Partitions, entry.describe())
 	}
 	return description
 }
 
-func (e *groupEntry) describeGroup() *wire.GroupDescription {
-	return &wire.GroupDescription{
-		Id: uint32(e.id), LeaderNode: uint32(e.getLeader()), ReplicaNodes: e.placement.Load().GetReplicas(),
-	}
+func (e *groupEntry) describe() *wire.GroupDescription {
+	return &wire.GroupDescription{Id: uint32(e.id), LeaderNode: uint32(e.getLeader()), ReplicaNodes: e.placement.Load().GetReplicas()}
 }
 
 // GetCatalog returns the newest catalog that this node has seen, or nil.
@@ -87,7 +83,7 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 
 // RefreshCatalog calls done, within 0.5 s, once GetCatalog includes every deployment
 // that had succeeded before the call, or the control group has not answered. done must not block.
-func (n *Node) RefreshCatalog(done func()) { n.catalogs.refreshCatalog(done) }
+func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
 // IsReady reports whether the hosted voters have caught up and apply entries, every group's
 // leader is known, and the node has a catalog and a token lease.
@@ -106,8 +102,7 @@ const maxReadyApplyDelay = 5 * time.Second
 
 func (h *hostedGroup) isReady() bool {
 	return h.replica.GetApplyDelay() < maxReadyApplyDelay && !h.entry.hasMissedColdStart() &&
-		h.entry.status.Load().CaughtUp && h.replica.GetDetails().HasAppliedBacklog &&
-		(h.partition == nil || h.partition.IsReady())
+		h.entry.status.Load().CaughtUp && (h.partition == nil || h.partition.IsReady())
 }
 
 // GetUnixNanos returns the time that clients should follow, or 0 while the clock is untrusted.
@@ -147,9 +142,7 @@ type ReplicaReport struct {
 func (n *Node) ListReplicas() []ReplicaReport {
 	var reports []ReplicaReport
 	for hosted := range n.listHosted {
-		report := ReplicaReport{
-			Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails(),
-		}
+		report := ReplicaReport{Group: hosted.entry.id, Status: *hosted.entry.status.Load(), Details: hosted.replica.GetDetails()}
 		report.ApplyDelay = hosted.replica.GetApplyDelay()
 		if hosted.partition != nil {
 			report.Divergence = hosted.partition.GetDivergence()

@@ -50,8 +50,8 @@ func (c *call) recordAttempt() int {
 	return c.attemptCount
 }
 
-// finishCall answers the call unless it has been answered. It is safe for concurrent use.
-func (c *call) finishCall(response *wire.Response) {
+// finish answers the call unless it has been answered. It is safe for concurrent use.
+func (c *call) finish(response *wire.Response) {
 	if c.isFinished.Swap(true) {
 		return
 	}
@@ -62,20 +62,18 @@ func (c *call) finishCall(response *wire.Response) {
 	c.respond(response)
 }
 
-// refuseCall finishes the call with refusal, which says "not executed", only if that is true of every attempt.
-func (c *call) refuseCall(refusal *wire.Response) {
+// refuse finishes the call with refusal, which says "not executed", only if that is true of every attempt.
+func (c *call) refuse(refusal *wire.Response) {
 	if isWrite(c.request) && (c.mayHaveExecuted || c.outstandingCount > 0) {
 		outcomeUnknownStep.Record()
-		refusal = wire.NewErrorResponse(wire.Code_CODE_OUTCOME_UNKNOWN,
-			"the request may have reached a leader; retry with the same ID (%s)", refusal.Message)
+		refusal = wire.NewErrorResponse(wire.Code_CODE_OUTCOME_UNKNOWN, "the request may have reached a leader; retry with the same ID (%s)", refusal.Message)
 	}
-	c.finishCall(refusal)
+	c.finish(refusal)
 }
 
 func isWrite(request *wire.Request) bool {
 	switch request.Operation.(type) {
-	case *wire.Request_Query, *wire.Request_Proof, *wire.Request_FindReceipt, *wire.Request_Root,
-		*wire.Request_PartitionStatus, *wire.Request_ListEffects,
+	case *wire.Request_Query, *wire.Request_Proof, *wire.Request_FindReceipt, *wire.Request_Root, *wire.Request_PartitionStatus, *wire.Request_ListEffects,
 		*wire.Request_TraceEffects, *wire.Request_ListFailedSends, *wire.Request_Feed:
 		return false
 	default:

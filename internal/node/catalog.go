@@ -25,9 +25,9 @@ const (
 
 var catalogFetchedStep = probe.NewStep("node.catalog_fetched")
 
-// catalogCache holds the newest catalog that this node has seen, from its own
+// catalogKeeper holds the newest catalog that this node has seen, from its own
 // control replica, its cache or any peer. It runs on the gossiper's loop.
-type catalogCache struct {
+type catalogKeeper struct {
 	loop       loop.Loop
 	network    network.Network
 	control    *groupEntry
@@ -53,7 +53,7 @@ type refreshRound struct {
 }
 
 // getPosition returns nil if there is no catalog.
-func (k *catalogCache) getPosition() *nodepb.CatalogPosition {
+func (k *catalogKeeper) getPosition() *nodepb.CatalogPosition {
 	current := k.current.Load()
 	if current == nil {
 		return nil
@@ -66,8 +66,8 @@ func isLater(a, b *nodepb.CatalogPosition) bool {
 	return a != nil && (b == nil || a.Epoch > b.Epoch || a.Epoch == b.Epoch && a.LogIndex > b.LogIndex)
 }
 
-// adoptIfNewer makes encoded the current catalog if it is newer, and reports whether it is.
-func (k *catalogCache) adoptIfNewer(encoded []byte) bool {
+// adopt makes encoded the current catalog if it is newer, and reports whether it is.
+func (k *catalogKeeper) adopt(encoded []byte) bool {
 	source := &wire.Catalog{}
 	err := source.UnmarshalVT(encoded)
 	if len(encoded) == 0 || err == nil && !k.current.Load().IsNewer(source) {
@@ -87,28 +87,27 @@ func (k *catalogCache) adoptIfNewer(encoded []byte) bool {
 	return true
 }
 
-func (k *catalogCache) adoptAndSave(encoded []byte) bool {
-	isAdopted := k.adoptIfNewer(encoded)
+func (k *catalogKeeper) adoptAndSave(encoded []byte) bool {
+	isAdopted := k.adopt(encoded)
 	if isAdopted && k.save != nil {
 		k.save(encoded)
 	}
 	return isAdopted
 }
 
-func (k *catalogCache) fetchIfNewer(peer group.NodeID, position *nodepb.CatalogPosition) {
+func (k *catalogKeeper) fetchIfNewer(peer group.NodeID, position *nodepb.CatalogPosition) {
 	if now := k.loop.GetElapsed(); isLater(position, k.getPosition()) && now >= k.nextFetchTime {
 		k.nextFetchTime = now + fetchInterval
 		k.sendRequest(peer, 0)
 	}
 }
 
-func (k *catalogCache) sendRequest(to group.NodeID, tag uint64) bool {
+func (k *catalogKeeper) sendRequest(to group.NodeID, tag uint64) bool {
 	request := &nodepb.CatalogRequest{Tag: tag, Known: k.getPosition()}
-	return k.network.Send(to, network.LaneUrgent,
-		encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogRequest{CatalogRequest: request}}))
+	return k.network.Send(to, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogRequest{CatalogRequest: request}}))
 }
 
-func (k *catalogCache) handleRequest(from group.NodeID, request *nodepb.CatalogRequest) {
+func (k *catalogKeeper) handleRequest(from group.NodeID, request *nodepb.CatalogRequest) {
 	reply := &nodepb.CatalogReply{Tag: request.Tag, FromControlLeader: k.control.status.Load().Leading}
 	lane := network.LaneUrgent
 	if isLater(k.getPosition(), request.Known) {
@@ -117,7 +116,7 @@ func (k *catalogCache) handleRequest(from group.NodeID, request *nodepb.CatalogR
 	k.network.Send(from, lane, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_CatalogReply{CatalogReply: reply}}))
 }
 
-func (k *catalogCache) handleReply(from group.NodeID, reply *nodepb.CatalogReply) {
+func (k *catalogKeeper) handleReply(from group.NodeID, reply *nodepb.CatalogReply) {
 	if k.adoptAndSave(reply.Catalog) {
 		catalogFetchedStep.Record()
 		k.nextFetchTime = 0
@@ -131,9 +130,9 @@ func (k *catalogCache) handleReply(from group.NodeID, reply *nodepb.CatalogReply
 	}
 }
 
-// refreshCatalog is safe for concurrent use. It asks every control replica for a newer
+// refresh is safe for concurrent use. It asks every control replica for a newer
 // catalog, and calls done once their leader has replied, or all that can.
-func (k *catalogCache) refreshCatalog(done func()) {
+func (k *catalogKeeper) refresh(done func()) {
 	if k.waiterCount.Add(1) > maxRefreshWaiterCount {
 		k.waiterCount.Add(-1)
 		done()
@@ -145,7 +144,7 @@ func (k *catalogCache) refreshCatalog(done func()) {
 	})
 }
 
-func (k *catalogCache) beginRound() {
+func (k *catalogKeeper) beginRound() {
 	if k.round != nil || len(k.nextWaiters) == 0 {
 		return
 	}
@@ -163,7 +162,7 @@ func (k *catalogCache) beginRound() {
 	k.loop.PostAfter(timeout, func() { k.endRound(round) })
 }
 
-func (k *catalogCache) endRound(round *refreshRound) {
+func (k *catalogKeeper) endRound(round *refreshRound) {
 	if k.round != round {
 		return
 	}

@@ -55,9 +55,7 @@ func (g *gossiper) expireClaims(isExpired func(known *claim) bool) {
 				g.selectLeader(entry)
 			}
 		}
-		entry.claims = slices.DeleteFunc(entry.claims, func(known *claim) bool {
-			return known.isExpired && now-known.updatedAt > claimRetention
-		})
+		entry.claims = slices.DeleteFunc(entry.claims, func(known *claim) bool { return known.isExpired && now-known.updatedAt > claimRetention })
 	}
 }
 

@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"cmp"
 	"encoding/binary"
 	"log/slog"
 	"slices"
@@ -46,8 +45,6 @@ type machine struct {
 	disk    *simdisk.Disk
 	store   *storage.Store
 	process *simloop.Process
-	// network replaces the machine as the Network of its next process, unless it is nil.
-	network network.Network
 	// isConnected is false before creation is durable, after a kill, and during an isolation.
 	isConnected, isCreated bool
 }
@@ -102,8 +99,7 @@ func (m *machine) startProcess() {
 	require.NoError(c.t, err)
 	m.store, m.isConnected = store, m.isCreated
 	m.Node, err = node.New(node.Config{
-		ID: m.id, Cluster: c.config, Runtime: m.process, Network: cmp.Or[network.Network](m.network, m),
-		Store: store, Logger: slog.New(slog.DiscardHandler),
+		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) },

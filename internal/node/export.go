@@ -29,9 +29,7 @@ func (n *Node) createExportService() *export.Service {
 		},
 		Describe: func() (*backuppb.ExportResponse, error) {
 			clusterConfig, err := json.Marshal(n.config.Cluster)
-			return &backuppb.ExportResponse{
-				ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe()),
-			}, err
+			return &backuppb.ExportResponse{ClusterConfig: clusterConfig, ClusterDescription: wire.Marshal(n.Describe())}, err
 		},
 	})
 }

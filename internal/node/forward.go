@@ -60,9 +60,7 @@ func (r *router) sendBatches() {
 	batches := r.batches
 	r.batches = nil
 	for _, batch := range batches {
-		message := network.Message{
-			Kind: network.KindRequest, Payload: wire.Marshal(&nodepb.ForwardBatch{Forwards: batch.forwards}),
-		}
+		message := network.Message{Kind: network.KindRequest, Payload: wire.Marshal(&nodepb.ForwardBatch{Forwards: batch.forwards})}
 		if r.network.Send(batch.target, batch.lane, message) {
 			requestForwardedStep.Record()
 			continue
@@ -98,7 +96,7 @@ func (r *router) receiveResponse(from group.NodeID, payload []byte) error {
 // peer may have received, so that their calls can try again.
 func (r *router) notifyDisconnect(peer group.NodeID) {
 	r.loop.Post(func() {
-		r.scanCalls()
+		r.scan()
 		r.sendBatches()
 		for _, c := range r.calls {
 			for _, tag := range slices.Clone(c.tags) {

@@ -20,8 +20,7 @@ const (
 	gossipFanOut = 8
 	// relayAllowance lengthens the life of a claim, for relays that have more neighbors and so a longer cycle.
 	relayAllowance = time.Second
-	// minorityTimeout is how long past its turn a peer's heartbeat may be missing before the peer counts as
-	// unreachable.
+	// minorityTimeout is how long past its turn a peer's heartbeat may be missing before the peer counts as unreachable.
 	minorityTimeout = 400 * time.Millisecond
 )
 
@@ -41,7 +40,7 @@ type gossiper struct {
 	network   network.Network
 	directory directory
 	guard     *clockguard.Guard
-	catalogs  *catalogCache
+	catalogs  *catalogKeeper
 	getUptime func() time.Duration
 	// onLeaderChange, onStalling and onTick must not block.
 	onLeaderChange func()
@@ -60,7 +59,6 @@ type gossiper struct {
 	processID     uint64
 	stalls        health.StallDetector
 	liveness      livenessTracker
-	standby       standbyProgress
 	// triggerBroadcast sends a heartbeat to every peer.
 	triggerBroadcast func()
 	// changedGroups have a new leader, and wait for relayLeaderChanges.
@@ -74,12 +72,12 @@ type peerState struct {
 	receivedAt time.Duration
 }
 
-func (g *gossiper) startGossip() {
+func (g *gossiper) start() {
 	g.processID = g.loop.GetRandom().Uint64()
-	g.startStandbyConnections()
 	g.sendHeartbeats(len(g.peers))
 	g.updateLiveness()
 	g.startStallProbes()
+	g.startStandbyConnections()
 	loop.PostEvery(g.loop, gossipInterval, func() {
 		g.guard.Evaluate()
 		g.beat++
@@ -101,16 +99,12 @@ func (g *gossiper) startGossip() {
 
 func (g *gossiper) sendHeartbeats(peerCount int) {
 	heartbeat := &nodepb.Heartbeat{
-		ProcessId: g.processID, UptimeNanos: int64(g.getUptime()), ClockTrusted: g.guard.IsTrusted(),
-		Catalog:       g.catalogs.getPosition(),
+		ProcessId: g.processID, UptimeNanos: int64(g.getUptime()), ClockTrusted: g.guard.IsTrusted(), Catalog: g.catalogs.getPosition(),
 		RelayedClaims: g.listRelayedClaims(), StallFree: g.stalls.IsStallFree(g.loop.GetElapsed()),
-		Connecting: g.standby.isConnecting,
 	}
 	for _, entry := range g.directory {
 		if status := entry.status.Load(); status.Leading {
-			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{
-				Group: uint32(entry.id), Term: status.Term, Node: uint32(g.nodeID), Beat: g.beat,
-			})
+			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{Group: uint32(entry.id), Term: status.Term, Node: uint32(g.nodeID), Beat: g.beat})
 		}
 	}
 	g.liveness.addContacts(heartbeat, g.loop.GetElapsed(), g.getOldestContactTime())
@@ -126,8 +120,8 @@ func encodeGossip(gossip *nodepb.Gossip) network.Message {
 	return network.Message{Kind: network.KindGossip, Payload: wire.Marshal(gossip)}
 }
 
-// receiveGossip is safe for concurrent use.
-func (g *gossiper) receiveGossip(from group.NodeID, payload []byte) error {
+// receive is safe for concurrent use.
+func (g *gossiper) receive(from group.NodeID, payload []byte) error {
 	gossip := &nodepb.Gossip{}
 	if err := gossip.UnmarshalVTUnsafe(payload); err != nil {
 		return err
@@ -156,22 +150,19 @@ func (g *gossiper) receiveGossip(from group.NodeID, payload []byte) error {
 func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbeat) {
 	reading := g.guard.GetReading()
 	reply := &nodepb.ClockReply{
-		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos,
-		Stepped: reading.IsStepped,
+		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
 	} else {
 		reply.Catalog = g.catalogs.getPosition()
 	}
-	g.network.Send(from, network.LaneUrgent,
-		encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_ClockReply{ClockReply: reply}}))
+	g.network.Send(from, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_ClockReply{ClockReply: reply}}))
 	for _, direct := range heartbeat.Claims {
 		g.recordClaim(direct, false)
 	}
 	g.expireClaims(func(known *claim) bool {
-		return known.Node == uint32(from) && !slices.ContainsFunc(heartbeat.Claims,
-			func(direct *nodepb.LeaderClaim) bool { return direct.Group == known.Group })
+		return known.Node == uint32(from) && !slices.ContainsFunc(heartbeat.Claims, func(direct *nodepb.LeaderClaim) bool { return direct.Group == known.Group })
 	})
 	for _, relayed := range heartbeat.RelayedClaims {
 		g.recordClaim(relayed, true)
@@ -188,9 +179,7 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 		return
 	}
 	g.catalogs.fetchIfNewer(from, reply.Catalog)
-	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
-		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped,
-	})
+	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped})
 	if g.guard.GetState() != clockguard.StateTrusted {
 		g.guard.Evaluate()
 	}
@@ -207,8 +196,7 @@ func (g *gossiper) notifyDisconnect(id group.NodeID) {
 }
 
 func (g *gossiper) findPeer(id group.NodeID) *peerState {
-	index, found := slices.BinarySearchFunc(g.peers, id,
-		func(peer *peerState, id group.NodeID) int { return int(peer.id) - int(id) })
+	index, found := slices.BinarySearchFunc(g.peers, id, func(peer *peerState, id group.NodeID) int { return int(peer.id) - int(id) })
 	if !found {
 		return nil
 	}
@@ -239,7 +227,5 @@ func (g *gossiper) getHeartbeat(id group.NodeID) *nodepb.Heartbeat {
 
 // hasPeerWithTrustedClock reports whether another replica of the group could stamp entries.
 func (g *gossiper) hasPeerWithTrustedClock(entry *groupEntry) bool {
-	return slices.ContainsFunc(entry.getReplicas(), func(id group.NodeID) bool {
-		return g.getHeartbeat(id).GetClockTrusted()
-	})
+	return slices.ContainsFunc(entry.getReplicas(), func(id group.NodeID) bool { return g.getHeartbeat(id).GetClockTrusted() })
 }

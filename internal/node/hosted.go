@@ -48,16 +48,12 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	raftLoop, applyLoop := n.config.Runtime.NewSharedLoop("raft-"+name), newApplyLoop("apply-"+name)
 	log, state := n.config.Store.OpenGroup(entry.id, raftLoop, applyLoop)
 	hosted := &hostedGroup{entry: entry, replica: replica.New(replica.Config{
-		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id),
-		Target: entry.getTarget(), Create: isFounder,
-		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state,
-		Logger:       n.config.Logger,
+		Group: entry.id, NodeID: n.config.ID, Nodes: n.config.Cluster.GetReplicas(entry.id), Target: entry.getTarget(), Create: isFounder,
+		RaftLoop: raftLoop, ApplyLoop: applyLoop, Network: n.config.Network, Log: log, State: state, Logger: n.config.Logger,
 		SnapshotLoop: n.config.Runtime.NewLoop("snapshot-" + name), SnapshotChunkBytes: n.config.SnapshotChunkBytes,
 		RunInline:  runInline,
-		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle,
-		ReadTrustedClock: n.guard.ReadTrustedClock,
-		OnCreated:        n.recordCreation, OnFault: n.config.OnFault,
-		MayResume: n.GetProtocolVersion() >= version.Second, IsPeerConnecting: n.gossiper.standby.isPeerConnecting,
+		DigestLoop: n.digestLoop, UploadLimit: &n.uploadLimit, Throttle: n.throttle, ReadTrustedClock: n.guard.ReadTrustedClock,
+		OnCreated: n.recordCreation, OnFault: n.config.OnFault, MayResume: n.GetProtocolVersion() >= version.Second,
 		OnStatus: func(status group.Status) { n.updateStatus(entry, status) },
 	})}
 	defer entry.hosted.Store(hosted)
@@ -77,31 +73,22 @@ func (n *Node) createGroup(entry *groupEntry, isFounder bool) *hostedGroup {
 	return hosted
 }
 
-func (n *Node) createPartition(
-	id group.ID, applyLoop loop.Loop, state *storage.State, owner *replica.Replica,
-) *partition.Partition {
+func (n *Node) createPartition(id group.ID, applyLoop loop.Loop, state *storage.State, owner *replica.Replica) *partition.Partition {
 	var store kv.Store = state.GetOverlay()
 	if n.config.WrapState != nil {
 		store = n.config.WrapState(id, store)
 	}
 	return partition.New(partition.Config{
-		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store,
-		CommittedStore: state, Replica: owner,
-		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive,
-		ReadTrustedClock: n.guard.ReadTrustedClock,
-		Exports:          n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes,
-		Pacer: &n.pacer, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount,
-		Workers:            n.config.Workers,
-		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader,
-		NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
+		ID: id, NodeID: n.config.ID, Cluster: n.config.Cluster, Loop: applyLoop, Store: store, CommittedStore: state, Replica: owner,
+		Network: n.config.Network, Loader: n.config.Loader, Archive: n.config.Archive, ReadTrustedClock: n.guard.ReadTrustedClock,
+		Exports: n.createExportSource(state, owner), FeedPageBytes: n.config.SnapshotChunkBytes,
+		Pacer: &n.pacer, CountReplicas: n.countPartitionReplicas, ProcessorCount: n.config.ProcessorCount, Workers: n.config.Workers,
+		GetProtocolVersion: n.GetProtocolVersion, Signer: n.config.Signer, GetLeader: n.GetLeader, NewExecutor: n.dispatcher.NewExecutor, OnFault: n.config.OnFault, Logger: n.config.Logger,
 	})
 }
 
 func (n *Node) updateStatus(entry *groupEntry, status group.Status) {
 	previous := entry.status.Swap(&status)
-	n.config.Logger.Debug("replica status", "group", FormatGroupID(entry.id), "term", status.Term,
-		"leader", status.Leader, "leading", status.Leading, "handing_over", status.HandingOver,
-		"caught_up", status.CaughtUp, "current_nodes", status.CurrentNodes)
 	if previous.Leading != status.Leading {
 		n.gossiper.loop.Post(n.gossiper.triggerBroadcast)
 	}
@@ -126,8 +113,7 @@ func (n *Node) publishCatalog(encoded []byte) {
 func (n *Node) updateLeaderEligibility() {
 	isTrusted := n.guard.IsTrusted()
 	for hosted := range n.listHosted {
-		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry) ||
-			n.gossiper.isStallingAlone(hosted.entry)
+		isIneligible := !isTrusted && n.gossiper.hasPeerWithTrustedClock(hosted.entry) || n.gossiper.isStallingAlone(hosted.entry)
 		if isIneligible != hosted.isIneligible {
 			hosted.isIneligible = isIneligible
 			hosted.replica.SetLeaderEligible(!isIneligible)

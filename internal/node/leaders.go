@@ -20,9 +20,7 @@ func (g *gossiper) publishClaims(leader group.NodeID, claims []*nodepb.LeaderCla
 		if next == previous {
 			next = previous.CloneTable()
 		}
-		next.Notices[claim.Group] = &wire.LeaderNotice{
-			Partition: claim.Group, LeaderNode: uint32(leader), Term: claim.Term,
-		}
+		next.Notices[claim.Group] = &wire.LeaderNotice{Partition: claim.Group, LeaderNode: uint32(leader), Term: claim.Term}
 	}
 	if next != previous {
 		g.leaderTable.Store(next)

@@ -22,8 +22,7 @@ type livenessTracker struct {
 	contacts []contact
 	// isUp lacks the members whose state is unknown. A published map is never modified.
 	isUp atomic.Pointer[map[group.NodeID]bool]
-	// leaseExpiry is the elapsed time at which the token lease ends.
-	// It is 0 at the start, so a restart extends nothing.
+	// leaseExpiry is the elapsed time at which the token lease ends. It is 0 at the start, so a restart extends nothing.
 	leaseExpiry atomic.Int64
 }
 
@@ -47,8 +46,7 @@ func (t *livenessTracker) setMembers(ids []group.NodeID, now time.Duration) {
 }
 
 func (t *livenessTracker) findContact(id group.NodeID) *contact {
-	index, found := slices.BinarySearchFunc(t.contacts, id,
-		func(c contact, id group.NodeID) int { return int(c.id) - int(id) })
+	index, found := slices.BinarySearchFunc(t.contacts, id, func(c contact, id group.NodeID) int { return int(c.id) - int(id) })
 	if !found {
 		return nil
 	}
@@ -80,8 +78,7 @@ func (t *livenessTracker) addContacts(heartbeat *nodepb.Heartbeat, now, oldest t
 	}
 }
 
-// publishStates counts a member without a contact after oldest as down, if isObservable says that one would
-// have arrived.
+// publishStates counts a member without a contact after oldest as down, if isObservable says that one would have arrived.
 func (t *livenessTracker) publishStates(oldest time.Duration, isObservable func(group.NodeID) bool) {
 	isUp := make(map[group.NodeID]bool, len(t.contacts))
 	for _, known := range t.contacts {
@@ -125,9 +122,7 @@ func (g *gossiper) updateLiveness() {
 		isCatalogCurrent = isCatalogCurrent && !isLater(peer.heartbeat.GetCatalog(), position)
 		doAllRelay = doAllRelay && (peer.heartbeat == nil || len(peer.heartbeat.ContactNodes) > 0)
 	}
-	g.liveness.publishStates(g.getOldestContactTime(), func(id group.NodeID) bool {
-		return doAllRelay || g.findPeer(id) != nil
-	})
+	g.liveness.publishStates(g.getOldestContactTime(), func(id group.NodeID) bool { return doAllRelay || g.findPeer(id) != nil })
 	if isCatalogCurrent && g.liveness.hasQuorumContact(g.directory.getControl().getReplicas()) {
 		g.liveness.leaseExpiry.Store(int64(g.loop.GetElapsed() + TokenLease))
 	}

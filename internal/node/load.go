@@ -42,8 +42,7 @@ func (n *Node) GetDelegate() group.NodeID {
 	return n.dispatcher.GetDelegate()
 }
 
-// sampleLoad runs on the gossiper's loop, once per control.ReportInterval.
-// It returns nil if there is nothing to report.
+// sampleLoad runs on the gossiper's loop, once per control.ReportInterval. It returns nil if there is nothing to report.
 func (n *Node) sampleLoad() *nodepb.LoadReport {
 	now := n.config.Runtime.GetElapsed()
 	period := now - n.load.sampleTime

@@ -93,7 +93,7 @@ type Node struct {
 	directory   directory
 	router      *router
 	gossiper    *gossiper
-	catalogs    *catalogCache
+	catalogs    *catalogKeeper
 	guard       *clockguard.Guard
 	dispatcher  *executor.Dispatcher
 	matcher     *matching.Matcher
@@ -130,7 +130,7 @@ func New(configuration Config) (*Node, error) {
 	n.createGossiper()
 	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
-	n.catalogs.adoptIfNewer(cachedCatalog)
+	n.catalogs.adopt(cachedCatalog)
 	return n, nil
 }
 
@@ -140,9 +140,9 @@ func (n *Node) createGossiper() {
 		PeerCount:     len(n.config.Cluster.Nodes) - 1,
 		SavedBaseline: n.config.SavedClockBaseline, SaveBaseline: n.config.SaveClockBaseline, Logger: n.config.Logger,
 	})
-	// A write to the store can stall, and gossip must not. Its heartbeats share a write with those of Raft.
-	gossipLoop, cacheLoop := n.config.Runtime.NewSharedLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
-	n.catalogs = &catalogCache{
+	// A write to the store can stall, and gossip must not.
+	gossipLoop, cacheLoop := n.config.Runtime.NewLoop("gossip"), n.config.Runtime.NewLoop("catalog-cache")
+	n.catalogs = &catalogKeeper{
 		loop: gossipLoop, network: n.config.Network, control: n.directory.getControl(), logger: n.config.Logger,
 		onTopology: n.adoptTopology,
 		save: func(encoded []byte) {
@@ -150,8 +150,7 @@ func (n *Node) createGossiper() {
 		},
 	}
 	n.gossiper = &gossiper{
-		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory,
-		guard: n.guard, catalogs: n.catalogs,
+		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
 		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
 	}
 	n.gossiper.onStalling = func() {
@@ -164,9 +163,7 @@ func (n *Node) createGossiper() {
 		n.router.isInMinority.Store(n.gossiper.isInMinority())
 	}
 	n.gossiper.leaderTable.Store(wire.NewLeaderTable(len(n.directory.getPartitions())))
-	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() {
-		n.gossiper.sendHeartbeats(len(n.gossiper.peers))
-	})
+	n.gossiper.triggerBroadcast = loop.NewTrigger(gossipLoop, func() { n.gossiper.sendHeartbeats(len(n.gossiper.peers)) })
 }
 
 // Start starts the replicas. Call it once, before any request. Earlier messages are dropped.
@@ -192,7 +189,7 @@ func (n *Node) Start() {
 	// Replicas that the gossiper's loop creates from here on start there.
 	initial := slices.Collect(n.listHosted)
 	n.isStarted.Store(true)
-	n.gossiper.loop.Post(n.gossiper.startGossip)
+	n.gossiper.loop.Post(n.gossiper.start)
 	n.matcher.Start()
 	for _, hosted := range initial {
 		hosted.replica.Start(hosted.application)
@@ -230,15 +227,14 @@ func (n *Node) Receive(from group.NodeID, message network.Message) {
 	case network.KindResponse:
 		err = n.router.receiveResponse(from, message.Payload)
 	case network.KindGossip:
-		err = n.gossiper.receiveGossip(from, message.Payload)
+		err = n.gossiper.receive(from, message.Payload)
 	case network.KindGatewayBudget:
 		n.dispatcher.Receive(from, message.Payload)
 	case network.KindDelegation:
 		err = n.dispatcher.ReceiveDelegation(from, message.Payload)
 	}
 	if err != nil {
-		n.config.Logger.Error("dropping a malformed message",
-			"peer", from.String(), "kind", int(message.Kind), "error", err)
+		n.config.Logger.Error("dropping a malformed message", "peer", from.String(), "kind", int(message.Kind), "error", err)
 	}
 }
 

@@ -72,9 +72,7 @@ type attempt struct {
 }
 
 func newRouter(nodeID group.NodeID, routerLoop loop.Loop, network network.Network, directory directory) *router {
-	r := &router{
-		nodeID: nodeID, loop: routerLoop, network: network, directory: directory, attempts: map[uint64]attempt{},
-	}
+	r := &router{nodeID: nodeID, loop: routerLoop, network: network, directory: directory, attempts: map[uint64]attempt{}}
 	r.triggerForward = loop.NewTrigger(routerLoop, r.sendBatches)
 	routerLoop.Post(func() { r.lastTag = routerLoop.GetRandom().Uint64() })
 	return r
@@ -84,8 +82,7 @@ func newRouter(nodeID group.NodeID, routerLoop loop.Loop, network network.Networ
 func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 	entry := r.directory.findGroup(request.Group)
 	if entry == nil {
-		respondWithError(request, respond, wire.Code_CODE_NOT_FOUND,
-			"partition is %d, expected below %d", request.Group, len(r.directory.getPartitions()))
+		respondWithError(request, respond, wire.Code_CODE_NOT_FOUND, "partition is %d, expected below %d", request.Group, len(r.directory.getPartitions()))
 		return
 	}
 	now := r.loop.GetElapsed()
@@ -100,30 +97,27 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 	}
 	switch {
 	case c.isLocalOnly && (entry.getService() == nil || entry.isRetired.Load()):
-		c.finishCall(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND,
-			"node %s hosts no replica of partition %d", r.nodeID, entry.id))
+		c.finish(wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND, "node %s hosts no replica of partition %d", r.nodeID, entry.id))
 	case r.selectTarget(c, c.leaderAtAttempt) == r.nodeID || c.isLocalOnly ||
 		isSessionQuery(request) && entry.status.Load().CaughtUp:
 		r.attemptLocally(attempt{call: c, number: c.recordAttempt(), target: r.nodeID})
-		r.trackCall(c)
-	case r.reserveCapacity(c):
-		r.trackCall(c)
-		r.loop.Post(func() { r.advanceCall(c, r.loop.GetElapsed()) })
+		r.track(c)
+	case r.reserve(c):
+		r.track(c)
+		r.loop.Post(func() { r.advance(c, r.loop.GetElapsed()) })
 	}
 }
 
 func isSessionQuery(request *wire.Request) bool { return request.GetQuery().GetSessionConsistency() }
 
-func respondWithError(
-	request *wire.Request, respond func(*wire.Response), code wire.Code, format string, arguments ...any,
-) {
+func respondWithError(request *wire.Request, respond func(*wire.Response), code wire.Code, format string, arguments ...any) {
 	response := wire.NewErrorResponse(code, format, arguments...)
 	response.Tag = request.Tag
 	respond(response)
 }
 
-// reserveCapacity counts c against the limits, or refuses it.
-func (r *router) reserveCapacity(c *call) bool {
+// reserve counts c against the limits, or refuses it.
+func (r *router) reserve(c *call) bool {
 	if c.heldBytes > 0 {
 		return true
 	}
@@ -136,13 +130,12 @@ func (r *router) reserveCapacity(c *call) bool {
 	if count <= countLimit && bytes <= bytesLimit {
 		return true
 	}
-	r.releaseCapacity(c)
-	c.refuseCall(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED,
-		"node %s holds %d requests of %d bytes for leaders", r.nodeID, count, bytes))
+	r.release(c)
+	c.refuse(wire.NewErrorResponse(wire.Code_CODE_OVERLOADED, "node %s holds %d requests of %d bytes for leaders", r.nodeID, count, bytes))
 	return false
 }
 
-func (r *router) releaseCapacity(c *call) {
+func (r *router) release(c *call) {
 	if c.heldBytes > 0 {
 		r.heldCount.Add(-1)
 		r.heldBytes.Add(-int64(c.heldBytes))
@@ -150,7 +143,7 @@ func (r *router) releaseCapacity(c *call) {
 	}
 }
 
-func (r *router) trackCall(c *call) {
+func (r *router) track(c *call) {
 	if c.isClaimed.Swap(true) {
 		return
 	}
@@ -168,7 +161,7 @@ func (r *router) scheduleScan() {
 	if !r.isScanScheduled.Load() && !r.isScanScheduled.Swap(true) {
 		r.loop.PostAfter(gossipInterval-r.loop.GetElapsed()%gossipInterval, func() {
 			r.isScanScheduled.Store(false)
-			r.scanCalls()
+			r.scan()
 		})
 	}
 }
@@ -179,7 +172,7 @@ func (r *router) scheduleRetryScan() {
 		r.isRetryScanScheduled = true
 		r.loop.PostAfter(scanInterval, func() {
 			r.isRetryScanScheduled = false
-			r.scanCalls()
+			r.scan()
 		})
 	}
 }
@@ -187,12 +180,12 @@ func (r *router) scheduleRetryScan() {
 // notifyLeaderChange is safe for concurrent use. It retries held calls without waiting for the next scan.
 func (r *router) notifyLeaderChange() {
 	if r.heldCount.Load() > 0 || r.isScanScheduled.Load() {
-		r.loop.Post(r.scanCalls)
+		r.loop.Post(r.scan)
 	}
 }
 
-// scanCalls advances every unfinished call, oldest first, and forgets the finished ones.
-func (r *router) scanCalls() {
+// scan advances every unfinished call, oldest first, and forgets the finished ones.
+func (r *router) scan() {
 	previousCount := len(r.calls)
 	for c := r.inbox.Swap(nil); c != nil; {
 		r.calls = append(r.calls, c)
@@ -202,11 +195,11 @@ func (r *router) scanCalls() {
 	slices.Reverse(r.calls[previousCount:])
 	now := r.loop.GetElapsed()
 	r.calls = slices.DeleteFunc(r.calls, func(c *call) bool {
-		r.advanceCall(c, now)
+		r.advance(c, now)
 		if !c.isFinished.Load() {
 			return false
 		}
-		r.releaseCapacity(c)
+		r.release(c)
 		for _, tag := range c.tags {
 			delete(r.attempts, tag)
 		}
@@ -217,8 +210,8 @@ func (r *router) scanCalls() {
 	}
 }
 
-// advanceCall ends c or begins an attempt, if either is due.
-func (r *router) advanceCall(c *call, now time.Duration) {
+// advance ends c or begins an attempt, if either is due.
+func (r *router) advance(c *call, now time.Duration) {
 	if c.isFinished.Load() {
 		return
 	}
@@ -230,11 +223,9 @@ func (r *router) advanceCall(c *call, now time.Duration) {
 	switch {
 	case now >= c.deadline || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
-		c.refuseCall(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE,
-			"%s did not answer node %s in time", describeGroup(c.group.id), r.nodeID))
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s did not answer node %s in time", describeGroup(c.group.id), r.nodeID))
 	case leader == 0 && !c.isLocalOnly && c.request.GetDeploy() == nil && r.isInMinority.Load():
-		c.refuseCall(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE,
-			"node %s reaches no majority of the cluster, and no leader of %s", r.nodeID, describeGroup(c.group.id)))
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s reaches no majority of the cluster, and no leader of %s", r.nodeID, describeGroup(c.group.id)))
 	case c.isLocalOnly || leader == 0:
 	case !c.isLastAttemptOutstanding:
 		if isNewLeader || now >= c.nextAttemptTime {
@@ -251,7 +242,7 @@ func (r *router) advanceCall(c *call, now time.Duration) {
 }
 
 func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
-	if !r.reserveCapacity(c) {
+	if !r.reserve(c) {
 		return
 	}
 	c.leaderAtAttempt, c.nextAttemptTime, c.resendTime = leader, now+scanInterval, now+resendInterval
@@ -270,7 +261,7 @@ func (r *router) attemptLocally(local attempt) {
 		response.LeaderNode = uint32(c.group.getLeader())
 		// A call that is not tracked yet has no other attempt.
 		if response.Code == wire.Code_CODE_OK || response.Code == wire.Code_CODE_OVERLOADED && !c.isClaimed.Swap(true) {
-			c.finishCall(response)
+			c.finish(response)
 		} else {
 			r.loop.Post(func() { r.handleResult(local, response) })
 		}
@@ -286,24 +277,22 @@ func (r *router) handleResult(ended attempt, response *wire.Response) {
 	switch code := response.Code; {
 	case c.isFinished.Load():
 	case isFinal(code):
-		c.finishCall(response)
+		c.finish(response)
 	case !isLastAttempt:
 	case c.isLocalOnly && code == wire.Code_CODE_NOT_LEADER:
-		c.finishCall(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE,
-			"node %s's replica of partition %d has not caught up", r.nodeID, c.group.id))
+		c.finish(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s's replica of partition %d has not caught up", r.nodeID, c.group.id))
 	case code == wire.Code_CODE_OUTCOME_UNKNOWN && isFromLeader:
-		c.finishCall(response)
-	case code == wire.Code_CODE_OUTCOME_UNKNOWN, code == wire.Code_CODE_NOT_LEADER,
-		code == wire.Code_CODE_UNAVAILABLE && !isFromLeader && !c.isLocalOnly:
-		r.retryCall(c)
+		c.finish(response)
+	case code == wire.Code_CODE_OUTCOME_UNKNOWN, code == wire.Code_CODE_NOT_LEADER, code == wire.Code_CODE_UNAVAILABLE && !isFromLeader && !c.isLocalOnly:
+		r.retry(c)
 	default:
-		c.refuseCall(response)
+		c.refuse(response)
 	}
 }
 
-func (r *router) retryCall(c *call) {
+func (r *router) retry(c *call) {
 	requestRetriedStep.Record()
-	if r.reserveCapacity(c) {
-		r.advanceCall(c, r.loop.GetElapsed())
+	if r.reserve(c) {
+		r.advance(c, r.loop.GetElapsed())
 	}
 }

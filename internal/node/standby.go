@@ -6,39 +6,14 @@ package node
 
 import (
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 )
 
-// standbyPeersPerInterval connects a restarted node to 64 leaders in 3 s, and to 300 nodes in 15 s.
+// standbyPeersPerInterval connects a restarted node to 64 leaders in about the time until it leads again.
 const standbyPeersPerInterval = 2
-
-// standbyProgress keeps planned handovers away from the nodes that have not dialed every peer since their start.
-type standbyProgress struct {
-	// isConnecting belongs to the gossiper's loop.
-	isConnecting    bool
-	connectingPeers atomic.Pointer[[]group.NodeID]
-}
-
-// isPeerConnecting is safe for concurrent use. It is false for a silent peer.
-func (s *standbyProgress) isPeerConnecting(id group.NodeID) bool {
-	ids := s.connectingPeers.Load()
-	return ids != nil && slices.Contains(*ids, id)
-}
-
-func (s *standbyProgress) publishConnectingPeers(peers []*peerState) {
-	var ids []group.NodeID
-	for _, peer := range peers {
-		if peer.heartbeat.GetConnecting() {
-			ids = append(ids, peer.id)
-		}
-	}
-	s.connectingPeers.Store(&ids)
-}
 
 func (g *gossiper) startStandbyConnections() {
 	opener, isOpener := g.network.(network.StandbyOpener)
@@ -46,19 +21,15 @@ func (g *gossiper) startStandbyConnections() {
 		return
 	}
 	var remaining []group.NodeID
-	var nextListTime time.Duration
-	g.standby.isConnecting = true
 	loop.PostEvery(g.loop, gossipInterval, func() {
-		if now := g.loop.GetElapsed(); len(remaining) == 0 && now >= nextListTime {
-			remaining, nextListTime = g.listStandbyPeers(), now+standbyInterval
+		if len(remaining) == 0 && g.beat%uint64(standbyInterval/gossipInterval) == 1 {
+			remaining = g.listStandbyPeers()
 		}
 		for range min(standbyPeersPerInterval, len(remaining)) {
 			index := g.directory.findLeaderIndex(remaining)
 			opener.OpenStandby(remaining[index])
 			remaining = slices.Delete(remaining, index, index+1)
 		}
-		g.standby.isConnecting = g.standby.isConnecting && len(remaining) > 0
-		g.standby.publishConnectingPeers(g.peers)
 	})
 }
 

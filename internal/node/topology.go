@@ -116,13 +116,11 @@ func (n *Node) sendReport(load *nodepb.LoadReport) {
 		if status := hosted.entry.status.Load(); status.Leading && !status.ReplacingVoter {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
 				Group: uint32(hosted.entry.id), Term: status.Term,
-				Voters:       topology.EncodeNodeIDs(status.Voters),
-				CurrentNodes: topology.EncodeNodeIDs(status.CurrentNodes),
+				Voters: topology.EncodeNodeIDs(status.Voters), CurrentNodes: topology.EncodeNodeIDs(status.CurrentNodes),
 			})
 		}
 	}
-	n.config.Network.Send(leader, network.LaneUrgent,
-		encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: report}}))
+	n.config.Network.Send(leader, network.LaneUrgent, encodeGossip(&nodepb.Gossip{Content: &nodepb.Gossip_NodeReport{NodeReport: report}}))
 }
 
 func (n *Node) handleReport(from group.NodeID, report *nodepb.NodeReport) {
@@ -135,9 +133,7 @@ func (n *Node) handleReport(from group.NodeID, report *nodepb.NodeReport) {
 		if entry := n.directory.findGroup(led.Group); entry != nil {
 			groups = append(groups, control.GroupReport{
 				Index: slices.Index(n.directory, entry), Term: led.Term,
-				GroupReport: topology.GroupReport{
-					Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes,
-				},
+				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes},
 			})
 		}
 	}

@@ -59,28 +59,21 @@ func describeOperation(handler *wire.Handler) (collection string, operation obje
 	collection, kindParameter := "queries", "Consistency"
 	if handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND {
 		collection, kindParameter = "commands", "IdempotencyKey"
-		properties, required = append(properties,
-			member{"receipt", newReference("schemas", "Receipt")}), append(required, "receipt")
+		properties, required = append(properties, member{"receipt", newReference("schemas", "Receipt")}), append(required, "receipt")
 		success["headers"] = object{"Idempotent-Replayed": newReference("headers", "Replayed")}
 	}
 	success["content"] = describeContent(object{
 		"type": "object", "properties": properties, "required": required,
 		"oneOf": []object{
-			{"required": []string{"result"}}, {"required": []string{"rejection"}},
-			{"required": []string{"result_error"}},
+			{"required": []string{"result"}}, {"required": []string{"rejection"}}, {"required": []string{"result_error"}},
 		},
 	})
 	return collection, object{
 		"operationId": handler.Name,
 		"tags":        []string{collection},
-		"parameters": []object{
-			newReference("parameters", kindParameter), newReference("parameters", "SessionToken"),
-			newReference("parameters", "Priority"),
-		},
-		"requestBody": object{
-			"required": true, "content": describeContent(newReference("schemas", handler.Name+"_request")),
-		},
-		"responses": object{"200": success, "default": newReference("responses", "Problem")},
+		"parameters":  []object{newReference("parameters", kindParameter), newReference("parameters", "SessionToken"), newReference("parameters", "Priority")},
+		"requestBody": object{"required": true, "content": describeContent(newReference("schemas", handler.Name+"_request"))},
+		"responses":   object{"200": success, "default": newReference("responses", "Problem")},
 	}
 }
 

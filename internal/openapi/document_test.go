@@ -24,8 +24,7 @@ func TestDocumentListsOnlyHandlersThatClientsMayCall(t *testing.T) {
 	require.NoError(t, err)
 	var document struct{ Paths map[string]any }
 	require.NoError(t, json.Unmarshal(encoded, &document))
-	require.Equal(t, []string{"/v1/commands/bank/deposit", "/v1/queries/bank/get_balance"},
-		slices.Sorted(maps.Keys(document.Paths)))
+	require.Equal(t, []string{"/v1/commands/bank/deposit", "/v1/queries/bank/get_balance"}, slices.Sorted(maps.Keys(document.Paths)))
 }
 
 func TestIntegerBoundsAreExactAndFieldsKeepTheirOrder(t *testing.T) {
@@ -37,8 +36,7 @@ func TestIntegerBoundsAreExactAndFieldsKeepTheirOrder(t *testing.T) {
 		},
 	}}}, nil)
 	require.NoError(t, err)
-	require.Contains(t, string(encoded),
-		`"z":{"format":"int64","maximum":9223372036854775807,"minimum":-9223372036854775808,"type":"integer"},`+
-			`"y":{"format":"uint64","maximum":18446744073709551615,"minimum":0,"type":"integer"},`+
-			`"x":{"format":"int64","maximum":4294967295,"minimum":0,"type":"integer"}`)
+	require.Contains(t, string(encoded), `"z":{"format":"int64","maximum":9223372036854775807,"minimum":-9223372036854775808,"type":"integer"},`+
+		`"y":{"format":"uint64","maximum":18446744073709551615,"minimum":0,"type":"integer"},`+
+		`"x":{"format":"int64","maximum":4294967295,"minimum":0,"type":"integer"}`)
 }

@@ -46,9 +46,7 @@ func describeElement(field *wire.Field, use direction) object {
 		return object{"type": "boolean"}
 	case wire.FieldKind_FIELD_KIND_INT:
 		maximum := int64(math.MaxInt64) >> (64 - field.BitSize)
-		return object{
-			"type": "integer", "format": getIntegerFormat(uint64(maximum)), "minimum": -maximum - 1, "maximum": maximum,
-		}
+		return object{"type": "integer", "format": getIntegerFormat(uint64(maximum)), "minimum": -maximum - 1, "maximum": maximum}
 	case wire.FieldKind_FIELD_KIND_UINT:
 		maximum := uint64(math.MaxUint64) >> (64 - field.BitSize)
 		return object{"type": "integer", "format": getIntegerFormat(maximum), "minimum": 0, "maximum": maximum}

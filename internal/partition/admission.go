@@ -31,20 +31,17 @@ func newCapacityRefusal(retryDelay time.Duration) *wire.Response {
 	}
 }
 
-// admitRequest queues r for the next entry, or refuses it.
-func (l *leader) admitRequest(r *request) {
+// admit queues r for the next entry, or refuses it.
+func (l *leader) admit(r *request) {
 	if l.refuseForMatching(r) {
 		return
 	}
-	operation := r.GetEffectOperation()
-	if operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD &&
-		!l.hasGateway(operation.Gateway) {
+	if operation := r.GetEffectOperation(); operation != nil && operation.Action < wire.EffectAction_EFFECT_ACTION_RECORD && !l.hasGateway(operation.Gateway) {
 		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
 		return
 	}
 	if noteBytes := len(r.GetEffectOperation().GetNote()); noteBytes > maxOperationNoteBytes {
-		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST,
-			"note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
+		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "note has %d bytes, limit is %d", noteBytes, maxOperationNoteBytes)
 		return
 	}
 	if stage := r.GetStageModule(); stage != nil && len(stage.CompressedArtifact) == 0 {
@@ -76,6 +73,5 @@ func (l *leader) redirectQueued() {
 }
 
 func (l *leader) hasGateway(name string) bool {
-	return slices.ContainsFunc(l.config.Cluster.Gateways,
-		func(gateway config.Gateway) bool { return gateway.Name == name })
+	return slices.ContainsFunc(l.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }

@@ -65,12 +65,12 @@ func TestBusyPartitionGathersRequestsWhileAnEntryIsInFlight(t *testing.T) {
 		c.start(c.newCommand("add:a/1:a", "a/1"))
 		c.RunFor(time.Millisecond)
 	}
-	require.Len(t, leader.proposals.pending, 2)
+	require.Len(t, leader.proposals, 2)
 	for range flow.MaxEntryItems {
 		c.start(c.newCommand("add:a/1:a", "a/1"))
 	}
 	c.RunFor(time.Millisecond)
-	require.Len(t, leader.proposals.pending, 3)
+	require.Len(t, leader.proposals, 3)
 }
 
 func TestOldLockQueueRefusesAtOnce(t *testing.T) {

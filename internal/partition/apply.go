@@ -70,9 +70,8 @@ func (p *Partition) dropMachine() {
 	for _, pending := range p.requests.unanswered {
 		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, "the replica's state is being replaced")
 	}
-	p.requests.unanswered, p.queries.sessionWaiters, p.lockWaiters = nil, nil, lockWaiters{partition: p}
-	p.routeWaiters = routeWaiters{partition: p}
-	p.proposals.dropRequests()
+	p.requests.unanswered, p.proposals, p.sessionWaiters, p.lockWaiters = nil, nil, nil, lockWaiters{}
+	clear(p.attemptWaiters)
 }
 
 // checkMachine reports whether what the machine has returned outside an entry may be used.
@@ -95,14 +94,12 @@ func (p *Partition) Apply(entry group.Entry) error {
 	if entry.Epoch != nil && p.machine != nil {
 		p.discardOutputs("a cold start has ended the epoch of the request")
 	}
-	p.outputs.directIndex = entry.Index
 	if _, err := p.Execute(entry); p.machine == nil {
 		return err
 	}
 	if entry.Epoch != nil {
 		// Digests of the last epoch confirm nothing in this one.
-		p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1,
-			p.outputs.committed.OutputDigest)
+		p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, entry.Index-1, p.outputs.committed.OutputDigest)
 		p.digests.tracker.RecordExecution(p.machine.GetOutputDigest())
 		p.digests.reportedIndex = entry.Index - 1
 	}
@@ -138,13 +135,12 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
 	}
 	p.recordExecution(entry, applied)
-	p.lockWaiters.wakeUnlocked()
-	p.routeWaiters.wakeWaiters()
-	p.queries.wakeSessionWaiters()
+	p.wakeLockWaiters()
+	p.wakeSessionWaiters()
 	if p.leader != nil {
-		p.leader.notifyExecuted()
+		p.leader.notifyExecuted(entry)
 	}
-	p.archiveBacklog.updateArchive()
+	p.updateArchive()
 	if !p.IsReady() {
 		p.busyTick.armAtMultiple(busyTickInterval)
 	} else if p.leader != nil {
@@ -163,8 +159,7 @@ func (p *Partition) CommitExecuted() {
 	p.recordCommit()
 }
 
-// RollBack implements group.Speculator. The proposals stay: only a committed entry of a later term shows that
-// one is lost.
+// RollBack implements group.Speculator. The proposals stay: only a committed entry of a later term shows that one is lost.
 func (p *Partition) RollBack(committedIndex uint64) error {
 	if p.machine == nil {
 		return nil

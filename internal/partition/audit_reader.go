@@ -43,12 +43,10 @@ func (a *auditReader) answerFromTree(r *request, archived *audit.Archived, read 
 		}
 		return
 	case archive == nil:
-		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE,
-			"the leaves have moved to the archive, and node %s has none configured", p.config.NodeID)
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, and node %s has none configured", p.config.NodeID)
 		return
 	case a.archiveReadCount == maxArchiveReadCount:
-		p.requests.refuse(r, wire.Code_CODE_OVERLOADED,
-			"partition %d has %d reads of the archive in flight", p.config.ID, maxArchiveReadCount)
+		p.requests.refuse(r, wire.Code_CODE_OVERLOADED, "partition %d has %d reads of the archive in flight", p.config.ID, maxArchiveReadCount)
 		return
 	}
 	stepReadArchive.Record()
@@ -60,9 +58,7 @@ func (a *auditReader) answerFromTree(r *request, archived *audit.Archived, read 
 			switch a.archiveReadCount--; {
 			case err != nil:
 				p.config.Logger.Error("cannot read the archive", "partition", p.config.ID, "error", err)
-				p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE,
-					"the leaves have moved to the archive, which cannot be read; see the log of node %s",
-					p.config.NodeID)
+				p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, which cannot be read; see the log of node %s", p.config.NodeID)
 			case p.machine == machine && !r.IsAnswered():
 				a.answerFromTree(r, archived, read)
 			}
@@ -76,8 +72,7 @@ func (a *auditReader) runAtTreeSize(r *request, treeSize uint64, read func(treeS
 	p := a.partition
 	currentSize := p.outputs.committed.TreeSize
 	if treeSize > currentSize {
-		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND,
-			"tree_size is %d, but partition %d has %d leaves", treeSize, p.config.ID, currentSize)
+		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "tree_size is %d, but partition %d has %d leaves", treeSize, p.config.ID, currentSize)
 		return
 	}
 	if treeSize == 0 {

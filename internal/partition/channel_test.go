@@ -25,8 +25,7 @@ func (c *testCluster) requireIdle() {
 		}
 		for _, replica := range g.replicas {
 			require.Equal(c.t, status.AuditRoot, replica.machine.GetTree().GetRoot())
-			require.Zero(c.t, replica.requests.flow.GetUnansweredCount())
-			require.Zero(c.t, len(replica.proposals.pending)+len(replica.proposals.attemptWaiters))
+			require.Zero(c.t, replica.requests.flow.GetUnansweredCount()+len(replica.proposals)+len(replica.attemptWaiters))
 			require.Zero(c.t, replica.requests.flow.GetUnansweredBytes())
 		}
 	}

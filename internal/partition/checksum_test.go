@@ -98,7 +98,7 @@ func TestCorruptIntentIsNotSent(t *testing.T) {
 func TestReceiptOfAnotherCommandNeverLeaves(t *testing.T) {
 	corruptions := map[string]func(g *testGroup){
 		"requests are swapped": func(g *testGroup) {
-			requests := g.getLeader().proposals.pending[0].requests
+			requests := g.getLeader().proposals[0].requests
 			requests[0], requests[1] = requests[1], requests[0]
 		},
 		"another entry takes the proposal's index": func(g *testGroup) { g.uncommitted[0].Data = g.log[len(g.log)-1].Data },

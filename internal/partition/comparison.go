@@ -10,8 +10,7 @@ const maxListedPeers = 8
 // getUnreadableReason says why the state may hold half of a transaction, or is empty.
 func (p *Partition) getUnreadableReason() string {
 	if peers := p.machine.GetChannels().ListUnconfirmedPeers(); len(peers) > 0 && !p.machine.GetChannels().IsHalted() {
-		return fmt.Sprintf("the partition has had a cold start and waits for %d partitions, including %v, "+
-			"to confirm that no transaction was lost",
+		return fmt.Sprintf("the partition has had a cold start and waits for %d partitions, including %v, to confirm that no transaction was lost",
 			len(peers), peers[:min(len(peers), maxListedPeers)])
 	}
 	// A deposed leader takes its successor's messages for a mismatch, in an entry that never commits.

@@ -9,7 +9,5 @@ func (p *Partition) GetMachineStatus() *wire.PartitionStatus {
 		return nil
 	}
 	committed := &p.outputs.committed
-	return &wire.PartitionStatus{
-		TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: committed.HaltReason,
-	}
+	return &wire.PartitionStatus{TreeSize: committed.TreeSize, AuditRoot: committed.AuditRoot, HaltReason: committed.HaltReason}
 }

@@ -31,40 +31,36 @@ var (
 	stepReadArchivedChanges = probe.NewStep("partition.read_archived_changes")
 )
 
-// feedReader answers the requests for the change feed and for exports.
+// feedReader answers the requests for the change feed.
 type feedReader struct {
 	partition *Partition
-	pageBytes int
-	exports   exportTable
 	// waiters are at the end of the released records.
 	waiters    []*request
 	fetchCount int
 }
 
-func (f *feedReader) serveRequest(r *request, message *wire.FeedRequest) {
-	p := f.partition
-	if f.refuseUnderFirstProtocol(r) {
+func (p *Partition) serveFeedRequest(r *request, message *wire.FeedRequest) {
+	if p.refuseFeedUnderFirstProtocol(r) {
 		return
 	}
 	switch operation := message.GetOperation().(type) {
 	case *wire.FeedRequest_Locate:
-		f.runWhenReadable(r, func() { f.locatePosition(r, operation.Locate.GetIsEnd()) })
+		p.runWhenReadable(r, func() { p.feedReader.locatePosition(r, operation.Locate.GetIsEnd()) })
 	case *wire.FeedRequest_Read:
-		f.serveRead(r)
+		p.feedReader.serveRead(r)
 	case *wire.FeedRequest_ReadManifest:
-		p.runWhenCurrent(r, func() { f.serveManifest(r, operation.ReadManifest) })
+		p.runWhenCurrent(r, func() { p.feedReader.serveManifest(r, operation.ReadManifest) })
 	case *wire.FeedRequest_BeginExport:
-		f.runWhenReadable(r, func() { f.exports.beginExport(r, operation.BeginExport.GetTables()) })
+		p.runWhenReadable(r, func() { p.exports.beginExport(r, operation.BeginExport.GetTables()) })
 	case *wire.FeedRequest_ReadExport:
-		f.exports.servePage(r, operation.ReadExport)
+		p.exports.servePage(r, operation.ReadExport)
 	default:
 		p.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "the request for the change feed has no operation")
 	}
 }
 
-// refuseUnderFirstProtocol reports whether it has refused r.
-func (f *feedReader) refuseUnderFirstProtocol(r *request) bool {
-	p := f.partition
+// refuseFeedUnderFirstProtocol reports whether it has refused r.
+func (p *Partition) refuseFeedUnderFirstProtocol(r *request) bool {
 	current := max(p.getProtocolVersion(), p.machine.GetProtocolVersion())
 	if current < version.Second {
 		p.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST,
@@ -74,8 +70,7 @@ func (f *feedReader) refuseUnderFirstProtocol(r *request) bool {
 }
 
 // runWhenReadable is runWhenCurrent for a partition that would answer a query.
-func (f *feedReader) runWhenReadable(r *request, read func()) {
-	p := f.partition
+func (p *Partition) runWhenReadable(r *request, read func()) {
 	p.runWhenCurrent(r, func() {
 		if p.leader == nil {
 			p.requests.redirect(r)
@@ -87,20 +82,25 @@ func (f *feedReader) runWhenReadable(r *request, read func()) {
 	})
 }
 
+func (p *Partition) getFeedPageBytes() int {
+	if p.config.FeedPageBytes > 0 {
+		return p.config.FeedPageBytes
+	}
+	return defaultFeedPageBytes
+}
+
 func newFeedResponse(detail *wire.FeedResponse) *wire.Response {
 	return &wire.Response{Detail: &wire.Response_Feed{Feed: detail}}
 }
 
 func getFeedPosition(summary core.Summary) *wire.FeedPosition {
-	position := summary.TokenPosition
-	term, logIndex := session.UnpackIndex(position.Index)
-	return &wire.FeedPosition{Epoch: position.Epoch, Term: term, LogIndex: logIndex, LeafIndex: summary.TreeSize}
+	position := summary.Position
+	return &wire.FeedPosition{Epoch: position.Epoch, LogIndex: position.Index, LeafIndex: summary.TreeSize}
 }
 
-// hasPosition reports whether position is in the history that this replica has executed.
-func (f *feedReader) hasPosition(position *wire.FeedPosition) bool {
-	p, packedIndex := f.partition, session.PackIndex(position.GetTerm(), position.GetLogIndex())
-	entry := session.Vector{{Partition: p.config.ID, Epoch: position.GetEpoch(), Index: packedIndex}}
+// hasFeedPosition reports whether position is in the history that this replica has executed.
+func (p *Partition) hasFeedPosition(position *wire.FeedPosition) bool {
+	entry := session.Vector{{Partition: p.config.ID, Epoch: position.GetEpoch(), Index: position.GetLogIndex()}}
 	return p.machine.GetLineage().CheckSession(entry) == core.SessionReached &&
 		position.GetLeafIndex() <= p.machine.GetTree().GetSize()
 }
@@ -123,11 +123,10 @@ func (f *feedReader) locatePosition(r *request, isEnd bool) {
 func (f *feedReader) checkPosition(position *wire.FeedPosition) *wire.Response {
 	state, id := f.partition.machine.GetChangeLog().GetState(), f.partition.config.ID
 	switch leafIndex := position.GetLeafIndex(); {
-	case !f.hasPosition(position):
+	case !f.partition.hasFeedPosition(position):
 		return wire.NewErrorResponse(wire.Code_CODE_CURSOR_LOST,
 			"the cursor is at log index %d of epoch %d, which is not in the history of partition %d: a restore or a "+
-				"cold start has discarded it, or it is from another cluster; "+
-				"replace the consumer's copy with an export",
+				"cold start has discarded it, or it is from another cluster; replace the consumer's copy with an export",
 			position.GetLogIndex(), position.GetEpoch(), id)
 	case !state.IsEnabled:
 		return wire.NewErrorResponse(wire.Code_CODE_NOT_FOUND,
@@ -168,7 +167,7 @@ func (f *feedReader) serveRead(r *request) {
 // confirmEnd answers a request for which this replica has found no record.
 func (f *feedReader) confirmEnd(r *request) {
 	p, after := f.partition, r.GetFeed().GetRead().GetAfter()
-	f.runWhenReadable(r, func() {
+	p.runWhenReadable(r, func() {
 		switch refusal := f.checkPosition(after); {
 		case refusal != nil:
 			p.holdAnswer(r, refusal)
@@ -210,7 +209,7 @@ func (f *feedReader) wakeWaiters(releasedTreeSize uint64) {
 
 func (f *feedReader) readPage(r *request, read *wire.ReadFeedRequest) {
 	p, leafIndex := f.partition, read.After.LeafIndex
-	page, byteCount, maxBytes := &wire.FeedResponse{TreeSize: p.leader.released.TreeSize}, 0, f.pageBytes
+	page, byteCount, maxBytes := &wire.FeedResponse{TreeSize: p.leader.released.TreeSize}, 0, p.getFeedPageBytes()
 	addBlock := func(header feed.BlockHeader, block []byte) bool {
 		if header.EndLeafIndex > page.TreeSize {
 			return false

@@ -170,7 +170,7 @@ func (s testSnapshot) Close() { *s.openCount-- }
 // allowExports gives each page one row, and returns the count of open snapshots.
 func (r *testReplica) allowExports() *int {
 	openCount := new(int)
-	r.feedReader.pageBytes = 1
+	r.config.FeedPageBytes = 1
 	r.config.Exports = &ExportSource{Loop: r.loop, NewSnapshot: func() (Snapshot, uint64, error) {
 		*openCount++
 		return testSnapshot{append(r.earlierStores, r.store)[0].Clone(), openCount}, uint64(r.appliedIndex), nil

@@ -9,9 +9,7 @@ import (
 func listGatewayErrors(source *executor.Executor, outboxes []*wire.OutboxState) (gatewayErrors []*wire.GatewayError) {
 	for _, outbox := range outboxes {
 		if last := source.GetLastError(outbox.Gateway); last.Text != "" {
-			gatewayErrors = append(gatewayErrors, &wire.GatewayError{
-				Gateway: outbox.Gateway, UnixNanos: last.UnixNanos, Text: last.Text,
-			})
+			gatewayErrors = append(gatewayErrors, &wire.GatewayError{Gateway: outbox.Gateway, UnixNanos: last.UnixNanos, Text: last.Text})
 		}
 	}
 	return gatewayErrors

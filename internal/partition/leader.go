@@ -17,9 +17,8 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has
-// maxEntryBytes.
-const maxEntryBytes = group.FullEntryBytes
+// An entry takes up to flow.MaxEntryItems internal items and as many requests, and no more of either once it has maxEntryBytes.
+const maxEntryBytes = 1 << 20
 
 // leader is a Partition's state for one term of leadership.
 type leader struct {
@@ -41,13 +40,19 @@ type leader struct {
 	triggerPropose   func()
 	selection        followerSelection
 
+	// preloadReplies are the newest replies of followers that have compiled a version.
+	preloadReplies []preloadReply
+
 	channels     *channel.Table
 	collector    *checkpoint.Collector
 	proofWaiters []proofWaiter
 	archiver     *checkpoint.Archiver
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
-	released               core.Summary
-	releasedOutboxes       []*wire.OutboxState
+	released         core.Summary
+	releasedOutboxes []*wire.OutboxState
+	barrier          readBarrier
+	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
+	reads                  []heldAnswer
 	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
@@ -58,9 +63,8 @@ func newLeader(p *Partition) *leader {
 	l.triggerPropose = loop.NewTrigger(p.loop, l.proposeEntries)
 	l.channels = channel.NewTable(channel.Config{
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
-		CheckMachine: p.checkMachine, Propose: l.addInternalItem,
-		CountProposed: func() int { return len(l.internalItems) },
-		OnLaterEpoch:  l.checkLostEpoch, ArmTick: p.armBusyTick,
+		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
+		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick,
 	})
 	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
 	l.archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
@@ -68,13 +72,11 @@ func newLeader(p *Partition) *leader {
 		Propose: l.addDeferrableItem, Logger: p.config.Logger.With("partition", p.config.ID),
 	})
 	// A term begins with committed state, which the first confirmation releases.
-	initial := &executedEntry{
-		Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l,
-	}
+	initial := &executedEntry{Entry: group.Entry{Index: p.outputs.getExecutedIndex()}, summary: p.machine.Summarize(), leader: l}
 	l.copyOutputs(initial, l.channels.ListPeers(), true)
 	initial.commitTime, l.releasedOutboxes = p.loop.GetElapsed(), initial.outboxes
 	p.outputs.unconfirmed = append(p.outputs.unconfirmed, initial)
-	p.paymentHolds.replaceHolds(initial.paymentHolds)
+	p.paymentHolds.replace(initial.paymentHolds)
 	if !p.machine.GetChannels().IsHalted() {
 		l.executor = p.config.NewExecutor(p.loop, l)
 	}
@@ -83,13 +85,17 @@ func newLeader(p *Partition) *leader {
 
 func (l *leader) isStopped() bool { return l.leader != l }
 
-func (l *leader) stopLeader() {
-	l.paymentHolds.replaceHolds(nil)
+func (l *leader) stop() {
+	l.paymentHolds.replace(nil)
 	l.channels.Stop()
 	l.collector.Stop()
 	l.archiver.Stop()
 	l.stopExecutor()
 	l.redirectQueued()
+	for _, read := range l.barrier.reads {
+		l.requests.redirect(read.request)
+	}
+	l.requests.redirectReads(l.reads)
 	l.requests.redirectReads(l.outputs.answers) // They are not confirmed, which a follower would not wait for.
 	l.serveWaitingProofs()
 }
@@ -101,9 +107,14 @@ func (l *leader) stopExecutor() {
 	}
 }
 
-func (l *leader) notifyExecuted() {
+func (l *leader) notifyExecuted(entry group.Entry) {
 	if l.machine.GetChannels().IsHalted() {
 		l.stopExecutor()
+	}
+	if len(entry.Data) > 0 {
+		for _, read := range l.barrier.recordExecution() {
+			l.dispatchRequest(read.request)
+		}
 	}
 	l.triggerPropose()
 }
@@ -140,10 +151,11 @@ func (l *leader) proposeEntries() {
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		itemCount := len(l.internalItems) + normalCount
 		if hasItems && !l.status.HandingOver &&
-			(!flow.HasWindow(len(l.proposals.pending), itemCount) || l.waitForSlot(itemCount)) {
+			(!flow.HasWindow(len(l.proposals), itemCount) || l.waitForSlot(itemCount)) {
 			return
 		}
 		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
+			l.confirmReads()
 			return
 		}
 	}
@@ -162,7 +174,6 @@ func (l *leader) proposeEntry() bool {
 		UnixNanos:           unixNanos,
 		DedupRetentionNanos: int64(l.config.Cluster.DedupRetention),
 		Seed:                seed[:],
-		Term:                l.getEntryTerm(),
 	}
 	// A new leader counts from when it applied its predecessor's last entry, which is later than that entry's stamp.
 	if l.lastStampTime == 0 {
@@ -178,7 +189,8 @@ func (l *leader) proposeEntry() bool {
 	}
 	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
 
-	proposed := &proposal{term: l.term, proposeTime: now}
+	proposed := &proposal{term: l.term, proposeTime: now, reads: l.reads}
+	l.reads = nil
 	for len(proposed.requests) < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		r, isFound := l.requests.flow.Dequeue()
 		if !isFound {
@@ -193,7 +205,8 @@ func (l *leader) proposeEntry() bool {
 	}
 	l.deferral.recordEntry(len(proposed.requests) > 0, now)
 	proposed.data = wire.Marshal(entry)
-	l.proposals.pending = append(l.proposals.pending, proposed)
+	l.proposals = append(l.proposals, proposed)
+	l.barrier.recordProposal()
 	l.config.Replica.Propose(l.term, proposed.data)
 	l.detectLateEntry()
 	return true
@@ -231,7 +244,7 @@ func (l *leader) proposeHousekeeping() {
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
 		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
-	if len(l.proposals.pending) == 0 && (isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+	if len(l.proposals) == 0 && (isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +12,22 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-var stepProposalLost = probe.NewStep("partition.proposal_lost")
+const (
+	// A request that met a lock on another partition is retried after a random
+	// delay of up to baseConflictBackoff << conflictCount, within maxConflictBackoff.
+	baseConflictBackoff = 2 * time.Millisecond
+	maxConflictBackoff  = 64 * time.Millisecond
+	// maxWokenCommandCount bounds the commands that one unlock returns to the
+	// log, since all but the first may meet the next lock.
+	maxWokenCommandCount = 4
+	// maxLockQueueDelay is the age of an entity's oldest waiting command above which no other joins it.
+	maxLockQueueDelay = 250 * time.Millisecond
+)
+
+var (
+	stepProposalLost = probe.NewStep("partition.proposal_lost")
+	stepWaitForLock  = probe.NewStep("partition.wait_for_lock")
+)
 
 // proposal is an entry that this replica has proposed.
 type proposal struct {
@@ -20,114 +36,183 @@ type proposal struct {
 	data        []byte
 	// requests belong to the entry's last items, in order.
 	requests []*request
+	// reads arrived before the entry was created. Its commit shows that no later leader had acknowledged a write by then.
+	reads []heldAnswer
 }
 
-// proposalTable pairs the results of released entries with the requests that wait for them.
-type proposalTable struct {
-	partition *Partition
-	// pending are the entries that this replica has proposed and not yet answered, in the order of the log.
-	// They outlive its leadership, because they may still commit.
-	pending []*proposal
-	// attemptWaiters are the requests that wait for each undecided attempt.
-	attemptWaiters map[uint64][]*request
+// submit queues r for the log, behind the requests that wait for its home.
+func (p *Partition) submit(r *request) {
+	if p.refuseOnStalledRoute(r); r.IsAnswered() {
+		return
+	}
+	if stage := r.GetStageModule(); stage != nil && p.machine.GetModules().IsStaged(stage.CodeHash) {
+		p.answerWhenCompiled(r)
+	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
+		p.joinLockQueue(home, r)
+	} else {
+		p.enqueue(r)
+	}
 }
 
-// dropRequests forgets every request without answering it.
-func (t *proposalTable) dropRequests() {
-	t.pending = nil
-	clear(t.attemptWaiters)
+// refuseOnStalledRoute keeps the retries of commands for a dead partition from each costing an entry on every replica.
+func (p *Partition) refuseOnStalledRoute(r *request) {
+	if command := r.GetCommand(); command != nil && p.leader != nil {
+		if refusal := p.machine.CheckRoute(command); refusal.Code != wire.Code_CODE_OK && p.checkMachine() && p.getUnavailableReason() == "" {
+			p.requests.refuse(r, refusal.Code, "%s", refusal.Message)
+		}
+	}
+}
+
+// joinLockQueue refuses r at once if it would probably wait until its timeout.
+func (p *Partition) joinLockQueue(entity string, r *request) {
+	if waiters := p.lockWaiters.byEntity[entity]; r.arrival-waiters[0].arrival > maxLockQueueDelay {
+		p.requests.refuse(r, wire.Code_CODE_OVERLOADED, "the home entity is locked, and %d requests wait for it", len(waiters))
+		return
+	}
+	r.conflictCount++
+	p.lockWaiters.add(entity, r)
+}
+
+func (p *Partition) enqueue(r *request) {
+	if p.leader == nil || p.status.HandingOver {
+		p.requests.redirect(r)
+	} else if !r.IsAnswered() {
+		p.leader.admit(r)
+	}
 }
 
 // answerEntry passes the results of a released entry to the requests that wait for them.
-func (t *proposalTable) answerEntry(entry *executedEntry) {
-	p := t.partition
+func (p *Partition) answerEntry(entry *executedEntry) {
 	// A proposal from before a cold start may have committed, and paid, in history that was lost.
-	for entry.Epoch != nil && !entry.Epoch.Genesis && len(t.pending) > 0 {
-		ended := t.popProposal()
+	for entry.Epoch != nil && !entry.Epoch.Genesis && len(p.proposals) > 0 {
+		ended := p.popProposal()
+		p.requests.redirectReads(ended.reads)
 		for _, r := range ended.requests {
 			p.requests.abandon(r, wire.Code_CODE_NOT_LEADER, "a cold start has ended the epoch of the request")
 		}
 	}
 	// A proposal that an entry of a later term has overtaken can never commit.
-	for len(t.pending) > 0 && t.pending[0].term < entry.Term {
+	for len(p.proposals) > 0 && p.proposals[0].term < entry.Term {
 		stepProposalLost.Record()
-		lost := t.popProposal()
+		lost := p.popProposal()
+		p.requests.redirectReads(lost.reads)
 		for _, r := range lost.requests {
 			r.inLog = false
-			p.enqueueRequest(r)
+			p.enqueue(r)
 		}
 	}
-	if len(t.pending) > 0 && t.pending[0].term == entry.Term && len(entry.Data) > 0 {
-		if !bytes.Equal(entry.Data, t.pending[0].data) {
-			p.checkRead(fmt.Errorf("entry %d of term %d is not the oldest proposal of that term",
-				entry.Index, entry.Term))
+	if len(p.proposals) > 0 && p.proposals[0].term == entry.Term && len(entry.Data) > 0 {
+		if !bytes.Equal(entry.Data, p.proposals[0].data) {
+			p.checkRead(fmt.Errorf("entry %d of term %d is not the oldest proposal of that term", entry.Index, entry.Term))
 			return
 		}
-		now, proposed := p.loop.GetElapsed(), t.popProposal()
+		now, proposed := p.loop.GetElapsed(), p.popProposal()
 		p.requests.flow.RecordRelease(now - proposed.proposeTime)
 		if p.leader != nil {
 			p.leader.recordConfirmation(entry.Index, now-proposed.proposeTime)
 		}
+		for _, read := range proposed.reads {
+			p.requests.answer(read.request, read.response)
+		}
 		for index, result := range entry.results[len(entry.results)-len(proposed.requests):] {
-			t.handleResult(proposed.requests[index], result, &entry.summary)
+			p.handleResult(proposed.requests[index], result, &entry.summary)
 		}
 	}
 	for _, completion := range entry.completions {
-		waiters := t.attemptWaiters[completion.Attempt]
-		delete(t.attemptWaiters, completion.Attempt)
+		waiters := p.attemptWaiters[completion.Attempt]
+		delete(p.attemptWaiters, completion.Attempt)
 		for _, r := range waiters {
 			result := completion.Result
 			result.Replayed = r.joinedAttempt
-			t.handleResult(r, result, &entry.summary)
+			p.handleResult(r, result, &entry.summary)
 		}
 	}
 }
 
-func (t *proposalTable) popProposal() *proposal {
-	first := t.pending[0]
-	t.pending = slices.Delete(t.pending, 0, 1)
+func (p *Partition) popProposal() *proposal {
+	first := p.proposals[0]
+	p.proposals = slices.Delete(p.proposals, 0, 1)
 	return first
 }
 
 // handleResult takes a result of the released entry that summary describes.
-func (t *proposalTable) handleResult(r *request, result core.Result, summary *core.Summary) {
-	p := t.partition
+func (p *Partition) handleResult(r *request, result core.Result, summary *core.Summary) {
 	switch {
 	case r.IsAnswered():
 	case result.PendingAttempt != 0:
 		r.joinedAttempt = result.Replayed
-		waiters := slices.DeleteFunc(t.attemptWaiters[result.PendingAttempt], (*request).IsAnswered)
-		t.attemptWaiters[result.PendingAttempt] = append(waiters, r)
-	case result.FullRoute != "":
-		r.inLog = false
-		p.routeWaiters.handleRefusal(r, result)
+		waiters := slices.DeleteFunc(p.attemptWaiters[result.PendingAttempt], (*request).IsAnswered)
+		p.attemptWaiters[result.PendingAttempt] = append(waiters, r)
 	case result.Conflict:
 		r.inLog = false
-		p.lockWaiters.retryAfterConflict(r, result.LockedEntity)
+		p.retryAfterConflict(r, result.LockedEntity)
 	default:
-		t.answerResult(r, result, summary)
+		p.answerResult(r, result, summary)
 	}
 }
 
-// answerResult responds with a final result of the released entry that summary describes.
-func (t *proposalTable) answerResult(r *request, result core.Result, summary *core.Summary) {
-	p := t.partition
-	commandID := r.GetCommand().GetId()
-	if operation := r.GetEffectOperation(); operation != nil {
-		commandID = operation.OperationId
+func (p *Partition) retryAfterConflict(r *request, lockedEntity string) {
+	r.conflictCount++
+	if lockedEntity != "" {
+		stepWaitForLock.Record()
+		p.lockWaiters.add(lockedEntity, r)
+		return
 	}
-	response := p.requests.makeResponse(r, result, summary)
-	if result.Record != nil && commandID != nil {
-		if !bytes.Equal(commandID, result.RequestID[:]) {
-			p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
-			return
+	backoff := min(baseConflictBackoff<<min(r.conflictCount, 16), maxConflictBackoff)
+	p.loop.PostAfter(time.Duration(p.loop.GetRandom().Int64N(int64(backoff))), func() { p.enqueue(r) })
+}
+
+// lockWaiters holds, for each locked entity, its requests in order of arrival.
+type lockWaiters struct {
+	byEntity map[string][]*request
+	// entities lists the keys of byEntity in a deterministic order.
+	entities []string
+}
+
+func (w *lockWaiters) add(entity string, r *request) {
+	if w.byEntity == nil {
+		w.byEntity = map[string][]*request{}
+	}
+	waiters, found := w.byEntity[entity]
+	if !found {
+		w.entities = append(w.entities, entity)
+	}
+	waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
+	index, _ := slices.BinarySearchFunc(waiters, r.arrival+1, func(waiter *request, arrival time.Duration) int {
+		return cmp.Compare(waiter.arrival, arrival)
+	})
+	w.byEntity[entity] = slices.Insert(waiters, index, r)
+}
+
+// wakeLockWaiters resumes the queries, and the oldest commands, of each entity that is no longer locked.
+func (p *Partition) wakeLockWaiters() {
+	var woken []*request
+	waiting := &p.lockWaiters
+	waiting.entities = slices.DeleteFunc(waiting.entities, func(entity string) bool {
+		locked, commandCount := p.machine.GetHolds().IsLocked(entity), 0
+		remaining := slices.DeleteFunc(waiting.byEntity[entity], func(r *request) bool {
+			if r.IsAnswered() {
+				return true
+			}
+			if r.GetQuery() == nil {
+				commandCount++
+			}
+			if locked || r.GetQuery() == nil && commandCount > maxWokenCommandCount {
+				return false
+			}
+			woken = append(woken, r)
+			return true
+		})
+		if waiting.byEntity[entity] = remaining; len(remaining) == 0 {
+			delete(waiting.byEntity, entity)
 		}
-		stored := result.Record.Receipt
-		response.Receipt = &wire.Receipt{
-			CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
-			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot,
-			CodeHash: stored.CodeHash,
+		return len(remaining) == 0
+	})
+	for _, r := range woken {
+		if r.GetQuery() != nil {
+			p.dispatchRequest(r)
+		} else {
+			p.enqueue(r)
 		}
 	}
-	p.requests.answer(r, response)
 }

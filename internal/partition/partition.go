@@ -81,6 +81,7 @@ type Partition struct {
 	queuedPeerBytes atomic.Int64
 	divergence      atomic.Pointer[Divergence]
 	certifiedVoters atomic.Pointer[[]group.NodeID]
+	archiveGauges   archiveGauges
 
 	// machine is nil before the first Restore and after a fault.
 	machine *core.Machine
@@ -93,11 +94,15 @@ type Partition struct {
 	// isSharingSlots is true while the node hosts MinSharingReplicas.
 	isSharingSlots bool
 
-	requests     requestTable
-	proposals    proposalTable
-	lockWaiters  lockWaiters
-	routeWaiters routeWaiters
-	queries      queryRunner
+	requests requestTable
+	// proposals are the entries that this replica has proposed and not yet answered.
+	// They outlive its leadership, because they may still commit.
+	proposals []*proposal
+	// attemptWaiters are the requests that wait for each undecided attempt.
+	attemptWaiters map[uint64][]*request
+	lockWaiters    lockWaiters
+	// sessionWaiters wait for this replica to reach their session's position.
+	sessionWaiters []*request
 
 	digests digestExchange
 	outputs outputQueue
@@ -105,26 +110,18 @@ type Partition struct {
 	verifier *checkpoint.Verifier
 	router   channel.Router
 
-	auditReader    auditReader
-	feedReader     feedReader
-	preloader      preloader
-	archiveBacklog archiveBacklog
-	busyTick       tickTimer
+	auditReader auditReader
+	feedReader  feedReader
+	exports     exportTable
+	busyTick    tickTimer
 }
 
 // New returns a Partition that serves once its replica has restored it.
 func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
-	p := &Partition{config: configuration, loop: configuration.Loop}
-	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition =
-		configuration.ID, p.loop, p, p
-	p.feedReader = feedReader{
-		partition: p, pageBytes: cmp.Or(configuration.FeedPageBytes, defaultFeedPageBytes),
-		exports: exportTable{partition: p},
-	}
-	p.proposals = proposalTable{partition: p, attemptWaiters: map[uint64][]*request{}}
-	p.lockWaiters.partition, p.preloader.partition, p.archiveBacklog.partition = p, p, p
-	p.queries.partition, p.routeWaiters.partition = p, p
+	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
+	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
+	p.feedReader.partition, p.exports.partition = p, p
 	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
@@ -171,8 +168,8 @@ func (p *Partition) UpdateStatus(status group.Status) {
 
 func (p *Partition) stopLeading() {
 	if stopped := p.leader; stopped != nil {
-		p.leader, p.preloader.replies = nil, nil
-		stopped.stopLeader()
+		p.leader = nil
+		stopped.stop()
 		p.feedReader.redirectWaiters()
 	}
 }
@@ -190,7 +187,7 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 		if message.UnmarshalVTUnsafe(payload) != nil || p.router.RelayMessage(message) {
 			return
 		}
-		if p.preloader.receiveMessage(from, message); p.machine == nil {
+		if p.receivePreloadMessage(from, message); p.machine == nil {
 			return
 		}
 		switch {
@@ -213,16 +210,12 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 }
 
 func (p *Partition) sendPeerMessage(node group.NodeID, partition group.ID, message *corepb.PeerMessage) bool {
-	return p.config.Network.Send(node, network.LaneNormal, network.Message{
-		Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message),
-	})
+	return p.config.Network.Send(node, network.LaneNormal, network.Message{Kind: network.KindPartition, Group: partition, Payload: wire.Marshal(message)})
 }
 
 // sendReplicaMessage sends to another replica of this partition, on the lane of Raft's heartbeats.
 func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMessage) {
-	p.config.Network.Send(node, network.LaneUrgent, network.Message{
-		Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message),
-	})
+	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
 }
 
 func (p *Partition) updateReadiness() {
@@ -238,7 +231,7 @@ func (p *Partition) getUnavailableReason() string {
 	switch reason := p.getUnreadableReason(); {
 	case reason != "":
 		return reason
-	case p.archiveBacklog.isFull():
+	case p.isArchiveBacklogFull():
 		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
 	case !trusted:
 		return "the leader's clock is not trusted"

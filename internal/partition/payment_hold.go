@@ -55,8 +55,8 @@ func listPaymentHolds(machine *core.Machine, cluster *config.Cluster) (holds []*
 // supersededStopTime is the time within which a node of the old cluster stops after a restore.
 const supersededStopTime = 5 * time.Second
 
-// replaceHolds reports whether the held gateways have changed.
-func (h *paymentHolds) replaceHolds(holds []*wire.PaymentHold) bool {
+// replace reports whether the held gateways have changed.
+func (h *paymentHolds) replace(holds []*wire.PaymentHold) bool {
 	hasChanged := !slices.EqualFunc(h.list, holds, func(a, b *wire.PaymentHold) bool { return a.Gateway == b.Gateway })
 	if h.list = holds; hasChanged {
 		h.isHolding.Store(len(holds) > 0)
@@ -99,7 +99,7 @@ func (h *paymentHolds) addToStatus(status *wire.PartitionStatus) {
 
 // updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.
 func (l *leader) updatePaymentHolds(holds []*wire.PaymentHold) {
-	if !l.paymentHolds.replaceHolds(holds) || l.executor == nil {
+	if !l.paymentHolds.replace(holds) || l.executor == nil {
 		return
 	}
 	l.stopExecutor()

@@ -26,15 +26,7 @@ type preloadReply struct {
 	time     time.Duration
 }
 
-// preloader asks the replicas to compile a version, and collects their replies.
-type preloader struct {
-	partition *Partition
-	// replies are the newest ones of this leadership. They are empty on a follower.
-	replies []preloadReply
-}
-
-func (l *preloader) answerWhenCompiled(r *request) {
-	p := l.partition
+func (p *Partition) answerWhenCompiled(r *request) {
 	if r.IsAnswered() {
 		return
 	}
@@ -52,7 +44,7 @@ func (l *preloader) answerWhenCompiled(r *request) {
 		isReply := func(reply preloadReply) bool {
 			return reply.node == node && reply.time >= r.arrival && bytes.Equal(reply.codeHash, codeHash)
 		}
-		if node == p.config.NodeID || slices.ContainsFunc(l.replies, isReply) {
+		if node == p.config.NodeID || slices.ContainsFunc(p.leader.preloadReplies, isReply) {
 			compiledCount++
 		} else {
 			p.sendPeerMessage(node, p.config.ID, &corepb.PeerMessage{PreloadRequest: codeHash})
@@ -61,21 +53,20 @@ func (l *preloader) answerWhenCompiled(r *request) {
 	if isCompiled && 2*compiledCount > len(p.status.Voters) {
 		p.holdAnswer(r, &wire.Response{})
 	} else {
-		p.loop.PostAfter(compilePollInterval, func() { l.answerWhenCompiled(r) })
+		p.loop.PostAfter(compilePollInterval, func() { p.answerWhenCompiled(r) })
 	}
 }
 
-// receiveMessage ignores any other message.
-func (l *preloader) receiveMessage(from group.NodeID, message *corepb.PeerMessage) {
-	p := l.partition
+// receivePreloadMessage ignores any other message.
+func (p *Partition) receivePreloadMessage(from group.NodeID, message *corepb.PeerMessage) {
 	switch {
 	case len(message.PreloadRequest) > 0 && p.machine != nil:
 		if isCompiled := p.machine.GetModules().PreloadVersion(message.PreloadRequest); p.checkMachine() && isCompiled {
 			p.sendPeerMessage(from, p.config.ID, &corepb.PeerMessage{PreloadReply: message.PreloadRequest})
 		}
 	case len(message.PreloadReply) > 0 && p.leader != nil:
-		replies := l.replies
+		replies := p.leader.preloadReplies
 		replies = append(replies, preloadReply{from, message.PreloadReply, p.loop.GetElapsed()})
-		l.replies = replies[max(len(replies)-maxPreloadReplyCount, 0):]
+		p.leader.preloadReplies = replies[max(len(replies)-maxPreloadReplyCount, 0):]
 	}
 }

@@ -46,9 +46,7 @@ func (a *auditReader) proveAtTreeSize(r *request, treeSize uint64) {
 	case leafIndex >= treeSize:
 		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "leaf_index is %d, but tree_size is %d", leafIndex, treeSize)
 	case isSigned || treeSize > p.outputs.committed.TreeSize:
-		a.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) {
-			return a.readProof(leafIndex, treeSize, signed)
-		})
+		a.runAtTreeSize(r, treeSize, func(uint64) (*wire.Response, error) { return a.readProof(leafIndex, treeSize, signed) })
 	case p.leader == nil:
 		p.requests.redirect(r)
 	default:
@@ -104,8 +102,7 @@ func (a *auditReader) searchReceipt(r *request, commandID []byte, reason string)
 		case !isDone || err != nil:
 			return nil, err
 		case receipt == nil:
-			return wire.NewErrorResponse(wire.Code_CODE_TOO_OLD,
-				"%s, and is not among the first %d leaves after its time", reason, audit.MaxSearchedLeaves), nil
+			return wire.NewErrorResponse(wire.Code_CODE_TOO_OLD, "%s, and is not among the first %d leaves after its time", reason, audit.MaxSearchedLeaves), nil
 		default:
 			return &wire.Response{Receipt: receipt}, nil
 		}

@@ -16,8 +16,7 @@ import (
 // executedEntry is an entry with what it has computed.
 type executedEntry struct {
 	group.Entry
-	summary          core.Summary
-	unlockedEntities []string
+	summary core.Summary
 	// results and completions are copied only if a request may wait for them.
 	results     []core.Result
 	completions []core.Completion
@@ -47,8 +46,6 @@ type outputQueue struct {
 	answers []heldAnswer
 	// committed describes the last committed entry.
 	committed core.Summary
-	// directIndex is the last entry that was executed at its commit, and so wrote to the committed store.
-	directIndex uint64
 	// requestedIndex is the last entry whose commit this follower has asked the leader for.
 	requestedIndex uint64
 }
@@ -57,23 +54,10 @@ func (q *outputQueue) getExecutedIndex() uint64 {
 	return q.committed.Position.Index + uint64(len(q.uncommitted))
 }
 
-// hasOverlay reports whether the machine is past the last committed entry, and the committed store is not.
-func (q *outputQueue) hasOverlay() bool {
-	return len(q.uncommitted) > 0 && q.directIndex <= q.committed.Position.Index
-}
-
-func (q *outputQueue) hasUncommittedUnlock(entity string) bool {
-	return slices.ContainsFunc(q.uncommitted, func(entry *executedEntry) bool {
-		return slices.Contains(entry.unlockedEntities, entity)
-	})
-}
-
 // recordExecution copies the outputs of the entry that the machine has just executed.
 func (p *Partition) recordExecution(entry group.Entry, applied *core.Applied) {
 	executed := &executedEntry{Entry: entry, summary: p.machine.Summarize(), leader: p.leader}
-	executed.unlockedEntities = append(executed.unlockedEntities, applied.UnlockedEntities...)
-	executed.needsRelease = len(p.proposals.pending) > 0 || len(p.proposals.attemptWaiters) > 0
-	if executed.needsRelease {
+	if executed.needsRelease = len(p.proposals) > 0 || len(p.attemptWaiters) > 0; executed.needsRelease {
 		executed.results, executed.completions = slices.Clone(applied.Results), slices.Clone(applied.Completions)
 	} else {
 		p.machine.GetDedup().ReleaseRecords()
@@ -90,8 +74,7 @@ func (p *Partition) recordCommit() {
 	q := &p.outputs
 	entry := q.uncommitted[0]
 	if reason := entry.summary.HaltReason; reason != "" && q.committed.HaltReason == "" {
-		p.config.Logger.Error("partition halted on this replica; confirm with 'quorate status', "+
-			"because a diverged replica is rebuilt instead",
+		p.config.Logger.Error("partition halted on this replica; confirm with 'quorate status', because a diverged replica is rebuilt instead",
 			"partition", p.config.ID, "reason", reason)
 	}
 	q.uncommitted, q.committed = slices.Delete(q.uncommitted, 0, 1), entry.summary
@@ -126,14 +109,14 @@ func (p *Partition) releaseOutputs(releasedIndex uint64) {
 		return held.request.IsAnswered()
 	})
 	if len(q.unconfirmed) < unconfirmedCount {
-		p.lockWaiters.wakeUnlocked()
+		p.wakeLockWaiters()
 	}
 }
 
 func (p *Partition) releaseOldestEntry() {
 	entry := p.outputs.unconfirmed[0]
 	p.outputs.unconfirmed = slices.Delete(p.outputs.unconfirmed, 0, 1)
-	p.proposals.answerEntry(entry)
+	p.answerEntry(entry)
 	if entry.leader != nil && !entry.leader.isStopped() {
 		entry.leader.releaseEntry(entry)
 	}
@@ -141,18 +124,19 @@ func (p *Partition) releaseOldestEntry() {
 
 // holdAnswer answers r with response, which was read from the machine, once the machine's last entry may leave.
 func (p *Partition) holdAnswer(r *request, response *wire.Response) {
-	p.holdAnswerAt(r, response, p.outputs.getExecutedIndex())
+	p.holdAnswers(heldAnswer{r, response, p.outputs.getExecutedIndex()})
 }
 
-// holdAnswerAt is holdAnswer for a response that was read from the state after the entry at index.
-func (p *Partition) holdAnswerAt(r *request, response *wire.Response, index uint64) {
+func (p *Partition) holdAnswers(answers ...heldAnswer) {
 	q := &p.outputs
-	if index <= q.committed.Position.Index && (p.leader == nil || index <= p.leader.released.Position.Index) {
-		p.requests.answer(r, response)
-		return
+	for _, held := range answers {
+		if p.leader == nil && held.index <= q.committed.Position.Index || p.leader != nil && held.index <= p.leader.released.Position.Index {
+			p.requests.answer(held.request, held.response)
+			continue
+		}
+		q.answers = append(q.answers, held)
+		p.requestCommit(held.index)
 	}
-	q.answers = append(q.answers, heldAnswer{r, response, index})
-	p.requestCommit(index)
 }
 
 // discardOutputs forgets the fate of everything proposed, if any outputs wait for their confirmation.
@@ -163,8 +147,8 @@ func (p *Partition) discardOutputs(reason string) {
 	for _, pending := range p.requests.unanswered {
 		p.requests.abandon(pending, wire.Code_CODE_NOT_LEADER, reason)
 	}
-	p.outputs.unconfirmed = nil
-	p.proposals.dropRequests()
+	p.outputs.unconfirmed, p.proposals = nil, nil
+	clear(p.attemptWaiters)
 }
 
 // copyOutputs adds what the leader may use once entry is released.
@@ -192,6 +176,6 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 	}
 	l.collector.Release(entry.summary.TreeSize, entry.summary.AuditRoot)
 	l.triggerPropose()
-	l.archiveBacklog.updateArchive()
+	l.updateArchive()
 	l.feedReader.wakeWaiters(entry.summary.TreeSize)
 }

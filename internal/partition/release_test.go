@@ -95,17 +95,16 @@ func TestReadsReturnNoUncommittedWrite(t *testing.T) {
 		c.start(newQuery("get:a/1:a", "a/1")),
 		g.getLeader().start(newSessionQuery(nil, "get:a/1:a", "a/1")),
 		g.replicas[2].start(newSessionQuery(nil, "get:a/1:a", "a/1")),
+		g.getLeader().start(&wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: findReceipt}}),
 	}
-	lookup := g.getLeader().start(&wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: findReceipt}})
 	c.RunFor(5 * busyTickInterval)
 	g.elect(2, false)
-	for _, read := range reads {
-		c.requireResult("-", read.waitForResponse())
+	for index, read := range reads {
+		require.Equal(t, wire.Code_CODE_NOT_LEADER, read.waitForResponse().Code, "read %d", index)
 	}
-	require.Equal(t, wire.Code_CODE_NOT_LEADER, lookup.waitForResponse().Code)
 }
 
-func TestEntryInFlightConfirmsNoStrongRead(t *testing.T) {
+func TestStrongReadSharesTheRoundOfALaterEntryOnly(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 3)
 	g := c.groups[0]
 	g.commitInterval = 10 * time.Millisecond
@@ -113,7 +112,7 @@ func TestEntryInFlightConfirmsNoStrongRead(t *testing.T) {
 	c.start(c.newCommand("add:a/2:a", "a/2"))
 	read := c.start(newQuery("get:a/1:a", "a/1"))
 	c.requireResult("-", read.waitForResponse())
-	require.Equal(t, 1, deposed.readIndexCount)
+	require.Zero(t, deposed.readIndexCount)
 
 	// The leader is paused with an entry in flight, and later finds that entry's commit in its socket.
 	c.start(c.newCommand("add:a/2:a", "a/2"))
@@ -145,8 +144,7 @@ func TestSessionTokenNamesTheEntryOfItsCommand(t *testing.T) {
 	c.start(c.newCommand("add:a/1:a", "a/1"))
 	positions, err := session.Decode(first.waitForResponse().SessionToken)
 	require.NoError(t, err)
-	_, logIndex := session.UnpackIndex(positions[0].Index)
-	require.Equal(t, first.Receipt.LogIndex, logIndex)
+	require.Equal(t, first.Receipt.LogIndex, positions[0].Index)
 }
 
 func TestStatusRootAndStageRequestsSeeCommittedStateOnly(t *testing.T) {

@@ -1,7 +1,9 @@
 package partition
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/core"
@@ -32,9 +34,9 @@ type request struct {
 	joinedAttempt bool
 	// readsCommittedLeaves is true if no uncommitted entry can change the answer that the audit tree gives.
 	readsCommittedLeaves bool
-	// confirmedLeader is nil, or a leader that a ReadIndex round has confirmed since the arrival.
-	confirmedLeader *leader
-	conflictCount   int
+	// hasMetBarrier is true once a readBarrier has seen the request.
+	hasMetBarrier bool
+	conflictCount int
 }
 
 // IsAnswered implements flow.Request.
@@ -76,9 +78,9 @@ func (p *Partition) dispatchRequest(r *request) {
 	}
 	switch operation := r.Operation.(type) {
 	case *wire.Request_Command, *wire.Request_EffectOperation, *wire.Request_StageModule, *wire.Request_ActivateModule:
-		p.submitRequest(r)
+		p.submit(r)
 	case *wire.Request_Query:
-		p.queries.beginQuery(r)
+		p.beginQuery(r)
 	case *wire.Request_Proof:
 		p.auditReader.serveProof(r, operation.Proof)
 	case *wire.Request_FindReceipt:
@@ -92,7 +94,7 @@ func (p *Partition) dispatchRequest(r *request) {
 	case *wire.Request_ListFailedSends:
 		p.serveFailedSendList(r, operation.ListFailedSends)
 	case *wire.Request_Feed:
-		p.feedReader.serveRequest(r, operation.Feed)
+		p.serveFeedRequest(r, operation.Feed)
 	case *wire.Request_ListEffects:
 		p.serveEffectList(r, operation.ListEffects)
 	default:
@@ -101,45 +103,26 @@ func (p *Partition) dispatchRequest(r *request) {
 }
 
 func newLostSessionResponse(partition group.ID) *wire.Response {
-	return wire.NewErrorResponse(wire.Code_CODE_SESSION_LOST,
-		"session token names history that partition %d has discarded", partition)
+	return wire.NewErrorResponse(wire.Code_CODE_SESSION_LOST, "session token names history that partition %d has discarded", partition)
 }
 
-// submitRequest queues r for the log, behind the requests that wait for its home.
-func (p *Partition) submitRequest(r *request) {
-	if !p.checkRoute(r) || r.IsAnswered() {
-		return
+// answerResult responds with a final result of the released entry that summary describes.
+func (p *Partition) answerResult(r *request, result core.Result, summary *core.Summary) {
+	commandID := r.GetCommand().GetId()
+	if operation := r.GetEffectOperation(); operation != nil {
+		commandID = operation.OperationId
 	}
-	if stage := r.GetStageModule(); stage != nil && p.machine.GetModules().IsStaged(stage.CodeHash) {
-		p.preloader.answerWhenCompiled(r)
-	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
-		p.lockWaiters.joinQueue(home, r)
-	} else {
-		p.enqueueRequest(r)
+	response := p.requests.makeResponse(r, result, summary)
+	if result.Record != nil && commandID != nil {
+		if !bytes.Equal(commandID, result.RequestID[:]) {
+			p.checkRead(fmt.Errorf("request %x was paired with the result of request %x", commandID, result.RequestID))
+			return
+		}
+		stored := result.Record.Receipt
+		response.Receipt = &wire.Receipt{
+			CommandId: commandID, Partition: stored.Partition, Epoch: stored.Epoch, LogIndex: stored.LogIndex,
+			LeafIndex: stored.LeafIndex, TreeSize: stored.TreeSize, AuditRoot: stored.AuditRoot, CodeHash: stored.CodeHash,
+		}
 	}
-}
-
-// checkRoute reports whether r may be proposed. Otherwise it has refused r, or r waits for its route. The
-// retries of commands for a dead or busy partition would each cost an item on every replica.
-func (p *Partition) checkRoute(r *request) bool {
-	if r.GetCommand() == nil || p.leader == nil {
-		return true
-	}
-	switch refusal := p.machine.CheckRoute(r.GetCommand(), p.routeWaiters.routes); {
-	case refusal.Code == wire.Code_CODE_OK || !p.checkMachine() || p.getUnavailableReason() != "":
-		return true
-	case refusal.FullRoute != "":
-		p.routeWaiters.handleRefusal(r, refusal)
-	default:
-		p.requests.refuse(r, refusal.Code, "%s", refusal.Message)
-	}
-	return false
-}
-
-func (p *Partition) enqueueRequest(r *request) {
-	if p.leader == nil || p.status.HandingOver {
-		p.requests.redirect(r)
-	} else if !r.IsAnswered() {
-		p.leader.admitRequest(r)
-	}
+	p.requests.answer(r, response)
 }

@@ -11,8 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// requestTable holds each request from its admission to its one answer.
-// It belongs to the apply loop, except where a part says otherwise.
+// requestTable holds each request from its admission to its one answer. It belongs to the apply loop, except where a part says otherwise.
 type requestTable struct {
 	partition group.ID
 	clock     loop.Clock
@@ -88,8 +87,7 @@ func (t *requestTable) makeResponse(r *request, result core.Result, summary *cor
 	}
 	response := &wire.Response{Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary)}
 	if record := result.Record; record != nil {
-		response.Result, response.Rejection, response.CodeHash =
-			record.Result, record.Rejection, record.Receipt.CodeHash
+		response.Result, response.Rejection, response.CodeHash = record.Result, record.Rejection, record.Receipt.CodeHash
 	}
 	return response
 }

@@ -66,8 +66,7 @@ func (l *leader) recordConfirmation(index uint64, latency time.Duration) {
 		s.confirmedShares = map[group.NodeID]float64{}
 	}
 	for _, node := range l.status.Voters {
-		s.confirmedShares[node] -= s.confirmedShares[node] / smoothingDivisor
-		if l.digests.tracker.GetAgreedIndex(node) >= index {
+		if s.confirmedShares[node] -= s.confirmedShares[node] / smoothingDivisor; l.digests.tracker.GetAgreedIndex(node) >= index {
 			s.confirmedShares[node] += 1.0 / smoothingDivisor
 		}
 	}
@@ -98,11 +97,10 @@ func (l *leader) selectFastestFollowers(index uint64) {
 // detectLateEntry runs after each proposal, and again when the oldest unconfirmed one would be late.
 func (l *leader) detectLateEntry() {
 	s := &l.selection
-	if !s.isActive || s.isTimerArmed || l.isStopped() || len(l.proposals.pending) == 0 {
+	if !s.isActive || s.isTimerArmed || l.isStopped() || len(l.proposals) == 0 {
 		return
 	}
-	remaining := l.proposals.pending[0].proposeTime + s.meanLatency +
-		max(deviationFactor*s.meanDeviation, minLateMargin) - l.loop.GetElapsed()
+	remaining := l.proposals[0].proposeTime + s.meanLatency + max(deviationFactor*s.meanDeviation, minLateMargin) - l.loop.GetElapsed()
 	if remaining <= 0 {
 		stepLateEntry.Record()
 		l.selectAllFollowers()

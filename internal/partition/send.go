@@ -9,7 +9,7 @@ import (
 // proposeDueSends proposes an entry, at whose end the machine delivers the due
 // sends and timers. A busy partition needs none, because every entry does that.
 func (l *leader) proposeDueSends() {
-	if l.isStopped() || len(l.proposals.pending) > 0 || l.status.HandingOver {
+	if l.isStopped() || len(l.proposals) > 0 || l.status.HandingOver {
 		return
 	}
 	dueUnixNanos, isQueued := l.machine.GetSends().GetNextSendTime()

@@ -35,7 +35,7 @@ func (p *Partition) describeActivity(machine *core.Machine) *wire.PartitionActiv
 	counters := &p.requests.counters
 	holders, holderCount := machine.GetHolds().ListLockHolders()
 	return &wire.PartitionActivity{
-		Node: uint32(p.config.NodeID), LatencyCounts: slices.Clone(counters.latencyCounts[:]),
-		ErrorCount: counters.errorCount.Load(), LockHolders: holders, LockHolderCount: uint64(holderCount),
+		Node: uint32(p.config.NodeID), LatencyCounts: slices.Clone(counters.latencyCounts[:]), ErrorCount: counters.errorCount.Load(),
+		LockHolders: holders, LockHolderCount: uint64(holderCount),
 	}
 }

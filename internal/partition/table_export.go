@@ -89,8 +89,7 @@ func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
 		return
 	case len(t.exports) == maxExportCount:
 		p.requests.refuse(r, wire.Code_CODE_OVERLOADED,
-			"partition %d has %d open exports; an abandoned one ends after %s",
-			p.config.ID, maxExportCount, exportIdleTimeout)
+			"partition %d has %d open exports; an abandoned one ends after %s", p.config.ID, maxExportCount, exportIdleTimeout)
 		return
 	}
 	e := &tableExport{id: p.loop.GetRandom().Uint64(), beginTime: now, accessTime: now}
@@ -103,7 +102,7 @@ func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
 		response = wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", p.config.ID, err)
 	}
 	if !r.IsAnswered() {
-		p.holdAnswerAt(r, response, p.outputs.committed.Position.Index)
+		p.holdAnswers(heldAnswer{r, response, p.outputs.committed.Position.Index})
 	}
 }
 
@@ -149,10 +148,9 @@ func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTab
 	if err != nil {
 		return err
 	}
-	summary := machine.Summarize()
-	e.snapshot, e.position, e.tables = snapshot, getFeedPosition(summary), tables
-	if e.isFeedEnabled = machine.GetChangeLog().GetState().IsEnabled; logIndex != summary.Position.Index {
-		return fmt.Errorf("the snapshot is at log index %d, expected %d", logIndex, summary.Position.Index)
+	e.snapshot, e.position, e.tables = snapshot, getFeedPosition(machine.Summarize()), tables
+	if e.isFeedEnabled = machine.GetChangeLog().GetState().IsEnabled; logIndex != e.position.LogIndex {
+		return fmt.Errorf("the snapshot is at log index %d, expected %d", logIndex, e.position.LogIndex)
 	}
 	return nil
 }
@@ -183,7 +181,7 @@ func (t *exportTable) servePage(r *request, token *wire.ExportToken) {
 	p, holder := t.partition, group.NodeID(token.GetNode())
 	index := slices.IndexFunc(t.exports, func(e *tableExport) bool {
 		return e.id == token.GetExportId() && e.divergenceCount == p.GetDivergence().Count &&
-			(e.position == nil || p.feedReader.hasPosition(e.position))
+			(e.position == nil || p.hasFeedPosition(e.position))
 	})
 	switch {
 	case holder != p.config.NodeID && p.leader == nil:
@@ -211,14 +209,13 @@ func (t *exportTable) serveOpenExport(r *request, e *tableExport, pageIndex uint
 		t.readPage(r, e, pageIndex, e.lastKey)
 	default:
 		p.requests.refuse(r, wire.Code_CODE_CURSOR_LOST,
-			"page_token names page %d, but the export has returned %d pages and can repeat only the "+
-				"last; begin it again",
+			"page_token names page %d, but the export has returned %d pages and can repeat only the last; begin it again",
 			pageIndex, e.nextPageIndex)
 	}
 }
 
 func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, startKey []byte) {
-	p, snapshot, maxBytes := t.partition, e.snapshot, t.partition.feedReader.pageBytes
+	p, snapshot, maxBytes := t.partition, e.snapshot, t.partition.getFeedPageBytes()
 	exportLoop, deadline := p.config.Exports.Loop, r.arrival+requestTimeout
 	stepReadExportPage.Record()
 	exportLoop.Post(func() {
@@ -234,9 +231,7 @@ func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, sta
 			if pageIndex == e.nextPageIndex {
 				e.nextPageIndex, e.nextKey, e.lastKey = pageIndex+1, page.NextKey, startKey
 			}
-			detail := &wire.FeedResponse{
-				Position: e.position, Tables: e.tables, Rows: page.Rows, IsEnabled: e.isFeedEnabled,
-			}
+			detail := &wire.FeedResponse{Position: e.position, Tables: e.tables, Rows: page.Rows, IsEnabled: e.isFeedEnabled}
 			if page.NextKey != nil {
 				detail.NextPage = t.makeToken(e, pageIndex+1)
 			}

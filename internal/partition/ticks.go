@@ -71,9 +71,8 @@ func (p *Partition) runBusyTick() {
 		return
 	}
 	p.updateReadiness()
-	p.lockWaiters.wakeUnlocked()
-	p.routeWaiters.wakeWaiters()
-	p.queries.wakeSessionWaiters()
+	p.wakeLockWaiters()
+	p.wakeSessionWaiters()
 	leaderIsBusy := p.leader != nil && p.leader.runTick()
 	awaitsAgreement := p.digests.tickAgreement()
 	if !p.checkMachine() {
@@ -98,5 +97,5 @@ func (p *Partition) runIdleTick() {
 		l.proposeHousekeeping()
 		l.advanceSigning()
 	}
-	p.archiveBacklog.updateArchive()
+	p.updateArchive()
 }

@@ -30,16 +30,14 @@ type parallelWorkers struct {
 	work                        workMeter
 }
 
-// recordItems follows flow.Pacer.RecordItems for each entry of this replica, which was applied from startTime
-// to endTime.
+// recordItems follows flow.Pacer.RecordItems for each entry of this replica, which was applied from startTime to endTime.
 func (w *parallelWorkers) recordItems(itemCount int, startTime, endTime time.Duration) {
 	const decay = 0.98
 	busyTime := endTime - startTime
 	w.work.addItems(itemCount, busyTime)
 	w.busySeconds = decay*w.busySeconds + busyTime.Seconds()
 	// A long idle period must not hide the burst after it.
-	w.elapsedSeconds, w.lastEndTime =
-		decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime
+	w.elapsedSeconds, w.lastEndTime = decay*w.elapsedSeconds+(busyTime+min(startTime-w.lastEndTime, busyTickInterval)).Seconds(), endTime
 	nodeTotal := w.pacer.GetTotalItemCount()
 	w.itemCount = decay*w.itemCount + float64(itemCount)
 	w.nodeItemCount, w.lastNodeTotal = decay*w.nodeItemCount+float64(nodeTotal-w.lastNodeTotal), nodeTotal
@@ -54,8 +52,7 @@ func (w *parallelWorkers) GetWorkerCount(commandCount int) int {
 	if w.busySeconds < minUtilization*w.elapsedSeconds {
 		return 1
 	}
-	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin),
-		commandCount/minCommandsPerWorker, maxWorkerCount)
+	return min(int(w.getNodeShare()*float64(w.processorCount)+roundingMargin), commandCount/minCommandsPerWorker, maxWorkerCount)
 }
 
 // RunWorkers implements core.Workers.

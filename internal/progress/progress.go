@@ -32,8 +32,7 @@ type Display struct {
 func NewDisplay(output io.Writer, isTerminal bool, label string, total int) *Display {
 	display := &Display{output: output, label: label, total: total}
 	if isTerminal {
-		display.bar = progressbar.NewOptions(total, progressbar.OptionSetWriter(output),
-			progressbar.OptionSetDescription("  "+label),
+		display.bar = progressbar.NewOptions(total, progressbar.OptionSetWriter(output), progressbar.OptionSetDescription("  "+label),
 			progressbar.OptionShowCount(), progressbar.OptionThrottle(redrawInterval),
 			progressbar.OptionOnCompletion(func() { fmt.Fprintln(output) }))
 	}

@@ -129,7 +129,6 @@ func (l *Load) RecordAnswer(request *Request, session *Session, resultJSON []byt
 		l.raisesByGeneration[generation], l.acknowledgedGeneration = request, max(l.acknowledgedGeneration, generation)
 	}
 	request.Generation = generation
-	l.observedGeneration, session.generation = max(l.observedGeneration,
-		generation), max(session.generation, generation)
+	l.observedGeneration, session.generation = max(l.observedGeneration, generation), max(session.generation, generation)
 	return nil
 }

@@ -45,9 +45,7 @@ type candidateLoader struct {
 }
 
 // Load implements execution.Loader.
-func (l candidateLoader) Load(
-	codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error),
-) (execution.Program, error) {
+func (l candidateLoader) Load(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (execution.Program, error) {
 	if codeHash == l.codeHash {
 		readArtifact = func() (*wire.Artifact, error) { return l.artifact, nil }
 	}
@@ -57,10 +55,7 @@ func (l candidateLoader) Load(
 func (r *replayer) recordComparison(report *Report, comparison *core.Comparison) {
 	report.ComparedCount++
 	recorded, candidate := comparison.Recorded, comparison.Candidate
-	change := &Change{
-		Partition: report.Partition, LogIndex: comparison.LogIndex, Handler: recorded.Handler.Name,
-		Home: comparison.Command.Home,
-	}
+	change := &Change{Partition: report.Partition, LogIndex: comparison.LogIndex, Handler: recorded.Handler.Name, Home: comparison.Command.Home}
 	copy(change.CommandID[:], comparison.Command.Id)
 	switch candidate.Outcome.GetStatus() {
 	case corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:

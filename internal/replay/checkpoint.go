@@ -40,19 +40,14 @@ func (c *checkpointChecker) compareRoot(logIndex uint64) error {
 		return err
 	}
 	if checkpoint.TreeSize > tree.GetSize() || audit.Hash(root) != checkpoint.Root {
-		return &Difference{
-			logIndex, checkpoint.TreeSize - 1,
-			fmt.Sprintf("root is %x, but the checkpoint has %x", root, checkpoint.Root),
-		}
+		return &Difference{logIndex, checkpoint.TreeSize - 1, fmt.Sprintf("root is %x, but the checkpoint has %x", root, checkpoint.Root)}
 	}
 	c.matched, c.matchedTreeSize = logged, checkpoint.TreeSize
 	return nil
 }
 
 // verifySignatures returns the number of replayed leaves that a majority has signed.
-func (c *checkpointChecker) verifySignatures(
-	trustRoot *audit.TrustRoot, partition group.ID, foundingMemberships []string,
-) (uint64, error) {
+func (c *checkpointChecker) verifySignatures(trustRoot *audit.TrustRoot, partition group.ID, foundingMemberships []string) (uint64, error) {
 	if c.matched == nil {
 		return 0, errors.New("the archive has no signed checkpoint")
 	}

@@ -21,8 +21,7 @@ type Difference struct {
 }
 
 func (d *Difference) Error() string {
-	return fmt.Sprintf("the replay differs from the archive at log index %d, leaf %d: %s",
-		d.LogIndex, d.LeafIndex, d.Detail)
+	return fmt.Sprintf("the replay differs from the archive at log index %d, leaf %d: %s", d.LogIndex, d.LeafIndex, d.Detail)
 }
 
 // Apply applies an archived entry to machine, which must be at the end of the
@@ -43,21 +42,14 @@ func Apply(machine *core.Machine, entry *ledger.Entry) (*core.Applied, error) {
 	commonCount := min(len(leaves), len(entry.Leaves))
 	for index := range commonCount {
 		if !bytes.Equal(leaves[index], entry.Leaves[index]) {
-			return nil, &Difference{
-				entry.Index, begin + uint64(index), describeLeafDifference(leaves[index], entry.Leaves[index]),
-			}
+			return nil, &Difference{entry.Index, begin + uint64(index), describeLeafDifference(leaves[index], entry.Leaves[index])}
 		}
 	}
 	switch {
 	case tree.GetSize() != entry.TreeSize:
-		return nil, &Difference{
-			entry.Index, begin + uint64(commonCount),
-			fmt.Sprintf("tree size is %d, archived %d", tree.GetSize(), entry.TreeSize),
-		}
+		return nil, &Difference{entry.Index, begin + uint64(commonCount), fmt.Sprintf("tree size is %d, archived %d", tree.GetSize(), entry.TreeSize)}
 	case entry.AuditRoot != nil && !bytes.Equal(tree.GetRoot(), entry.AuditRoot):
-		return nil, &Difference{
-			entry.Index, entry.TreeSize - 1, fmt.Sprintf("root is %x, archived %x", tree.GetRoot(), entry.AuditRoot),
-		}
+		return nil, &Difference{entry.Index, entry.TreeSize - 1, fmt.Sprintf("root is %x, archived %x", tree.GetRoot(), entry.AuditRoot)}
 	}
 	return applied, nil
 }

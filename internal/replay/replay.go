@@ -142,21 +142,16 @@ func (r *replayer) replayPartition(ctx context.Context, state *storage.State, re
 	if err != nil {
 		return err
 	}
-	machine, err := core.Open(core.Config{
-		Partition: report.Partition, Placement: &lineage.Placement, Store: state, Loader: r.Loader,
-	}, 0)
+	machine, err := core.Open(core.Config{Partition: report.Partition, Placement: &lineage.Placement, Store: state, Loader: r.Loader}, 0)
 	if err == nil && r.Candidate != nil {
-		err = machine.SetCandidate(r.Candidate, func(comparison *core.Comparison) {
-			r.recordComparison(report, comparison)
-		})
+		err = machine.SetCandidate(r.Candidate, func(comparison *core.Comparison) { r.recordComparison(report, comparison) })
 	}
 	if err != nil {
 		return err
 	}
 	checkpoints := &checkpointChecker{machine: machine}
 	report.HasRecordedEnd = lineage.LastIndex > 0
-	for entry, err := range r.Archive.ReadEntries(ctx, report.Partition,
-		lineage.Epochs[len(lineage.Epochs)-1].Id, ledger.Position{}) {
+	for entry, err := range r.Archive.ReadEntries(ctx, report.Partition, lineage.Epochs[len(lineage.Epochs)-1].Id, ledger.Position{}) {
 		if err == nil {
 			_, err = Apply(machine, entry)
 		}

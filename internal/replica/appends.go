@@ -6,19 +6,18 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/replica/health"
 )
 
 const (
 	// maxAppendDelay, maxDelayedBytes and maxDelayedEntries bound how far a follower
 	// that is not selected trails, and so the time that it needs to replace one that is.
-	// The delay ends when the node wakes for its stall probe.
-	maxAppendDelay    = health.ProcessProbePeriod
+	maxAppendDelay    = 25 * time.Millisecond
 	maxDelayedBytes   = 32 << 10
 	maxDelayedEntries = maxInflightAppends / 4
 	// Fewer than minTimedEntries entries, if they are committed, wait for the next tick instead.
@@ -120,7 +119,7 @@ func (s *appendScheduler) tickPeer(p *peer) {
 // the commit of entries that followers have already executed.
 func (s *appendScheduler) isDeferrableNotice(message *raftpb.Message) bool {
 	m, commitIndex := s.member, message.GetCommit()
-	return len(message.Entries) == 0 && m.speculation != nil && m.speculation.coversIndex(commitIndex) &&
+	return len(message.Entries) == 0 && m.speculation != nil && m.speculation.covers(commitIndex) &&
 		commitIndex > s.announcedIndex
 }
 

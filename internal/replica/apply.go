@@ -62,7 +62,7 @@ func (r *Replica) ConfirmRead(done func(confirmed bool)) {
 // have proved that they can replace it, so a group never deletes its last copy.
 func (r *Replica) Rebuild(reason string) {
 	if len(r.config.Nodes) == 1 || len(r.GetStatus().Voters) == 1 {
-		r.applier.stopAfterFault(errors.New("the only replica cannot be rebuilt: " + reason))
+		r.applier.fail(errors.New("the only replica cannot be rebuilt: " + reason))
 		return
 	}
 	if !r.applier.isStateWrong {
@@ -78,7 +78,7 @@ func (a *applier) IsStateUsable() bool { return !a.isStateWrong && !a.hasFailed 
 func (a *applier) OpenSnapshot() *storage.Snapshot {
 	opened, err := a.replica.config.State.NewSnapshot()
 	if err != nil {
-		a.stopAfterFault(fmt.Errorf("open snapshot: %w", err))
+		a.fail(fmt.Errorf("open snapshot: %w", err))
 	}
 	return opened
 }
@@ -92,15 +92,15 @@ func (a *applier) HandleDivergence(index uint64, agreeingNodes []group.NodeID) {
 	}
 }
 
-func (a *applier) stopAfterFault(err error) {
+func (a *applier) fail(err error) {
 	if !a.hasFailed {
 		a.hasFailed = true
 		a.replica.tasks.post(func() { a.replica.fail(err) })
 	}
 }
 
-// restoreApplication makes the application read the state, which holds the entries up to appliedIndex.
-func (a *applier) restoreApplication(appliedIndex uint64) {
+// restore makes the application read the state, which holds the entries up to appliedIndex.
+func (a *applier) restore(appliedIndex uint64) {
 	if a.hasFailed {
 		return
 	}
@@ -111,7 +111,7 @@ func (a *applier) restoreApplication(appliedIndex uint64) {
 		a.observer.ObserveRestore()
 	}
 	if err := errors.Join(a.application.Restore(appliedIndex), a.replica.config.State.Err()); err != nil {
-		a.stopAfterFault(fmt.Errorf("restore state at index %d: %w", appliedIndex, err))
+		a.fail(fmt.Errorf("restore state at index %d: %w", appliedIndex, err))
 	}
 }
 
@@ -121,7 +121,7 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) {
 			return
 		}
 		if err := a.applyEntry(entry); err != nil {
-			a.stopAfterFault(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
+			a.fail(fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err))
 		}
 	}
 }
@@ -174,14 +174,14 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (digest uint64, isExec
 		}
 		appended := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
 		if expected := state.GetApplied().Index + uint64(len(a.executed)) + 1; appended.Index != expected {
-			a.stopAfterFault(fmt.Errorf("execute entry %d: expected index %d", appended.Index, expected))
+			a.fail(fmt.Errorf("execute entry %d: expected index %d", appended.Index, expected))
 			return 0, false
 		}
 		a.executed = append(a.executed, appended)
 		state.GetOverlay().AddLayer()
 		var err error
 		if digest, err = a.speculator.Execute(appended); err != nil || state.Err() != nil {
-			a.stopAfterFault(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
+			a.fail(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
 		}
 	}
 	return digest, a.IsStateUsable()
@@ -196,7 +196,7 @@ func (a *applier) rollBack() {
 	a.dropExecuted()
 	index := a.replica.config.State.GetApplied().Index
 	if err := a.speculator.RollBack(index); err != nil {
-		a.stopAfterFault(fmt.Errorf("roll back to index %d: %w", index, err))
+		a.fail(fmt.Errorf("roll back to index %d: %w", index, err))
 	}
 }
 

@@ -40,7 +40,6 @@ func (h electionHost) PostAfter(delay time.Duration, task func()) {
 }
 
 func (h electionHost) ForgetLeader() {
-	h.replica.logger.Debug("the leader's lease has ended", "term", h.member.term, "leader", h.GetLeader())
 	_ = h.member.node.ForgetLeader() // Never fails.
 	h.replica.queueReady()
 }
@@ -49,7 +48,6 @@ func (h electionHost) Campaign() bool {
 	if !h.replica.canCampaign(h.member) {
 		return false
 	}
-	h.replica.logger.Debug("campaigning", "term", h.member.term, "last_index", h.GetLastPosition().Index)
 	_ = h.member.node.Campaign() // Never fails.
 	h.replica.queueReady()
 	return true

@@ -4,7 +4,6 @@ package replica
 // fault that every machine shares moves nothing.
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/probe"
@@ -35,27 +34,21 @@ func (r *Replica) acceptsLeadership(m *member) bool {
 // chooseSuccessor returns the peer that should lead instead of this replica, or nil.
 func (r *Replica) chooseSuccessor(m *member) *peer {
 	peers := m.leadership.peers
-	isConnecting := func(p *peer) bool { return r.config.IsPeerConnecting != nil && r.config.IsPeerConnecting(p.node) }
 	if isOutgoing := m.isOutgoing(); isOutgoing || !r.isWillingToLead() {
-		var connecting, lastResort *peer
+		var lastResort *peer
 		for _, peer := range peers {
-			switch {
-			case !m.isCurrent(peer):
-			case peer.acceptsLeadership && !isConnecting(peer):
+			if peer.acceptsLeadership && m.isCurrent(peer) {
 				return peer
-			case peer.acceptsLeadership:
-				connecting = cmp.Or(connecting, peer)
-			case isOutgoing:
+			} else if isOutgoing && m.isCurrent(peer) {
 				lastResort = peer
 			}
 		}
-		return cmp.Or(connecting, lastResort)
+		return lastResort
 	}
 	if target := r.recovery.GetTarget(); len(target) == 0 || target[0] == r.config.NodeID {
 		return nil
 	}
-	preferred := peers[0]
-	if !isConnecting(preferred) && r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
+	if preferred := peers[0]; r.health.PermitReturn(r.config.Group, preferred.raftID, preferred.readyTicks) {
 		return preferred
 	}
 	return nil
@@ -91,7 +84,7 @@ func (r *Replica) beginHandover(l *leadership, target *peer) {
 	}
 	h := &handover{target: target}
 	l.handover = h
-	r.publisher.publishStatus()
+	r.publishStatus()
 	r.config.ApplyLoop.Post(func() {
 		r.tasks.post(func() {
 			h.isAnnounced = true

@@ -23,12 +23,11 @@ const (
 	// maxAppendBytes bounds the entries of one message; a larger entry travels alone.
 	maxAppendBytes = maxInflightBytes / 4
 	// maxInflightAppends and maxInflightBytes bound what a follower has not acknowledged. The appends
-	// of one that catches up share the leader's link with new entries, and delay them by their length,
-	// so the window is one full entry.
+	// of one that catches up share the leader's link with new entries, and delay them by their length.
 	maxInflightAppends = 256
-	maxInflightBytes   = group.FullEntryBytes
-	// maxApplyingBytes bounds the entries queued on the apply loop. It holds a leader's whole window.
-	maxApplyingBytes = group.MaxEntriesInFlight * group.FullEntryBytes
+	maxInflightBytes   = 1 << 20
+	// maxApplyingBytes bounds the entries queued on the apply loop.
+	maxApplyingBytes = 4 << 20
 	// maxHeldResponses bounds the messages that wait for one log write.
 	maxHeldResponses = 4 * maxInflightAppends
 )
@@ -60,7 +59,6 @@ type member struct {
 	election   *election.Timer
 	leadership *leadership // Set while node is the leader.
 	receiver   *snapshot.Receiver
-	transfers  transferState
 	recorder   recovery.Recorder
 	// catchUp is nil unless the member was resumed.
 	catchUp *recovery.CatchUp
@@ -74,7 +72,6 @@ func newMember(r *Replica, configuration *replicapb.Configuration, resumed *repl
 	m.recorder = r.recovery.NewRecorder(resumed)
 	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, electionHost{r, m})
 	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
-	m.transfers.retention.Config = &r.snapshotConfig
 	m.setConfiguration(configuration)
 	return m
 }
@@ -119,12 +116,10 @@ func (r *Replica) suspendNode() {
 		m.term, m.vote = status.GetTerm(), status.GetVote()
 	}
 	r.endLeadership()
-	m.transfers.endUploads()
-	m.transfers.retention.ReleaseLog()
 	r.endSpeculation(m)
 	m.election.Reset()
 	m.node, m.leaderID, m.isCaughtUp = nil, 0, false
-	r.publisher.publishStatus()
+	r.publishStatus()
 }
 
 // processReady submits queued work to Raft and carries out what Raft asks for.
@@ -152,7 +147,7 @@ func (r *Replica) processReady() {
 	if m.node != nil {
 		m.updateRestartRecord(r.dispatched.Index, false)
 	}
-	r.publisher.publishStatus()
+	r.publishStatus()
 	r.executeAppended(m)
 	r.postDigests(m, false)
 }
@@ -166,7 +161,7 @@ func (r *Replica) drainReady(m *member) {
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				r.writer.persistEntries(m.node, message)
+				r.persistEntries(m.node, message)
 			case raftpb.MsgStorageApply:
 				r.dispatchEntries(m, message)
 			default:
@@ -184,7 +179,7 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	term, leaderID := m.term, m.leaderID
 	if ready.HardState != nil {
 		term, m.commitIndex = ready.GetTerm(), ready.GetCommit()
-		r.writer.markCommitted(m.commitIndex)
+		r.writes.markCommitted(m.commitIndex, r.config.RaftLoop)
 	}
 	if ready.SoftState != nil {
 		leaderID = ready.Lead
@@ -201,8 +196,55 @@ func (r *Replica) observeRole(m *member, ready *raft.Ready) {
 	if leaderID == m.raftID {
 		r.beginLeadership(m)
 	}
-	r.publisher.publishStatus()
+	r.publishStatus()
 	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
+}
+
+// persistEntries writes the entries of request. Its responses wait for every earlier write too.
+func (r *Replica) persistEntries(node *raft.RawNode, request *raftpb.Message) {
+	count := len(request.Entries)
+	switch {
+	case count == 0 && len(r.writes) == 0:
+		r.deliverResponses(node, request.Responses)
+	case count == 0 && r.writes[len(r.writes)-1].node == node:
+		if write := r.writes[len(r.writes)-1]; len(write.responses) < maxHeldResponses {
+			write.responses = append(write.responses, request.Responses...)
+		}
+	default:
+		if err := r.recovery.LearnFromEntries(request.Entries); err != nil {
+			panic(logFault{err})
+		}
+		update := storage.Update{Entries: request.Entries}
+		if count > 0 && r.markCompleteAt(request.Entries[count-1].GetIndex()) {
+			update.Metadata = r.recovery.EncodeMetadata()
+		}
+		write := r.writeLog(update, nil)
+		write.node, write.responses = node, request.Responses
+	}
+}
+
+// deliverResponses releases what node produced, unless it has been dropped since.
+func (r *Replica) deliverResponses(node *raft.RawNode, responses []*raftpb.Message) {
+	m := r.member
+	if m == nil || m.node != node || len(responses) == 0 {
+		return
+	}
+	for _, response := range responses {
+		if response.GetTo() == m.raftID {
+			_ = node.Step(response) // Fails only for a sender outside the configuration.
+		}
+	}
+	r.sendRaftMessages(m, responses)
+	r.queueReady()
+}
+
+// allowCompaction releases the applied entries that no snapshot's receiver will need.
+func (r *Replica) allowCompaction() {
+	index := r.applied.Index
+	if r.member != nil && r.member.leadership != nil {
+		index = r.member.leadership.sender.LimitCompaction(index)
+	}
+	r.config.Log.AllowCompaction(index)
 }
 
 // raftStorage adapts the log to raft.Storage.
@@ -219,6 +261,9 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a position. The resulting MsgSnap starts an upload.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	if l := s.replica.member.leadership; l != nil && !l.sender.CanStartUpload(len(l.currentNodes)) {
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
 	position := s.replica.dispatched
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term}}, nil
 }
@@ -239,16 +284,40 @@ func (raftLogger) Infof(string, ...any)    {}
 func (raftLogger) Warning(...any)          {}
 func (raftLogger) Warningf(string, ...any) {}
 
+// verifyPrefix checks the applied entries against the position (index, term) of
+// a leader's log. It returns false if they have diverged and are being discarded.
+//
+// Raft assumes that committed entries match. They may not if every disk was rolled
+// back while this one was away. No (index, term) pair is ever used twice, so one
+// match at or after the applied index proves the whole prefix. A leader whose log
+// holds that prefix never probes below it.
+func (r *Replica) verifyPrefix(m *member, index, term uint64) bool {
+	if m.isPrefixVerified {
+		return true
+	}
+	m.isPrefixVerified = index >= r.dispatched.Index && hasEntry(r.config.Log, index, term)
+	if !m.isPrefixVerified && index <= r.dispatched.Index {
+		r.discardDivergedData()
+		return false
+	}
+	return true
+}
+
+func (r *Replica) discardDivergedData() {
+	r.logger.Error("applied entries are not in the group's history; rebuilding",
+		"applied_index", r.dispatched.Index, "applied_term", r.dispatched.Term, "epoch", r.member.epoch)
+	r.wipeData()
+}
+
 func (r *Replica) tickMember() {
 	m := r.member
 	if m.leadership != nil {
 		r.tickLeader(m)
 	} else {
-		m.receiver.Tick()
+		m.receiver.Tick(m.term)
 		m.election.Tick()
 	}
-	m.tickTransfers()
-	r.config.Log.AllowCompaction(r.applied.Index)
+	r.allowCompaction()
 	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
 	m.commitIndexBeforeLastTick, m.commitIndexAtLastTick = m.commitIndexAtLastTick, m.commitIndex
 }
@@ -262,4 +331,9 @@ func (m *member) submitWork() {
 		l.proposals = nil
 	}
 	l.reads.startRound(m.node)
+}
+
+func hasEntry(log *storage.Log, index, term uint64) bool {
+	storedTerm, err := log.Term(index)
+	return err == nil && storedTerm == term
 }

@@ -16,8 +16,7 @@ type recoveryHost struct{ replica *Replica }
 func (h recoveryHost) GetStatus() recovery.Status {
 	r := h.replica
 	status := recovery.Status{
-		TickCount: r.health.GetTickCount(), DispatchedIndex: r.dispatched.Index,
-		IsReplacingState: r.data.isReplacingState,
+		TickCount: r.health.GetTickCount(), DispatchedIndex: r.dispatched.Index, IsReplacingState: r.isReplacingState,
 	}
 	if m := r.member; m != nil {
 		status.IsMember, status.HasLeader, status.CanCampaign = true, m.leaderID != 0, r.canCampaign(m)
@@ -30,12 +29,10 @@ func (h recoveryHost) Send(node group.NodeID, envelope *replicapb.Envelope) {
 	h.replica.sendToNode(node, network.LaneUrgent, envelope)
 }
 
-func (h recoveryHost) WriteLog(update storage.Update, done func()) {
-	h.replica.writer.writeLog(update, done)
-}
+func (h recoveryHost) WriteLog(update storage.Update, done func()) { h.replica.writeLog(update, done) }
 
 func (h recoveryHost) DeleteData() {
-	h.replica.data.replaceState(storage.Position{}, h.replica.config.State.Wipe, func() {})
+	h.replica.replaceState(storage.Position{}, h.replica.config.State.Wipe, func() {})
 }
 
 func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replicapb.Configuration) {
@@ -44,9 +41,9 @@ func (h recoveryHost) BeginMembership(epoch, term uint64, configuration *replica
 	r.member.epoch, r.member.term, r.member.admissionIndex = epoch, term, configuration.Index
 	switch {
 	case r.recovery.IsRebuildPending():
-		r.data.wipeData()
+		r.wipeData()
 	case r.dispatched.Index >= configuration.Index:
-		r.data.discardDivergedData()
+		r.discardDivergedData()
 	default:
 		r.member.isPrefixVerified = r.dispatched.Index == 0
 		r.startNode()
@@ -78,7 +75,7 @@ func (h recoveryHost) EndMembership() {
 		m.receiver.Abort()
 	}
 	r.member = nil
-	r.publisher.publishStatus()
+	r.publishStatus()
 }
 
 // requestReadIndex reports whether it has queued a resumed follower's request for the commit index.

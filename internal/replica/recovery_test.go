@@ -15,7 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 )
 
-func (m *machine) getPhase() Phase { return m.replica.publisher.getPhase() }
+func (m *machine) getPhase() Phase { return m.replica.getPhase() }
 
 func (c *testCluster) cloneDisks() (disks []*simdisk.Disk) {
 	for _, m := range c.machines {
@@ -297,7 +297,7 @@ func TestInterruptedSnapshotLeavesNoPartialState(t *testing.T) {
 			c.isolateMachines(receiver)
 			c.RunFor(2 * time.Second)
 			c.healNetwork()
-			c.waitUntil("the last chunk", func() bool { return receiver.replica.data.isReplacingState })
+			c.waitUntil("the last chunk", func() bool { return receiver.replica.isReplacingState })
 			lastTransferID, _ := receiver.replica.member.receiver.GetProgress()
 			require.Equal(c.t, transferID, lastTransferID, "expected the transfer to resume")
 		},
@@ -359,7 +359,7 @@ func TestStuckDiskDoesNotBlockColdStart(t *testing.T) {
 	stuck := c.machines[0]
 	stuck.disk.SetStuck(true)
 	c.waitForCommit()
-	require.True(t, stuck.replica.data.isReplacingState)
+	require.True(t, stuck.replica.isReplacingState)
 	stuck.disk.SetStuck(false)
 	c.waitUntilHealthy()
 }

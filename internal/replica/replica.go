@@ -12,6 +12,8 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
@@ -19,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/election"
 	"github.com/nivara-health/quorate/internal/replica/health"
+	"github.com/nivara-health/quorate/internal/replica/membership"
 	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/replica/snapshot"
 	"github.com/nivara-health/quorate/internal/storage"
@@ -68,9 +71,6 @@ type Config struct {
 	// ReadTrustedClock returns the wall clock and whether the node trusts it. It
 	// must be safe for concurrent use. If it is nil, the loop's clock is trusted.
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
-	// IsPeerConnecting reports whether a peer still lacks connections that a leader needs. Such
-	// a peer gets leadership only if no other can. It may be nil, and must be safe for concurrent use.
-	IsPeerConnecting func(group.NodeID) bool
 
 	// The callbacks are optional, run on either loop, and must not block.
 
@@ -108,9 +108,6 @@ type Details struct {
 	LastIndex    uint64
 	CommitIndex  uint64
 	AppliedIndex uint64
-	// HasAppliedBacklog is true once the replica has caught up, and has then also applied what was committed
-	// meanwhile. Until then it confirms no new entry, so its group cannot spare another voter in its place.
-	HasAppliedBacklog bool
 	// Complete is false while the replica counts as absent in a cold start.
 	Complete bool
 	// Required is false if the replica is known to hold no vote.
@@ -119,25 +116,26 @@ type Details struct {
 
 // Replica implements group.Replica. Its other exported methods are safe for concurrent use.
 type Replica struct {
-	config    Config
-	logger    *slog.Logger
-	tasks     guardedLoop
-	applier   applier
-	publisher statusPublisher
-	commits   commitMonitor
+	config  Config
+	logger  *slog.Logger
+	tasks   guardedLoop
+	applier applier
+	details atomic.Pointer[Details]
 	// voterGate and speculator are nil unless the application is one.
 	voterGate  group.VoterGate
 	speculator group.Speculator
 
 	// The remaining fields belong to the raft loop.
 	recovery *recovery.Recovery
+	// isReplacingState is true while the apply loop creates, installs or wipes the state.
+	isReplacingState bool
 	// dispatched is the last entry handed to the apply loop, and applied the last that it is known to have finished.
 	dispatched, applied storage.Position
 	dispatches          dispatchQueue
+	publishedStatus     group.Status
 
 	member         *member // Set in PhaseMember.
-	data           dataManager
-	writer         logWriter
+	writes         pendingWrites
 	health         health.Monitor
 	shutdown       shutdown
 	snapshotConfig snapshot.Config
@@ -162,17 +160,16 @@ func New(config Config) *Replica {
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
 		ChunkBytes: config.SnapshotChunkBytes, UploadLimit: config.UploadLimit,
-		Log: config.Log, MaxRetainedBytes: snapshot.DefaultMaxRetainedBytes, Host: snapshotHost{r}, Applier: &r.applier,
+		Host: snapshotHost{r}, Applier: &r.applier,
 	}
 	r.comparer = snapshot.NewComparer(&r.snapshotConfig)
 	r.applier.initialize(r)
-	r.publisher.replica, r.data.replica, r.writer.replica = r, r, r
 	r.recovery = recovery.New(recovery.Config{
 		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target, MayResume: config.MayResume,
 		TickPeriod: tickPeriod, Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
 		ReadTrustedClock: config.ReadTrustedClock,
 	}, recoveryHost{r})
-	r.publisher.details.Store(&Details{Phase: PhaseRecovering, Required: true})
+	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})
 	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.tasks.runGuarded(r.processReady) })
 	return r
 }
@@ -183,7 +180,7 @@ func (r *Replica) Start(application group.Application) {
 	r.voterGate, _ = application.(group.VoterGate)
 	r.speculator, _ = application.(group.Speculator)
 	r.config.ApplyLoop.Post(func() { r.applier.application, r.applier.speculator = application, r.speculator })
-	r.tasks.post(func() { r.data.openData(position) })
+	r.tasks.post(func() { r.open(position) })
 }
 
 // Receive accepts a message of network.KindReplica. It retains payload.
@@ -202,7 +199,7 @@ func (r *Replica) NotifyDisconnect(peer group.NodeID) {
 func (r *Replica) GetStatus() group.Status { return *r.applier.status.Load() }
 
 // GetDetails returns the replica's phase and indexes.
-func (r *Replica) GetDetails() Details { return *r.publisher.details.Load() }
+func (r *Replica) GetDetails() Details { return *r.details.Load() }
 
 // GetApplyDelay returns how long the apply loop has run no new task, within half a second.
 func (r *Replica) GetApplyDelay() time.Duration { return r.health.GetApplyDelay() }
@@ -238,7 +235,7 @@ func (r *Replica) LeaveEpoch(lostEpoch uint64) {
 func (r *Replica) fail(err error) {
 	r.recovery.Stop()
 	r.tasks.hasFailed = true
-	r.publisher.publishDetails()
+	r.publishDetails()
 	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
 	r.logger.Error("replica stopped", "error", err)
 	if r.config.OnFault != nil {
@@ -252,7 +249,6 @@ func (r *Replica) handleTick() {
 		return
 	}
 	r.checkHealth(now)
-	r.commits.observeTick(r.dispatched.Index)
 	r.collectApplied()
 	if r.member != nil && r.member.node != nil {
 		r.tickMember()
@@ -265,15 +261,91 @@ func (r *Replica) handleTick() {
 	}
 	r.recovery.Tick()
 	r.shutdown.finishIfDue(r.member, r.health.GetTickCount())
-	r.publisher.publishDetails()
+	r.publishDetails()
 }
 
 func (r *Replica) checkHealth(now time.Duration) {
-	r.health.CheckDisk(r.writer.getOldestWrite(), now)
+	var oldest health.Write
+	if len(r.writes) > 0 {
+		oldest = r.writes[0].Write
+	}
+	r.health.CheckDisk(oldest, now)
 	switch isProbeDue, hasStalled := r.health.CheckApplyLoop(); {
 	case isProbeDue:
 		r.config.ApplyLoop.Post(func() { r.tasks.post(r.health.ObserveApplyProbe) })
 	case hasStalled:
 		r.logger.Warn("the apply loop is stalled; this replica declines leadership until it continues")
+	}
+}
+
+// reportStalledStatus lets the node route requests to the new leader while status waits
+// for the apply loop. Call it before posting status, whose own report then follows this one.
+func (r *Replica) reportStalledStatus(status group.Status) {
+	if r.health.IsApplyStalled() && !status.Leading && r.config.OnStatus != nil {
+		status.CaughtUp = false
+		r.config.OnStatus(status)
+	}
+}
+
+// publishStatus posts a changed status to the apply loop, behind the entries dispatched so far.
+func (r *Replica) publishStatus() {
+	var status group.Status
+	if m := r.member; m != nil {
+		status = group.Status{
+			Leader: membership.GetNodeID(m.leaderID), Term: m.term,
+			Voters: m.voterNodes, ReplacingVoter: m.isReplacingVoter,
+		}
+		if l := m.leadership; l != nil {
+			status.Leading = r.dispatched.Term == m.term
+			status.HandingOver = l.handover != nil
+			status.CurrentNodes = l.currentNodes
+		}
+		m.isCaughtUp = m.isCaughtUp || status.Leading || m.hasRejoined(r.dispatched.Index)
+		status.CaughtUp = m.isCaughtUp
+	}
+	if !isStatusEqual(status, r.publishedStatus) {
+		r.publishedStatus = status
+		r.reportStalledStatus(status)
+		published := status
+		r.config.ApplyLoop.Post(func() { r.applier.updateStatus(published) })
+	}
+}
+
+func isStatusEqual(a, b group.Status) bool {
+	return a.Leader == b.Leader && a.Term == b.Term && a.Leading == b.Leading &&
+		a.CaughtUp == b.CaughtUp && a.HandingOver == b.HandingOver && a.ReplacingVoter == b.ReplacingVoter &&
+		slices.Equal(a.Voters, b.Voters) && slices.Equal(a.CurrentNodes, b.CurrentNodes)
+}
+
+func (r *Replica) getPhase() Phase {
+	switch {
+	case r.tasks.hasFailed:
+		return PhaseFailed
+	case r.member != nil:
+		return PhaseMember
+	case r.recovery.IsFrozen():
+		return PhaseFrozen
+	case r.recovery.IsRetired():
+		return PhaseRetired
+	}
+	return PhaseRecovering
+}
+
+func (r *Replica) publishDetails() {
+	details := Details{
+		Phase:        r.getPhase(),
+		LastIndex:    r.config.Log.GetLastPosition().Index,
+		CommitIndex:  r.dispatched.Index,
+		AppliedIndex: r.applied.Index,
+		Complete:     r.recovery.IsComplete(),
+		Required:     r.recovery.IsRequired(),
+	}
+	if m := r.member; m != nil {
+		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)
+		details.FirstIndex, _ = r.config.Log.FirstIndex() // Never fails.
+	}
+	if details != *r.details.Load() {
+		changed := details
+		r.details.Store(&changed)
 	}
 }

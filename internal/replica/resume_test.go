@@ -139,7 +139,7 @@ func TestPromiseEndsTheMember(t *testing.T) {
 		m.startProcess()
 	}
 	c.waitUntil("the promises", func() bool {
-		return survivors[0].getPhase() == PhaseFrozen && survivors[1].getPhase() == PhaseFrozen
+		return survivors[0].replica.getPhase() == PhaseFrozen && survivors[1].replica.getPhase() == PhaseFrozen
 	})
 	for _, m := range survivors {
 		require.False(t, m.hasRestartRecord())

@@ -15,15 +15,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
 // maxUncommittedEntries bounds the layers of the overlay. A follower that is further behind executes at commit.
-// It covers a leader's window and the previous one, whose commit a follower learns only from a later append.
-const maxUncommittedEntries = 2 * group.MaxEntriesInFlight
+const maxUncommittedEntries = 8
 
 var (
 	stepExecuteOnAppend = probe.NewStep("replica.execute_on_append")
@@ -44,7 +42,7 @@ type speculation struct {
 	sentIndex, acknowledgedIndex uint64
 }
 
-func (s *speculation) coversIndex(index uint64) bool {
+func (s *speculation) covers(index uint64) bool {
 	return s.firstIndex <= index && index <= s.postedIndex
 }
 

@@ -36,8 +36,7 @@ func (a Answer) getErrorCode() client.Code {
 // AffectsAllLines reports whether every other line would fail in the same way.
 func (a Answer) AffectsAllLines() bool {
 	code := a.getErrorCode()
-	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeForbidden ||
-		code == client.CodeSessionLost
+	return code == client.CodeNotFound || code == client.CodeUnauthenticated || code == client.CodeForbidden || code == client.CodeSessionLost
 }
 
 // stopsJob reports whether the answer is an error that is not final for its line.
@@ -54,8 +53,7 @@ func (a Answer) FormatJSON() (document []byte, err error) {
 			return nil, err
 		}
 	} else if document, err = a.Result.MarshalJSON(); err != nil {
-		return nil, fmt.Errorf("decode the result of command %s, which is committed: %w",
-			a.Result.Receipt.CommandID, err)
+		return nil, fmt.Errorf("decode the result of command %s, which is committed: %w", a.Result.Receipt.CommandID, err)
 	}
 	if a.LineNumber > 0 {
 		return fmt.Appendf(nil, "%s%d,%s\n", linePrefix, a.LineNumber, document[len("{"):]), nil

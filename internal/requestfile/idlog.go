@@ -103,12 +103,11 @@ func (l *idLog) loadHeader(expected []byte) error {
 	case len(start) > 0 && !bytes.HasPrefix(start, []byte(idLogMagic+" ")):
 		return fmt.Errorf("the file does not begin with %s", idLogMagic)
 	case len(records) > 0:
-		return fmt.Errorf(
-			"an earlier run used %q, but this one uses %q; to send the file there too, set --id-log and --results",
+		return fmt.Errorf("an earlier run used %q, but this one uses %q; to send the file there too, set --id-log and --results",
 			header[len(idLogMagic)+1:], bytes.TrimSpace(expected[len(idLogMagic):]))
 	}
 	_, err = l.file.WriteAt(expected, 0)
-	return errors.Join(err, l.truncateRecords(0), config.SyncDirectory(filepath.Dir(l.file.Name())))
+	return errors.Join(err, l.truncate(0), config.SyncDirectory(filepath.Dir(l.file.Name())))
 }
 
 // newReader returns a function that reads the current records in order.
@@ -123,8 +122,7 @@ func (l *idLog) newReader() (readRecord func() (idRecord, error)) {
 		}
 		record, isValid := decodeRecord(&encoded)
 		if !isValid {
-			return idRecord{}, fmt.Errorf("record %d of %s is corrupt, so its request could run twice",
-				recordNumber, l.file.Name())
+			return idRecord{}, fmt.Errorf("record %d of %s is corrupt, so its request could run twice", recordNumber, l.file.Name())
 		}
 		return record, nil
 	}
@@ -140,8 +138,8 @@ func (l *idLog) appendRecords(encoded []byte) error {
 	return nil
 }
 
-// truncateRecords keeps the first recordCount records.
-func (l *idLog) truncateRecords(recordCount int) error {
+// truncate keeps the first recordCount records.
+func (l *idLog) truncate(recordCount int) error {
 	l.recordCount = recordCount
 	return errors.Join(l.file.Truncate(l.headerBytes+int64(recordCount)*recordBytes), l.file.Sync())
 }

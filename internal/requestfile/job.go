@@ -131,7 +131,7 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 	})
 	// IDs that were never executed are marked or dropped, so that they cannot expire before the next run.
 	err = errors.Join(err, output.Flush(), j.log.replacer.replaceRecords(j.unusedRecords...))
-	err = errors.Join(err, j.log.truncateRecords(max(storedCount, sentCount)))
+	err = errors.Join(err, j.log.truncate(max(storedCount, sentCount)))
 	if j.resultsFile != nil {
 		err = errors.Join(err, j.resultsFile.Sync())
 	}
@@ -182,8 +182,7 @@ func (j *Job) readWithStoredIDs() iter.Seq2[numberedLine, error] {
 			if err == nil && remainingCount > 0 {
 				remainingCount--
 				var record idRecord
-				record, err = readRecord()
-				if err == nil && (record.lineNumber != line.number || record.lineHash != hashLine(line.text)) {
+				if record, err = readRecord(); err == nil && (record.lineNumber != line.number || record.lineHash != hashLine(line.text)) {
 					err = j.newChangeError(min(line.number, record.lineNumber))
 				}
 				line.record, line.hasStoredID = record, true
@@ -200,14 +199,11 @@ func (j *Job) readWithStoredIDs() iter.Seq2[numberedLine, error] {
 }
 
 func (j *Job) newChangeError(lineNumber int) error {
-	return fmt.Errorf("line %d of %s has changed since an earlier run. To resume, restore it, "+
-		"and submit corrections in another file. "+
-		"If every line is a new command, delete %s and the results file", lineNumber,
-		j.options.InputPath, j.options.IDLogPath)
+	return fmt.Errorf("line %d of %s has changed since an earlier run. To resume, restore it, and submit corrections in another file. "+
+		"If every line is a new command, delete %s and the results file", lineNumber, j.options.InputPath, j.options.IDLogPath)
 }
 
-// assignIDs yields the requests after the first skipCount, each once its ID is durable.
-// It increments sentCount before each.
+// assignIDs yields the requests after the first skipCount, each once its ID is durable. It increments sentCount before each.
 func (j *Job) assignIDs(skipCount int, sentCount *int) iter.Seq2[numberedLine, error] {
 	return func(yield func(numberedLine, error) bool) {
 		var block []numberedLine
@@ -236,8 +232,7 @@ func (j *Job) assignIDs(skipCount int, sentCount *int) iter.Seq2[numberedLine, e
 			}
 			line.recordIndex = recordIndex
 			block, blockBytes = append(block, line), blockBytes+len(line.text)
-			if (len(block) == min(j.options.Concurrency, maxBlockLines) || blockBytes >= MaxLineBytes) &&
-				!yieldBlock() {
+			if (len(block) == min(j.options.Concurrency, maxBlockLines) || blockBytes >= MaxLineBytes) && !yieldBlock() {
 				return
 			}
 		}

@@ -15,8 +15,7 @@ import (
 	"github.com/nivara-health/quorate/client"
 )
 
-// fakeCluster records the IDs under which each request may have run, and rejects it: a rejection is a result that needs
-// no manifest.
+// fakeCluster records the IDs under which each request may have run, and rejects it: a rejection is a result that needs no manifest.
 type fakeCluster struct {
 	JobOptions
 	mutex     sync.Mutex
@@ -31,8 +30,8 @@ func newFakeCluster(t testing.TB, content string) *fakeCluster {
 	directory := t.TempDir()
 	c := &fakeCluster{ids: map[string]map[client.CommandID]bool{}, intercept: func(string) error { return nil }}
 	c.JobOptions = JobOptions{
-		InputPath: filepath.Join(directory, "input"), IDLogPath: filepath.Join(directory, "ids"),
-		ResultsPath: filepath.Join(directory, "results"), Target: "cluster=a", Concurrency: 4, Send: c.sendLine,
+		InputPath: filepath.Join(directory, "input"), IDLogPath: filepath.Join(directory, "ids"), ResultsPath: filepath.Join(directory, "results"),
+		Target: "cluster=a", Concurrency: 4, Send: c.sendLine,
 		AssignID: func([]byte) (id client.CommandID) {
 			c.nextID++
 			binary.BigEndian.PutUint64(id[:], c.nextID)
@@ -119,10 +118,8 @@ func TestJobResumesFromTheFilesOfAnyCrash(t *testing.T) {
 					resumed.ids[line][id] = true
 				}
 			}
-			require.NoError(t, os.WriteFile(resumed.IDLogPath,
-				append(logsAtSend[fmt.Sprint("request ", sentCount)], "partial"...), 0o600))
-			require.NoError(t, os.WriteFile(resumed.ResultsPath,
-				[]byte(strings.Join(results[:sentCount/2], "")+tail), 0o600))
+			require.NoError(t, os.WriteFile(resumed.IDLogPath, append(logsAtSend[fmt.Sprint("request ", sentCount)], "partial"...), 0o600))
+			require.NoError(t, os.WriteFile(resumed.ResultsPath, []byte(strings.Join(results[:sentCount/2], "")+tail), 0o600))
 			resumed.requireCompletion(t, Counts{Rejected: lineCount})
 			require.Equal(t, lineCount-sentCount/2, resumed.sendCount)
 			resumed.requireCompletion(t, Counts{Rejected: lineCount})
@@ -151,8 +148,7 @@ func TestJobStoresOnlyFinalAnswers(t *testing.T) {
 	cluster.requireCompletion(t, Counts{Rejected: 19, Failed: 1})
 
 	require.NoError(t, os.Remove(cluster.ResultsPath))
-	require.NoError(t, os.WriteFile(cluster.InputPath,
-		[]byte("\uFEFF"+strings.ReplaceAll(formatLines(25), "\n", "\r\n")), 0o600))
+	require.NoError(t, os.WriteFile(cluster.InputPath, []byte("\uFEFF"+strings.ReplaceAll(formatLines(25), "\n", "\r\n")), 0o600))
 	cluster.requireCompletion(t, Counts{Rejected: 25})
 }
 
@@ -179,9 +175,7 @@ func TestInterruptedJobKeepsOnlyTheIDsThatItSent(t *testing.T) {
 func TestJobRefusesFilesThatDoNotMatch(t *testing.T) {
 	writeFile := func(path, content string) error { return os.WriteFile(path, []byte(content), 0o600) }
 	for expected, change := range map[string]func(*fakeCluster) error{
-		"line 2 of": func(c *fakeCluster) error {
-			return writeFile(c.InputPath, "request 1\nother\nrequest 3\nnew")
-		},
+		"line 2 of":           func(c *fakeCluster) error { return writeFile(c.InputPath, "request 1\nother\nrequest 3\nnew") },
 		"line 1 of":           func(c *fakeCluster) error { return writeFile(c.InputPath, "\n"+formatLines(4)) },
 		"line 3 of":           func(c *fakeCluster) error { return writeFile(c.InputPath, formatLines(2)) },
 		"does not belong":     func(c *fakeCluster) error { return os.Remove(c.IDLogPath) },

@@ -15,8 +15,7 @@ func FuzzSendLines(f *testing.F) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, len(answers), strings.Count(text, "\n")+1)
 		if strings.HasPrefix(text, "{") {
-			saved, err := collectAnswers(t.Context(),
-				strings.NewReader("\uFEFF"+strings.ReplaceAll(text, "\n", "\r\n")), 2, echoLine)
+			saved, err := collectAnswers(t.Context(), strings.NewReader("\uFEFF"+strings.ReplaceAll(text, "\n", "\r\n")), 2, echoLine)
 			require.NoError(t, err)
 			require.Equal(t, answers, saved)
 		}

@@ -39,8 +39,7 @@ func TestNextRunReplacesOnlyIDsThatWereNeverExecuted(t *testing.T) {
 		})
 		// These refusals say nothing about the attempts of the first run.
 		refusals := map[string]client.Code{
-			"request 1": client.CodeUnavailable, "request 2": client.CodeUnavailable,
-			"request 3": client.CodeUnavailable,
+			"request 1": client.CodeUnavailable, "request 2": client.CodeUnavailable, "request 3": client.CodeUnavailable,
 		}
 		for range 2 {
 			for line, command := range runAndRecordCommands(t, cluster, refusals) {
@@ -77,16 +76,12 @@ func TestResumedJobSendsTheRenewedIDs(t *testing.T) {
 func TestRecordThatARenewalHasTornIsRepaired(t *testing.T) {
 	for writtenBytes := range recordBytes + 1 {
 		cluster := newFakeCluster(t, formatLines(1))
-		oldID := runAndRecordCommands(t, cluster,
-			map[string]client.Code{"request 1": client.CodeOutcomeUnknown})["request 1"].ID
-		renewed := idRecord{
-			lineNumber: 1, lineHash: hashLine([]byte("request 1")), commandID: client.CommandID{1, 15: 1},
-		}
+		oldID := runAndRecordCommands(t, cluster, map[string]client.Code{"request 1": client.CodeOutcomeUnknown})["request 1"].ID
+		renewed := idRecord{lineNumber: 1, lineHash: hashLine([]byte("request 1")), commandID: client.CommandID{1, 15: 1}}
 		log, encoded := readFile(t, cluster.IDLogPath), renewed.appendEncoded(nil)
 		copy(log[len(log)-recordBytes:], encoded[:writtenBytes])
 		require.NoError(t, os.WriteFile(cluster.IDLogPath, log, 0o600))
-		require.NoError(t, os.WriteFile(cluster.IDLogPath+redoSuffix,
-			append(binary.BigEndian.AppendUint64(nil, 0), encoded...), 0o600))
+		require.NoError(t, os.WriteFile(cluster.IDLogPath+redoSuffix, append(binary.BigEndian.AppendUint64(nil, 0), encoded...), 0o600))
 
 		expectedID := renewed.commandID
 		if writtenBytes <= 24 {

@@ -51,8 +51,7 @@ func SendLines(ctx context.Context, input io.Reader, concurrency int, send SendF
 		return err
 	}
 	openLines := func(ctx context.Context) iter.Seq2[numberedLine, error] { return readInterruptibly(ctx, input) }
-	return sendConcurrently(ctx, concurrency, openLines,
-		func(line numberedLine, done func(*client.Result, error)) { send(line.text, done) }, report)
+	return sendConcurrently(ctx, concurrency, openLines, func(line numberedLine, done func(*client.Result, error)) { send(line.text, done) }, report)
 }
 
 func validateConcurrency(concurrency int) error {
@@ -63,10 +62,7 @@ func validateConcurrency(concurrency int) error {
 }
 
 // sendConcurrently sends every line that the iterator yields, and returns only after the iterator has.
-func sendConcurrently(
-	ctx context.Context, concurrency int, openLines func(context.Context) iter.Seq2[numberedLine, error],
-	send lineSender, report func(Answer) error,
-) error {
+func sendConcurrently(ctx context.Context, concurrency int, openLines func(context.Context) iter.Seq2[numberedLine, error], send lineSender, report func(Answer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A slot is held from sending until reporting, so a concurrency of 1 is strictly sequential.
@@ -103,12 +99,8 @@ func sendConcurrently(
 func sendLine(line numberedLine, send lineSender) chan Answer {
 	answer := make(chan Answer, 1)
 	done := func(result *client.Result, err error) {
-		code := client.GetCode(err)
-		if (code == client.CodeInvalidRequest || code == client.CodeTooLarge) && bytes.ContainsRune(line.text, '\r') {
-			err = &client.Error{
-				Code:    code,
-				Message: "the line is invalid and contains a carriage return; lines must end with LF or CRLF",
-			}
+		if code := client.GetCode(err); (code == client.CodeInvalidRequest || code == client.CodeTooLarge) && bytes.ContainsRune(line.text, '\r') {
+			err = &client.Error{Code: code, Message: "the line is invalid and contains a carriage return; lines must end with LF or CRLF"}
 		}
 		answer <- Answer{line.number, result, err}
 	}
@@ -120,8 +112,7 @@ func sendLine(line numberedLine, send lineSender) chan Answer {
 	return answer
 }
 
-// readInterruptibly ends with ctx. A read of a terminal or pipe cannot be interrupted, so nothing waits for
-// its goroutine.
+// readInterruptibly ends with ctx. A read of a terminal or pipe cannot be interrupted, so nothing waits for its goroutine.
 func readInterruptibly(ctx context.Context, input io.Reader) iter.Seq2[numberedLine, error] {
 	type element struct {
 		line numberedLine
@@ -160,9 +151,7 @@ func readLines(input io.Reader) iter.Seq2[numberedLine, error] {
 			text, err := reader.ReadSlice('\n')
 			line := numberedLine{number: number, text: bytes.Clone(bytes.TrimSpace(text))}
 			for errors.Is(err, bufio.ErrBufferFull) {
-				line.err = &client.Error{
-					Code: client.CodeTooLarge, Message: fmt.Sprintf("the line is longer than %d bytes", MaxLineBytes),
-				}
+				line.err = &client.Error{Code: client.CodeTooLarge, Message: fmt.Sprintf("the line is longer than %d bytes", MaxLineBytes)}
 				_, err = reader.ReadSlice('\n')
 			}
 			if ignoreEOF(err) != nil {

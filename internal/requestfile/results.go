@@ -30,8 +30,7 @@ type storedAnswer struct {
 // of log, and removes an answer that a crash left incomplete.
 func loadResults(file *os.File, log *idLog) (counts Counts, err error) {
 	reader, readRecord := bufio.NewReaderSize(file, 1<<16), log.newReader()
-	mismatch := fmt.Errorf("%s has content that does not belong to %s; move it, or set --results",
-		file.Name(), log.file.Name())
+	mismatch := fmt.Errorf("%s has content that does not belong to %s; move it, or set --results", file.Name(), log.file.Name())
 	for validBytes := int64(0); ; {
 		text, err := reader.ReadBytes('\n')
 		if err != nil && !errors.Is(err, io.EOF) || len(text) == 0 {

@@ -32,7 +32,7 @@ type Restarter struct {
 	Client Client
 	// NodeTimeout bounds each wait: for a spare voter, and for a restarted node to be ready.
 	NodeTimeout time.Duration
-	// Concurrency bounds the nodes that restart at once. 0 selects an eighth of the cluster, from 1 to 8.
+	// Concurrency bounds the nodes that restart at once. 0 selects an eighth of the cluster, and at least 1.
 	Concurrency int
 	// ReportProgress is called concurrently.
 	ReportProgress func(message string)
@@ -77,14 +77,12 @@ func (r *Restarter) restartProcess(ctx context.Context, node client.NodeStatus, 
 		if current.ProcessID == processID || !current.Ready {
 			return fmt.Errorf("%s is not ready after its restart", node.ID)
 		}
-		r.ReportProgress(fmt.Sprintf("Restarted %s in %s: build %s.",
-			node.ID, time.Since(start).Round(pollInterval), current.Build))
+		r.ReportProgress(fmt.Sprintf("Restarted %s in %s: build %s.", node.ID, time.Since(start).Round(pollInterval), current.Build))
 		return nil
 	})
 }
 
-// getStatus prefers the node at nodeURL, which may be empty.
-// Each other node would cost every leader two TLS handshakes.
+// getStatus prefers the node at nodeURL, which may be empty. Each other node would cost every leader two TLS handshakes.
 func (r *Restarter) getStatus(ctx context.Context, nodeURL string) (status *client.Status, usedURL string, err error) {
 	if nodeURL != "" {
 		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)

@@ -14,13 +14,8 @@ import (
 	"github.com/nivara-health/quorate/client"
 )
 
-const (
-	// defaultConcurrencyDivisor keeps the silent nodes below the fifth that counts as a mass outage.
-	defaultConcurrencyDivisor = 8
-	// maxDefaultConcurrency bounds the load on the running nodes: each restart costs
-	// every one of them several TLS handshakes, whatever the cluster's size (journal/failover.md).
-	maxDefaultConcurrency = 8
-)
+// defaultConcurrencyDivisor keeps the silent nodes below the fifth that counts as a mass outage.
+const defaultConcurrencyDivisor = 8
 
 type restart struct {
 	node client.NodeStatus
@@ -45,8 +40,7 @@ func (r *Restarter) RestartNodes(ctx context.Context, nodes []client.NodeStatus)
 			// Each attempt uses the current placement, since a replica can move while a node waits.
 			var status *client.Status
 			if status, statusURL, err = r.getStatus(ctx, statusURL); err == nil {
-				defaultConcurrency := min(len(status.Nodes)/defaultConcurrencyDivisor, maxDefaultConcurrency)
-				concurrency := cmp.Or(r.Concurrency, defaultConcurrency, 1)
+				concurrency := cmp.Or(r.Concurrency, max(len(status.Nodes)/defaultConcurrencyDivisor, 1))
 				if !hasRestarted {
 					concurrency = 1 // A binary or a config that cannot start then stops only one node.
 				}
@@ -65,8 +59,7 @@ func (r *Restarter) RestartNodes(ctx context.Context, nodes []client.NodeStatus)
 		delete(running, ended.node.ID)
 		switch {
 		case ended.err != nil:
-			err = errors.Join(err,
-				fmt.Errorf("restart %s (no further restart has begun): %w", ended.node.ID, ended.err))
+			err = errors.Join(err, fmt.Errorf("restart %s (no further restart has begun): %w", ended.node.ID, ended.err))
 		case ended.refusal != nil:
 			pending = slices.Insert(pending, 0, ended)
 		default:
@@ -76,14 +69,10 @@ func (r *Restarter) RestartNodes(ctx context.Context, nodes []client.NodeStatus)
 }
 
 // startRestarts calls start for the restarts that may begin, adds their nodes to running, and returns the others.
-func startRestarts(
-	status *client.Status, pending []*restart, running map[string]bool, concurrency int, start func(*restart),
-) []*restart {
+func startRestarts(status *client.Status, pending []*restart, running map[string]bool, concurrency int, start func(*restart)) []*restart {
 	groups := []client.GroupStatus{status.Control}
 	for _, partition := range status.Partitions {
-		groups = append(groups, client.GroupStatus{
-			Leader: partition.Leader, Replicas: slices.Concat(partition.Replicas, partition.CurrentReplicas),
-		})
+		groups = append(groups, client.GroupStatus{Leader: partition.Leader, Replicas: slices.Concat(partition.Replicas, partition.CurrentReplicas)})
 	}
 	// A node that has refused keeps its turn. Leaders go last, so that their successors have already restarted.
 	ranks := map[string]int{}
@@ -98,8 +87,7 @@ func startRestarts(
 	slices.SortStableFunc(pending, func(a, b *restart) int { return cmp.Compare(ranks[a.node.ID], ranks[b.node.ID]) })
 	return slices.DeleteFunc(pending, func(candidate *restart) bool {
 		isShared := func(group client.GroupStatus) bool {
-			return slices.Contains(group.Replicas, candidate.node.ID) &&
-				slices.ContainsFunc(group.Replicas, func(id string) bool { return running[id] })
+			return slices.Contains(group.Replicas, candidate.node.ID) && slices.ContainsFunc(group.Replicas, func(id string) bool { return running[id] })
 		}
 		if len(running) >= concurrency || slices.ContainsFunc(groups, isShared) {
 			return false

@@ -111,34 +111,9 @@ func TestNodesThatShareNoGroupRestartConcurrently(t *testing.T) {
 			require.Equal(t, 1, c.restartCounts[node.ID], node.ID)
 			require.False(t, c.isDown(node.ID), node.ID)
 		}
-		require.Equal(t, maxDefaultConcurrency, c.maxDownCount)
-		require.Less(t, time.Since(start), (300/maxDefaultConcurrency+6)*restartDuration)
-	})
-}
-
-func TestConfiguredConcurrencyMayExceedTheDefaultLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const concurrency = 300 / defaultConcurrencyDivisor
-		c, start := newFakeCluster(t), time.Now()
-		c.lostReplies = map[string]bool{"n3": true, "n53": true}
-		restarter := Restarter{
-			Client: c, NodeTimeout: time.Minute, Concurrency: concurrency, ReportProgress: func(string) {},
-		}
-		require.NoError(t, restarter.RestartNodes(t.Context(), c.status.Nodes))
-		require.Equal(t, concurrency, c.maxDownCount)
+		require.Equal(t, 300/defaultConcurrencyDivisor, c.maxDownCount)
 		require.Less(t, time.Since(start), 15*restartDuration)
 	})
-}
-
-func TestDefaultConcurrencyIsAnEighthOfASmallCluster(t *testing.T) {
-	for nodeCount, expected := range map[int]int{7: 1, 40: 5} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newFakeCluster(t)
-			c.status.Nodes = c.status.Nodes[:nodeCount]
-			require.NoError(t, c.restartAll())
-			require.Equal(t, expected, c.maxDownCount)
-		})
-	}
 }
 
 func TestStatusComesFromOneRestartedNode(t *testing.T) {

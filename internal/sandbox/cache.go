@@ -36,9 +36,7 @@ func getCacheEntryPath(cacheDirectory string, key [sha256.Size]byte) string {
 }
 
 // useCacheEntry locks the entry for wasm, empties it if it is corrupt, and calls compile with wazero's directory.
-func useCacheEntry(
-	ctx context.Context, cacheDirectory string, wasm []byte, compile func(directory string) error,
-) error {
+func useCacheEntry(ctx context.Context, cacheDirectory string, wasm []byte, compile func(directory string) error) error {
 	key := sha256.Sum256(wasm)
 	entryPath := getCacheEntryPath(cacheDirectory, key)
 	codePath, checksumPath := filepath.Join(entryPath, codeDirectory), filepath.Join(entryPath, checksumFileName)
@@ -66,8 +64,7 @@ func useCacheEntry(
 		return err
 	}
 	now := time.Now()
-	return errors.Join(os.WriteFile(checksumPath, checksum, 0o600), os.Chtimes(entryPath, now, now),
-		pruneCache(ctx, cacheDirectory))
+	return errors.Join(os.WriteFile(checksumPath, checksum, 0o600), os.Chtimes(entryPath, now, now), pruneCache(ctx, cacheDirectory))
 }
 
 // lockDirectory holds an exclusive lock until the returned file is closed or the process ends.

@@ -37,9 +37,7 @@ func TestLargestClaimsFitDefaultLimits(t *testing.T) {
 	module := loadModule(t, sharedLoader, buildClaims)
 	host, in := setUpClaims(t, module), module.newInstance(t)
 	defer in.Close()
-	for procedureCode, expectedCode := range map[string]string{
-		"99213": "", strings.Repeat("9", 1000): "invalid_claim",
-	} {
+	for procedureCode, expectedCode := range map[string]string{"99213": "", strings.Repeat("9", 1000): "invalid_claim"} {
 		result, err := in.Run(newClaim(t, module, 999, procedureCode), host)
 		require.NoError(t, err)
 		require.Equal(t, expectedCode, result.Outcome.Rejection.GetCode())

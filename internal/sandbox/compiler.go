@@ -69,15 +69,13 @@ func ServeCompiler(ctx context.Context, input io.Reader, output io.Writer) error
 	if err := m.compileWithCache(ctx, instrumented.Wasm); err != nil {
 		return err
 	}
-	m.closeModule()
+	m.close()
 	return gob.NewEncoder(output).Encode(instrumented)
 }
 
 // compileInChild returns the instrumented module, whose native code is then in the cache, or nil.
 func compileInChild(ctx context.Context, artifact *wire.Artifact, options Options) *rewrite.Module {
-	request := compilerRequest{
-		Artifact: wire.Marshal(artifact), CacheDirectory: options.CacheDirectory, IsIdlePriority: true,
-	}
+	request := compilerRequest{Artifact: wire.Marshal(artifact), CacheDirectory: options.CacheDirectory, IsIdlePriority: true}
 	instrumented, err := runCompiler(ctx, options.CompilerArguments, request)
 	if errors.Is(err, errCompilerStarved) {
 		options.Logger.Info("compiling a module at normal priority, because no CPU is idle")

@@ -40,8 +40,7 @@ func setIdlePriority() error {
 		}
 		for _, thread := range threads {
 			threadID, _ := strconv.Atoi(thread.Name()) // The kernel writes numbers.
-			err := unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
-			if err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := unix.SchedSetAttr(threadID, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil && !errors.Is(err, unix.ESRCH) {
 				return fmt.Errorf("set SCHED_IDLE: %w", err)
 			}
 		}

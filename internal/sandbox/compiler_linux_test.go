@@ -16,8 +16,7 @@ import (
 func newServingLoader(t *testing.T, compilerArgument string) (*sandbox.Loader, *bytes.Buffer) {
 	logOutput := &bytes.Buffer{}
 	loader := sandbox.NewLoader(sandbox.Options{
-		CacheDirectory: sharedCacheDirectory, CompilerArguments: []string{compilerArgument, t.TempDir()},
-		Logger: slog.New(slog.NewTextHandler(logOutput, nil)),
+		CacheDirectory: sharedCacheDirectory, CompilerArguments: []string{compilerArgument, t.TempDir()}, Logger: slog.New(slog.NewTextHandler(logOutput, nil)),
 	})
 	t.Cleanup(loader.Close)
 	loadModule(t, loader, buildClaims)
@@ -27,9 +26,7 @@ func newServingLoader(t *testing.T, compilerArgument string) (*sandbox.Loader, *
 func TestNextVersionIsCompiledInAChildProcess(t *testing.T) {
 	artifact, err := buildNondeterministic()
 	require.NoError(t, err)
-	for argument, expected := range map[string]string{
-		"compile": "in_child=true", "fail": "the compiler process failed",
-	} {
+	for argument, expected := range map[string]string{"compile": "in_child=true", "fail": "the compiler process failed"} {
 		loader, logOutput := newServingLoader(t, argument)
 		require.NoError(t, loader.Verify(artifact))
 		require.Contains(t, logOutput.String(), expected)

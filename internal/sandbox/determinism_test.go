@@ -37,10 +37,7 @@ var scenarios = []struct {
 	{"loop_forever", 0, execution.RejectionFuelExhausted, "module exceeded its fuel limit"},
 	{"exhaust_memory", 0, execution.RejectionMemoryExhausted, "module exceeded its memory limit"},
 	{"exhaust_stack", 0, execution.RejectionMemoryExhausted, "module exceeded the call depth limit of 1900"},
-	{
-		"panic", 3, execution.RejectionPanic,
-		"runtime error: index out of range [3] with length 0 (at " + sourcePath + ":70, " + sourcePath + ":85)",
-	},
+	{"panic", 3, execution.RejectionPanic, "runtime error: index out of range [3] with length 0 (at " + sourcePath + ":70, " + sourcePath + ":85)"},
 	{"panic_in_goroutine", 0, execution.RejectionPanic, "panic: raised in a goroutine (at " + sourcePath + ":232)"},
 	{"deadlock", 0, execution.RejectionPanic, "fatal error: all goroutines are asleep - deadlock!"},
 	{"exit", 7, execution.RejectionPanic, "module exited with status 7"},

@@ -36,15 +36,15 @@ func NewInstance(loaded execution.Program) (Instance, error) {
 
 // Run leaves the instance dirty.
 func (in Instance) Run(invocation *execution.Invocation, host execution.Host) (Execution, error) {
-	outcome, err := in.callExport(in.invokeExport, invocation, host, in.module.fuelLimit)
+	outcome, err := in.call(in.invokeExport, invocation, host, in.module.fuelLimit)
 	return Execution{outcome, int64(in.module.fuelLimit) - in.fuelReserve - int64(in.fuel.Get())}, err
 }
 
 // Reset reports whether the instance can be reused.
-func (in Instance) Reset() bool { return in.resetToImage() }
+func (in Instance) Reset() bool { return in.reset() }
 
 // Close releases the instance.
-func (in Instance) Close() { in.closeInstance() }
+func (in Instance) Close() { in.close() }
 
 // GetMemory returns the memory that the guest can address.
 func (in Instance) GetMemory() []byte { return in.memory.guest }

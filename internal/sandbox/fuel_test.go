@@ -12,9 +12,7 @@ func TestInvocationLowersButNeverRaisesTheFuelLimit(t *testing.T) {
 	module := loadModule(t, sharedLoader, buildNondeterministic)
 	invocation := module.newInvocation(t, "loop_forever", formatRequest(0))
 	moduleFuel := testLimits.FuelLimit
-	for fuelLimit, expectedFuel := range map[uint64]uint64{
-		0: moduleFuel, 500_000: 500_000, 2 * moduleFuel: moduleFuel,
-	} {
+	for fuelLimit, expectedFuel := range map[uint64]uint64{0: moduleFuel, 500_000: 500_000, 2 * moduleFuel: moduleFuel} {
 		invocation.FuelLimit = fuelLimit
 		outcome, err := module.Invoke(invocation, newMemoryHost())
 		require.NoError(t, err)

@@ -18,8 +18,7 @@ func (in *instance) handleLog(stack []uint64) {
 	}
 }
 
-// logRuntimeRejection reports a rejection that the handler did not choose: no client sees that of a callback
-// or a timer.
+// logRuntimeRejection reports a rejection that the handler did not choose: no client sees that of a callback or a timer.
 func (in *instance) logRuntimeRejection(rejection *wire.Rejection) {
 	if execution.IsRuntimeRejection(rejection.Code) {
 		in.writeHandlerLog(rejection.Code + ": " + rejection.Message)
@@ -28,9 +27,7 @@ func (in *instance) logRuntimeRejection(rejection *wire.Rejection) {
 
 func (in *instance) writeHandlerLog(message string) {
 	invocation := &in.invocation
-	record := handlerlog.Record{
-		Time: time.Unix(0, invocation.UnixNanos), Invocation: hex.EncodeToString(invocation.Seed[:8]), Message: message,
-	}
+	record := handlerlog.Record{Time: time.Unix(0, invocation.UnixNanos), Invocation: hex.EncodeToString(invocation.Seed[:8]), Message: message}
 	if invocation.HandlerIndex < len(in.module.handlerNames) {
 		record.Handler = in.module.handlerNames[invocation.HandlerIndex]
 	}

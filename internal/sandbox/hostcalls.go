@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"strings"
@@ -78,9 +79,7 @@ func (f hostFunction) Call(ctx context.Context, stack []uint64) {
 	f.handle(in, stack)
 }
 
-func instantiateHostModule(
-	ctx context.Context, runtime wazero.Runtime, moduleName string, functions map[string]hostFunction,
-) error {
+func instantiateHostModule(ctx context.Context, runtime wazero.Runtime, moduleName string, functions map[string]hostFunction) error {
 	builder := runtime.NewHostModuleBuilder(moduleName)
 	for name, function := range functions {
 		parameters, results, _ := strings.Cut(function.signature, ":")
@@ -115,19 +114,16 @@ func (in *instance) accessHost() execution.Host {
 }
 
 func (in *instance) handleReadInput(stack []uint64) {
-	inputLength := inputHeaderBytes + len(in.invocation.Request)
-	in.writeInput(in.writeGuest(stack[0], inputLength))
-	if access := in.getReferenceAccess(); access != execution.ReferenceAccessNone {
-		in.writeGuest(stack[0]+uint64(inputLength), 1)[0] = byte(access)
-	}
-}
-
-// writeInput writes the header and the request to input.
-func (in *instance) writeInput(input []byte) {
 	invocation := &in.invocation
+	input := in.writeGuest(stack[0], inputHeaderBytes+len(invocation.Request))
 	binary.LittleEndian.PutUint64(input, uint64(invocation.UnixNanos))
-	*(*[32]byte)(input[8:]), *(*[16]byte)(input[40:]) = invocation.Seed, invocation.CommandID
-	copy(input[inputHeaderBytes:], invocation.Request)
+	input = input[8:]
+	input = input[copy(input, invocation.Seed[:]):]
+	input = input[copy(input, invocation.CommandID[:]):]
+	copy(input, invocation.Request)
+	if access := in.getReferenceAccess(); access != execution.ReferenceAccessNone {
+		in.writeGuest(stack[0]+uint64(inputHeaderBytes+len(invocation.Request)), 1)[0] = byte(access)
+	}
 }
 
 func (in *instance) handleReadPending(stack []uint64) {
@@ -136,8 +132,7 @@ func (in *instance) handleReadPending(stack []uint64) {
 
 func (in *instance) handleScan(stack []uint64) {
 	rows, err := in.accessHost().Scan(
-		in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3),
-		int(uint32(stack[8])))
+		in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2), in.readPair(stack, 3), int(uint32(stack[8])))
 	in.abortOnError(err)
 	in.chargeFuel(len(rows) * rowFuel)
 	var answer []byte
@@ -184,11 +179,9 @@ func (in *instance) finishCall(status uint32, code, data []byte) {
 		}
 		in.outcome.Rejection = rejection
 	case len(data) > execution.MaxResultBytes:
-		in.abort(execution.RejectionHandlerError,
-			"result has %d bytes, above the limit of %d", len(data), execution.MaxResultBytes)
+		in.abort(execution.RejectionHandlerError, "result has %d bytes, above the limit of %d", len(data), execution.MaxResultBytes)
 	default:
-		in.invocation.ResultBuffer = append(in.invocation.ResultBuffer[:0], data...)
-		in.outcome.Result = in.invocation.ResultBuffer
+		in.outcome.Result = bytes.Clone(data)
 	}
 	in.isFinished = true
 }

@@ -35,8 +35,6 @@ type callState struct {
 	fuelReserve int64
 	outcome     execution.Outcome
 	isFinished  bool
-	// isInputPrepared is set if the module's input area holds the input.
-	isInputPrepared bool
 	// failure or hostError is set when a host function aborts the call.
 	failure        *wire.Rejection
 	hostError      error
@@ -73,7 +71,7 @@ func newInstance(module *compiledModule) (*instance, error) {
 	config := wazero.NewModuleConfig().WithName("").WithStartFunctions()
 	engineModule, err := module.runtime.InstantiateModule(ctx, module.code, config)
 	if err != nil {
-		memory.unmapMemory()
+		memory.unmap()
 		return nil, fmt.Errorf("instantiate module: %w", err)
 	}
 	in := &instance{
@@ -91,26 +89,23 @@ func newInstance(module *compiledModule) (*instance, error) {
 	return in, nil
 }
 
-func (in *instance) closeInstance() {
+func (in *instance) close() {
 	// Close reports only failures to close files, and the guest has none.
 	_ = in.engineModule.Close(context.Background())
-	in.memory.unmapMemory()
+	in.memory.unmap()
 }
 
-// callExport runs an export until it returns or fails. It leaves the instance dirty.
-func (in *instance) callExport(
-	export api.Function, invocation *execution.Invocation, host execution.Host, fuelLimit uint64,
-) (execution.Outcome, error) {
-	in.callState = callState{invocation: *invocation, host: host}
-	// With negative fuel, the guest reaches a checkpoint before its first instruction.
-	in.setRemainingFuel(int64(fuelLimit) - in.prepareInput(int64(fuelLimit)))
+// call runs an export until it returns or fails. It leaves the instance dirty.
+func (in *instance) call(export api.Function, invocation *execution.Invocation, host execution.Host, fuelLimit uint64) (execution.Outcome, error) {
+	slice := min(fuelLimit, fuelSlice)
+	in.callState = callState{invocation: *invocation, host: host, fuelReserve: int64(fuelLimit - slice)}
+	in.fuel.Set(slice)
 	in.pending, in.fatalOutput = in.pending[:0], in.fatalOutput[:0]
 	in.arguments = [2]uint64{uint64(uint32(invocation.HandlerIndex)), uint64(len(invocation.Request))}
 	err := export.CallWithStack(in, in.arguments[:])
-	in.invocation.Request, in.invocation.ResultBuffer, in.host = nil, nil, nil
+	in.invocation.Request, in.host = nil, nil
 	switch {
 	case err == nil:
-		in.isFinished = in.isFinished || in.hasEmptyResult()
 		return in.outcome, nil
 	case in.hostError != nil:
 		return execution.Outcome{}, in.hostError
@@ -130,11 +125,10 @@ func isTrap(err error) bool {
 	return strings.HasPrefix(message, "wasm error: ") && !strings.HasPrefix(message, "wasm error: stack overflow")
 }
 
-// resetToImage returns the instance to the image, and reports whether it can be reused.
-func (in *instance) resetToImage() bool {
+// reset returns the instance to the image, and reports whether it can be reused.
+func (in *instance) reset() bool {
 	image := &in.module.image
-	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes ||
-		cap(in.pending)+cap(in.entity)+cap(in.encoded) > maxRetainedBytes {
+	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes || cap(in.pending)+cap(in.entity)+cap(in.encoded) > maxRetainedBytes {
 		return false
 	}
 	if in.module.options.useFullReset {
@@ -143,7 +137,7 @@ func (in *instance) resetToImage() bool {
 		in.memory.restoreMarked(image.memory)
 	}
 	in.restoreGlobals()
-	return in.memory.resizeMemory(in.engineModule.Memory(), len(image.memory))
+	return in.memory.resize(in.engineModule.Memory(), len(image.memory))
 }
 
 func (in *instance) restoreGlobals() {
@@ -178,19 +172,11 @@ func (in *instance) chargeFuel(amount int) {
 }
 
 // refillFuel gives the guest its next slice, or aborts if no fuel remains.
-func (in *instance) refillFuel() { in.setRemainingFuel(in.checkFuel(in.getRemainingFuel())) }
-
-// checkFuel returns remaining, or aborts if it is negative.
-func (in *instance) checkFuel(remaining int64) int64 {
+func (in *instance) refillFuel() {
+	remaining := in.fuelReserve + int64(in.fuel.Get())
 	if remaining < 0 {
 		in.abort(execution.RejectionFuelExhausted, "module exceeded its fuel limit")
 	}
-	return remaining
-}
-
-func (in *instance) getRemainingFuel() int64 { return in.fuelReserve + int64(in.fuel.Get()) }
-
-func (in *instance) setRemainingFuel(remaining int64) {
 	slice := min(remaining, fuelSlice)
 	in.fuelReserve = remaining - slice
 	in.fuel.Set(uint64(slice))

@@ -76,9 +76,7 @@ var _ execution.Loader = (*Loader)(nil)
 // NewLoader returns a Loader, which the caller must Close.
 func NewLoader(options Options) *Loader {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Loader{
-		options: options.applyDefaults(), ctx: ctx, cancel: cancel, entries: map[execution.CodeHash]*loaderEntry{},
-	}
+	return &Loader{options: options.applyDefaults(), ctx: ctx, cancel: cancel, entries: map[execution.CodeHash]*loaderEntry{}}
 }
 
 // Close cancels loads, waits for invocations in progress and releases the cached programs.
@@ -90,15 +88,14 @@ func (l *Loader) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, entry := range l.entries {
-		entry.program.pool.closePool()
+		entry.program.pool.close()
 	}
 	clear(l.entries)
 }
 
 // Verify loads artifact, which checks its code and that its manifest is the code's own.
 func (l *Loader) Verify(artifact *wire.Artifact) error {
-	_, err := l.waitForProgram(execution.ComputeCodeHash(artifact),
-		func() (*wire.Artifact, error) { return artifact, nil }, false)
+	_, err := l.waitForProgram(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil }, false)
 	return err
 }
 
@@ -111,8 +108,7 @@ func (l *Loader) Preload(codeHash execution.CodeHash, artifact *wire.Artifact) {
 	go func() {
 		l.loadEntry(entry, codeHash, func() (*wire.Artifact, error) { return artifact, nil })
 		if entry.err != nil && l.ctx.Err() == nil {
-			l.options.Logger.Error("module preload failed",
-				"code_hash", fmt.Sprintf("%x", codeHash), "error", entry.err)
+			l.options.Logger.Error("module preload failed", "code_hash", fmt.Sprintf("%x", codeHash), "error", entry.err)
 		}
 	}()
 }
@@ -126,15 +122,11 @@ func (l *Loader) IsLoaded(codeHash execution.CodeHash) bool {
 }
 
 // Load implements execution.Loader. It calls readArtifact on the calling goroutine.
-func (l *Loader) Load(
-	codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error),
-) (execution.Program, error) {
+func (l *Loader) Load(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (execution.Program, error) {
 	return l.waitForProgram(codeHash, readArtifact, true)
 }
 
-func (l *Loader) waitForProgram(
-	codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error), isUrgent bool,
-) (execution.Program, error) {
+func (l *Loader) waitForProgram(codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error), isUrgent bool) (execution.Program, error) {
 	entry, loaded, isNew := l.getOrCreateEntry(codeHash)
 	switch {
 	case loaded != nil:
@@ -183,9 +175,7 @@ func (l *Loader) shouldCompileInChild() bool {
 	return false
 }
 
-func (l *Loader) loadEntry(
-	entry *loaderEntry, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error),
-) {
+func (l *Loader) loadEntry(entry *loaderEntry, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) {
 	defer l.loads.Done()
 	defer entry.cancelChild()
 	loaded, err := l.loadProgram(entry.childContext, codeHash, readArtifact)
@@ -200,9 +190,7 @@ func (l *Loader) loadEntry(
 	close(entry.done)
 }
 
-func (l *Loader) loadProgram(
-	childContext context.Context, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error),
-) (*program, error) {
+func (l *Loader) loadProgram(childContext context.Context, codeHash execution.CodeHash, readArtifact func() (*wire.Artifact, error)) (*program, error) {
 	start := time.Now()
 	artifact, err := readArtifact()
 	if err != nil {
@@ -220,11 +208,10 @@ func (l *Loader) loadProgram(
 		return nil, err
 	}
 	if !bytes.Equal(module.manifest, artifact.Manifest) {
-		module.closeModule()
+		module.close()
 		return nil, newModuleError("manifest differs from the one that %s returns", exportDescribe)
 	}
-	l.options.Logger.Info("module loaded", "code_hash", fmt.Sprintf("%x", codeHash), "duration", time.Since(start),
-		"in_child", instrumented != nil)
+	l.options.Logger.Info("module loaded", "code_hash", fmt.Sprintf("%x", codeHash), "duration", time.Since(start), "in_child", instrumented != nil)
 	return newProgram(module), nil
 }
 

@@ -36,17 +36,14 @@ func buildVariant(t *testing.T, modify func(*wire.Artifact)) func() (*wire.Artif
 
 func requireWorkingModule(t *testing.T, module testModule) {
 	t.Helper()
-	require.Equal(t, "1 1 1",
-		module.invokeForOutput(t, module.newInvocation(t, "use_globals", formatRequest(0)), newMemoryHost()))
+	require.Equal(t, "1 1 1", module.invokeForOutput(t, module.newInvocation(t, "use_globals", formatRequest(0)), newMemoryHost()))
 }
 
 func TestHostCallsCarrySmallAndLargeRows(t *testing.T) {
 	var logOutput bytes.Buffer
 	logger := slog.New(slog.NewTextHandler(&logOutput, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	var messages []string
-	options := sandbox.Options{
-		Logger: logger, WriteHandlerLog: func(record handlerlog.Record) { messages = append(messages, record.Message) },
-	}
+	options := sandbox.Options{Logger: logger, WriteHandlerLog: func(record handlerlog.Record) { messages = append(messages, record.Message) }}
 	module := loadModule(t, newLoader(t, options), buildNondeterministic)
 	host := newMemoryHost()
 	for _, length := range []int{0, 10, 200_000} {
@@ -93,8 +90,7 @@ func TestConcurrentInvocationsAreIsolated(t *testing.T) {
 	for range 64 {
 		group.Go(func() error {
 			for range 20 {
-				if actual, err := module.Invoke(invocation, yieldingHost{}); err != nil ||
-					!bytes.Equal(actual.Result, expected.Result) {
+				if actual, err := module.Invoke(invocation, yieldingHost{}); err != nil || !bytes.Equal(actual.Result, expected.Result) {
 					return errors.Join(errors.New("result differs"), err)
 				}
 			}
@@ -160,10 +156,9 @@ func TestVerifyRefusesInvalidArtifacts(t *testing.T) {
 		require.False(t, sharedLoader.IsLoaded(execution.ComputeCodeHash(artifact)))
 	}
 	for expectedMessage, modify := range map[string]func(*wire.Artifact){
-		"export quorate_warm is missing": replaceText("quorate_warm", "quorate_cold"),
-		`import "get_struct" of module "quorate" has the wrong type`: replaceText("\x07quorate\x0aput_struct",
-			"\x07quorate\x0aget_struct"),
-		"quorate_describe failed": replaceText("use_globals", "use globals"),
+		"export quorate_warm is missing":                             replaceText("quorate_warm", "quorate_cold"),
+		`import "get_struct" of module "quorate" has the wrong type`: replaceText("\x07quorate\x0aput_struct", "\x07quorate\x0aget_struct"),
+		"quorate_describe failed":                                    replaceText("use_globals", "use globals"),
 	} {
 		artifact, _ := buildVariant(t, modify)()
 		_, err := sandbox.BuildArtifact(context.Background(), artifact.Wasm, sandbox.Limits{})

@@ -55,16 +55,16 @@ func (m *linearMemory) Reallocate(size uint64) []byte {
 // because wazero does not call Free after every failed instantiation.
 func (m *linearMemory) Free() {}
 
-func (m *linearMemory) unmapMemory() {
+func (m *linearMemory) unmap() {
 	// Munmap fails only for a slice that Mmap did not return.
 	_ = unix.Munmap(m.mapping)
 	*m = linearMemory{}
 }
 
-// resizeMemory sets the length of guest memory and reports whether the engine adopted
+// resize sets the length of guest memory and reports whether the engine adopted
 // it. Wasm has no instruction to shrink memory, but wazero takes the length of
 // whatever slice Reallocate returns.
-func (m *linearMemory) resizeMemory(engineMemory api.Memory, length int) bool {
+func (m *linearMemory) resize(engineMemory api.Memory, length int) bool {
 	if length == len(m.guest) {
 		return true
 	}
@@ -74,8 +74,8 @@ func (m *linearMemory) resizeMemory(engineMemory api.Memory, length int) bool {
 	return int(engineMemory.Size()) == len(m.cards)+length
 }
 
-// loadImage copies image into zeroed memory, leaving its zero pages untouched.
-func (m *linearMemory) loadImage(image []byte) {
+// load copies image into zeroed memory, leaving its zero pages untouched.
+func (m *linearMemory) load(image []byte) {
 	var zeroPage [4096]byte
 	for start := 0; start < len(image); start += len(zeroPage) {
 		if page := image[start:][:len(zeroPage)]; !bytes.Equal(page, zeroPage[:]) {
@@ -103,8 +103,7 @@ func (m *linearMemory) restoreMarked(image []byte) {
 		for end = first; end < len(cards) && cards[end] != 0; end++ {
 			cards[end] = 0
 		}
-		m.restoreRange(image, first*rewrite.CardBytes-rewrite.CardPrefixBytes,
-			end*rewrite.CardBytes+rewrite.CardSuffixBytes)
+		m.restoreRange(image, first*rewrite.CardBytes-rewrite.CardPrefixBytes, end*rewrite.CardBytes+rewrite.CardSuffixBytes)
 	}
 }
 

@@ -53,7 +53,6 @@ type compiledModule struct {
 	manifest         []byte
 	handlerNames     []string
 	image            image
-	inputArea        inputArea
 	// definitions holds the results of define_struct, whose arguments had definitionBytes.
 	definitions     []definition
 	definitionBytes int
@@ -62,9 +61,7 @@ type compiledModule struct {
 }
 
 // compileModule instruments artifact.Wasm, unless instrumented is given, and compiles and initializes it.
-func compileModule(
-	ctx context.Context, artifact *wire.Artifact, instrumented *rewrite.Module, options Options,
-) (_ *compiledModule, err error) {
+func compileModule(ctx context.Context, artifact *wire.Artifact, instrumented *rewrite.Module, options Options) (_ *compiledModule, err error) {
 	if instrumented == nil {
 		if instrumented, err = instrumentWithCache(artifact, options.CacheDirectory); err != nil {
 			return nil, err
@@ -80,11 +77,11 @@ func compileModule(
 	if err := m.compileWithCache(ctx, instrumented.Wasm); err != nil {
 		return nil, err
 	}
-	if err = m.linkImports(ctx); err == nil {
+	if err = m.link(ctx); err == nil {
 		err = m.captureImage(ctx, instrumented.Data)
 	}
 	if err != nil {
-		m.closeModule()
+		m.close()
 		return nil, err
 	}
 	return m, nil
@@ -104,8 +101,7 @@ func instrumentArtifact(artifact *wire.Artifact) (*rewrite.Module, error) {
 		}
 	}
 	if !instrumented.ReplacesRandom {
-		return nil, newModuleError(
-			"no function is named runtime.rand: build with the Go toolchain, without -ldflags=-s")
+		return nil, newModuleError("no function is named runtime.rand: build with the Go toolchain, without -ldflags=-s")
 	}
 	return instrumented, nil
 }
@@ -117,7 +113,7 @@ func (m *compiledModule) compileWithCache(ctx context.Context, wasm []byte) erro
 			if m.engineCache, err = wazero.NewCompilationCacheWithDir(directory); err != nil {
 				return err
 			}
-			return m.compileCode(ctx, wasm)
+			return m.compile(ctx, wasm)
 		})
 		if err != nil && !errors.Is(err, ErrInvalidModule) && ctx.Err() == nil {
 			m.options.Logger.Warn("compilation cache is unusable", "error", err)
@@ -126,10 +122,10 @@ func (m *compiledModule) compileWithCache(ctx context.Context, wasm []byte) erro
 			return nil
 		}
 	}
-	return m.compileCode(ctx, wasm)
+	return m.compile(ctx, wasm)
 }
 
-func (m *compiledModule) compileCode(ctx context.Context, wasm []byte) error {
+func (m *compiledModule) compile(ctx context.Context, wasm []byte) error {
 	config := wazero.NewRuntimeConfig()
 	if m.options.useInterpreter {
 		config = wazero.NewRuntimeConfigInterpreter()
@@ -145,7 +141,7 @@ func (m *compiledModule) compileCode(ctx context.Context, wasm []byte) error {
 		m.code = code
 		return nil
 	}
-	m.closeModule()
+	m.close()
 	m.engineCache = nil
 	// wazero reports validation errors, which begin with "invalid", as plain text.
 	if strings.Contains(err.Error(), "invalid ") || strings.Contains(err.Error(), "export[") {
@@ -154,13 +150,11 @@ func (m *compiledModule) compileCode(ctx context.Context, wasm []byte) error {
 	return fmt.Errorf("compile module: %w", err)
 }
 
-// linkImports checks the signatures of imports and exports, and provides the imports.
-func (m *compiledModule) linkImports(ctx context.Context) error {
+// link checks the signatures of imports and exports, and provides the imports.
+func (m *compiledModule) link(ctx context.Context) error {
 	for _, expected := range exportSignatures {
-		definition := m.code.ExportedFunctions()[expected.name]
-		if definition == nil || !hasSignature(definition, expected.signature) {
-			return newModuleError("export %s is missing or has the wrong type: the module must use the SDK",
-				expected.name)
+		if definition := m.code.ExportedFunctions()[expected.name]; definition == nil || !hasSignature(definition, expected.signature) {
+			return newModuleError("export %s is missing or has the wrong type: the module must use the SDK", expected.name)
 		}
 	}
 	for _, definition := range m.code.ImportedFunctions() {
@@ -177,8 +171,7 @@ func (m *compiledModule) linkImports(ctx context.Context) error {
 
 func hasSignature(definition api.FunctionDefinition, signature string) bool {
 	parameters, results, _ := strings.Cut(signature, ":")
-	return slices.Equal(definition.ParamTypes(), parseTypes(parameters)) &&
-		slices.Equal(definition.ResultTypes(), parseTypes(results))
+	return slices.Equal(definition.ParamTypes(), parseTypes(parameters)) && slices.Equal(definition.ResultTypes(), parseTypes(results))
 }
 
 // captureImage runs the initialization exports, with time and seed zero.
@@ -187,14 +180,13 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	if err != nil {
 		return err
 	}
-	defer in.closeInstance()
+	defer in.close()
 	in.Context = ctx
 	for _, segment := range data {
 		copy(in.memory.guest[segment.Address:], segment.Bytes)
 	}
 	for _, name := range []string{exportInitialize, exportDescribe, exportWarm} {
-		outcome, err := in.callExport(in.engineModule.ExportedFunction(name), &execution.Invocation{}, nil,
-			initializationFuelLimit)
+		outcome, err := in.call(in.engineModule.ExportedFunction(name), &execution.Invocation{}, nil, initializationFuelLimit)
 		switch {
 		case err != nil:
 			return fmt.Errorf("%s: %w", name, err)
@@ -216,8 +208,7 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	for _, global := range in.globals {
 		m.image.globals = append(m.image.globals, global.Get())
 	}
-	m.inputArea, err = in.describeInputArea()
-	return err
+	return nil
 }
 
 // instantiate returns an instance in the state of the image.
@@ -226,18 +217,17 @@ func (m *compiledModule) instantiate() (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, ok := in.engineModule.Memory().Grow(uint32((len(m.image.memory) - len(in.memory.guest)) / rewrite.PageBytes))
-	if !ok {
-		in.closeInstance()
+	if _, ok := in.engineModule.Memory().Grow(uint32((len(m.image.memory) - len(in.memory.guest)) / rewrite.PageBytes)); !ok {
+		in.close()
 		return nil, fmt.Errorf("grow guest memory to the image's %d bytes", len(m.image.memory))
 	}
-	in.memory.loadImage(m.image.memory)
+	in.memory.load(m.image.memory)
 	in.restoreGlobals()
 	return in, nil
 }
 
-// closeModule releases the code. Its errors come only from closing files, and the guest has none.
-func (m *compiledModule) closeModule() {
+// close releases the code. Its errors come only from closing files, and the guest has none.
+func (m *compiledModule) close() {
 	_ = m.runtime.Close(context.Background())
 	if m.engineCache != nil {
 		_ = m.engineCache.Close(context.Background())

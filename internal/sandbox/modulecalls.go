@@ -18,18 +18,19 @@ func (in *instance) handleCallStruct(stack []uint64) {
 	}
 	imported, resultStruct := in.getDefinition(stack[0]), in.getDefinition(stack[2])
 	request := in.encodeStruct(imported, stack[1])
-	remainingFuel := in.checkFuel(in.getRemainingFuel())
-	outcome, err := host.Call(imported.name, request, max(uint64(remainingFuel), 1))
+	in.refillFuel()
+	outcome, err := host.Call(imported.name, request, max(uint64(in.fuelReserve)+in.fuel.Get(), 1))
 	in.fuelReserve -= int64(outcome.ConsumedFuel)
 	in.abortOnError(err)
-	if in.checkFuel(remainingFuel - int64(outcome.ConsumedFuel)); outcome.Rejection != nil {
+	if in.refillFuel(); outcome.Rejection != nil {
 		code, message := outcome.Rejection.Code, outcome.Rejection.Message
 		answer := append(append([]byte{byte(len(code))}, code...), message...)
 		stack[0] = in.deliverAnswer(answer, stack[4], stack[5])<<callFlagBits | callRejectedFlag
 		return
 	}
-	stack[0] = uint64(len(outcome.Result)) << callFlagBits
-	if in.deliverStruct(resultStruct, stack[3], outcome.Result, stack[4], stack[5]) {
+	length := in.deliverAnswer(outcome.Result, stack[4], stack[5])
+	stack[0] = length << callFlagBits
+	if length <= uint64(uint32(stack[5])) && in.decodeStruct(resultStruct, stack[3], stack[4], length) == decodeComplete {
 		stack[0] |= callDecodedFlag
 	}
 }

@@ -77,8 +77,7 @@ func (p *echoPartition) encodeRequest(message echo.Message) []byte {
 	cents, err := json.Marshal(append([]int64{}, message.Cents...))
 	require.NoError(p.t, err)
 	payload, err := schema.EncodeJSON(p.handler.Request, fmt.Appendf(nil,
-		`{"id":"1","text":%q,"cents":%s,"fault":%q,"call_count":%d}`,
-		message.Text, cents, message.Fault, message.CallCount))
+		`{"id":"1","text":%q,"cents":%s,"fault":%q,"call_count":%d}`, message.Text, cents, message.Fault, message.CallCount))
 	require.NoError(p.t, err)
 	return payload
 }

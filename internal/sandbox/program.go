@@ -47,7 +47,7 @@ func newProgram(module *compiledModule) *program {
 	p := &program{&instancePool{module: module, slots: make([]slot, runtime.GOMAXPROCS(0)+spareInstances)}}
 	// The first command then does not wait for an instance. Invoke repeats a failed attempt.
 	p.pool.slots[0].instance, _ = module.instantiate()
-	runtime.AddCleanup(p, (*instancePool).closePool, p.pool)
+	runtime.AddCleanup(p, (*instancePool).close, p.pool)
 	return p
 }
 
@@ -93,18 +93,16 @@ func (p *instancePool) invokeInSlot(
 	}
 	in := s.instance
 	fuelLimit := min(in.module.fuelLimit, cmp.Or(invocation.FuelLimit, MaxFuelLimit))
-	outcome, err := in.callExport(in.invokeExport, invocation, host, fuelLimit)
-	outcome.ConsumedFuel = fuelLimit - uint64(max(in.getRemainingFuel(), 0))
+	outcome, err := in.call(in.invokeExport, invocation, host, fuelLimit)
+	outcome.ConsumedFuel = fuelLimit - uint64(max(in.fuelReserve+int64(in.fuel.Get()), 0))
 	outcome.ConsumedFuel += uint64(len(in.memory.guest)-len(in.module.image.memory)) * grownByteFuel
 	if err == nil && outcome.Rejection == nil && !in.isFinished {
-		outcome.Rejection = &wire.Rejection{
-			Code: execution.RejectionHandlerError, Message: "module returned without calling finish",
-		}
+		outcome.Rejection = &wire.Rejection{Code: execution.RejectionHandlerError, Message: "module returned without calling finish"}
 	}
 	if outcome.Rejection != nil && in.module.options.WriteHandlerLog != nil {
 		in.logRuntimeRejection(outcome.Rejection)
 	}
-	if !in.resetToImage() {
+	if !in.reset() {
 		s.closeInstance()
 	}
 	return outcome, err
@@ -134,8 +132,8 @@ func (p *instancePool) releaseSlot(s *slot) {
 	p.hints.Put(s)
 }
 
-// closePool waits for the invocations in progress.
-func (p *instancePool) closePool() {
+// close waits for the invocations in progress.
+func (p *instancePool) close() {
 	p.closeOnce.Do(func() {
 		for index := range p.slots {
 			s := &p.slots[index]
@@ -145,13 +143,13 @@ func (p *instancePool) closePool() {
 			s.mutex.Unlock()
 		}
 		p.temporaryMutex.Lock()
-		p.module.closeModule()
+		p.module.close()
 	})
 }
 
 func (s *slot) closeInstance() {
 	if s.instance != nil {
-		s.instance.closeInstance()
+		s.instance.close()
 		s.instance = nil
 	}
 }

@@ -29,13 +29,9 @@ func (in *instance) getReferenceAccess() execution.ReferenceAccess {
 	return in.invocation.ReferenceAccess
 }
 
-func (in *instance) isReferenceRead(bound *definition) bool {
-	return bound.isReference && in.invocation.ReferenceAccess != execution.ReferenceAccessNone
-}
-
 // accessHostForGet is accessHost for a point read of the table that bound describes.
 func (in *instance) accessHostForGet(bound *definition) execution.Host {
-	if !in.isReferenceRead(bound) {
+	if !bound.isReference || in.invocation.ReferenceAccess == execution.ReferenceAccessNone {
 		return in.accessHost()
 	}
 	in.chargeFuel(referenceRowFuel)

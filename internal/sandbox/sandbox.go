@@ -50,7 +50,7 @@ func BuildArtifact(ctx context.Context, wasm []byte, limits Limits) (*wire.Artif
 	if err != nil {
 		return nil, err
 	}
-	defer module.closeModule()
+	defer module.close()
 	artifact.Manifest = module.manifest
 	return artifact, nil
 }
@@ -62,8 +62,7 @@ func validateArtifact(artifact *wire.Artifact) error {
 	case artifact.FuelLimit == 0 || artifact.FuelLimit > MaxFuelLimit:
 		return newModuleError("fuel_limit %d is out of range [1, %d]", artifact.FuelLimit, MaxFuelLimit)
 	case artifact.SizeVT() > execution.MaxArtifactBytes:
-		return newModuleError("artifact has %d bytes, above the limit of %d",
-			artifact.SizeVT(), execution.MaxArtifactBytes)
+		return newModuleError("artifact has %d bytes, above the limit of %d", artifact.SizeVT(), execution.MaxArtifactBytes)
 	}
 	return nil
 }

@@ -9,8 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/sandbox/structcodec"
 )
 
-// maxDefinitionBytes bounds the arguments of all define_struct calls of a module, each counted with
-// definitionOverheadBytes.
+// maxDefinitionBytes bounds the arguments of all define_struct calls of a module, each counted with definitionOverheadBytes.
 const (
 	maxDefinitionBytes      = 16 << 20
 	definitionOverheadBytes = 64
@@ -23,8 +22,7 @@ const (
 	decodeUnsupported
 )
 
-// definition is a struct type of the guest. entityPrefix and name are set for the row of a table and the payload
-// of an effect.
+// definition is a struct type of the guest. entityPrefix and name are set for the row of a table and the payload of an effect.
 type definition struct {
 	layout             *structcodec.Layout
 	entityPrefix, name []byte
@@ -35,24 +33,19 @@ type definition struct {
 type structState struct {
 	codec           structcodec.Codec
 	entity, encoded []byte
-	// batchKeys are views of guest memory.
-	batchKeys [execution.MaxPrefetchedKeyCount][]byte
 }
 
 func (in *instance) handleDefineStruct(stack []uint64) {
 	module := in.module
 	if module.image.memory != nil {
-		in.abort(execution.RejectionHandlerError,
-			"tables, effects, targets and handlers must be declared during initialization")
+		in.abort(execution.RejectionHandlerError, "tables, effects, targets and handlers must be declared during initialization")
 	}
 	entityPrefix, name, descriptor := in.readPair(stack, 0), in.readPair(stack, 1), in.readPair(stack, 2)
 	module.definitionBytes += definitionOverheadBytes + len(entityPrefix) + len(name) + len(descriptor)
 	if module.definitionBytes > maxDefinitionBytes {
 		in.abort(execution.RejectionHandlerError, "struct definitions exceed the limit of %d bytes", maxDefinitionBytes)
 	}
-	layout, err := structcodec.ParseLayout(descriptor, func(index uint32) *structcodec.Layout {
-		return in.getDefinition(uint64(index)).layout
-	})
+	layout, err := structcodec.ParseLayout(descriptor, func(index uint32) *structcodec.Layout { return in.getDefinition(uint64(index)).layout })
 	if err != nil {
 		in.abort(execution.RejectionHandlerError, "define_struct: %v", err)
 	}
@@ -79,26 +72,17 @@ func (in *instance) readRowAddress(stack []uint64) (bound *definition, entity, k
 // handleGetStruct returns the value's length times 2, plus 1 if it has decoded the value.
 func (in *instance) handleGetStruct(stack []uint64) {
 	bound, entity, key := in.readRowAddress(stack)
-	if in.isReferenceRead(bound) && len(in.entity) == len(bound.entityPrefix) {
-		stack[0] = in.getReferenceRows(bound, stack[5], stack[6], stack[7])
-		return
-	}
 	value, found, err := in.accessHostForGet(bound).Get(entity, bound.name, key)
 	in.abortOnError(err)
 	if !found {
 		stack[0] = math.MaxUint32
 		return
 	}
-	stack[0] = uint64(len(value)) << 1
-	if in.deliverStruct(bound, stack[5], value, stack[6], stack[7]) {
+	length := in.deliverAnswer(value, stack[6], stack[7])
+	stack[0] = length << 1
+	if length <= uint64(uint32(stack[7])) && in.decodeStruct(bound, stack[5], stack[6], length) == decodeComplete {
 		stack[0] |= 1
 	}
-}
-
-// deliverStruct is deliverAnswer, and reports whether it has also decoded encoded into the struct at address.
-func (in *instance) deliverStruct(d *definition, address uint64, encoded []byte, buffer, capacity uint64) bool {
-	length := in.deliverAnswer(encoded, buffer, capacity)
-	return length <= uint64(uint32(capacity)) && in.decodeStruct(d, address, buffer, length) == decodeComplete
 }
 
 func (in *instance) handlePutStruct(stack []uint64) {

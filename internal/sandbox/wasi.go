@@ -178,8 +178,7 @@ func (in *instance) handleWrite(stack []uint64) {
 	writtenBytes := uint32(0)
 	vectors := in.readGuest(stack[1], min(uint64(uint32(stack[2]))*vectorBytes, math.MaxUint32))
 	for ; len(vectors) > 0; vectors = vectors[vectorBytes:] {
-		data := in.readGuest(uint64(binary.LittleEndian.Uint32(vectors)),
-			uint64(binary.LittleEndian.Uint32(vectors[4:])))
+		data := in.readGuest(uint64(binary.LittleEndian.Uint32(vectors)), uint64(binary.LittleEndian.Uint32(vectors[4:])))
 		if descriptor == standardErrorFD {
 			in.captureFatalOutput(data)
 		}
@@ -211,10 +210,7 @@ func (in *instance) describeCrash(defaultMessage string) *wire.Rejection {
 	case bytes.HasPrefix(line, []byte("fatal error: ")) && isMemoryError(line):
 		return &wire.Rejection{Code: execution.RejectionMemoryExhausted, Message: "module exceeded its memory limit"}
 	case bytes.HasPrefix(line, []byte("panic: ")):
-		return &wire.Rejection{
-			Code:    execution.RejectionPanic,
-			Message: convertText(line, maxCrashLineBytes) + formatPanicLocation(traceback),
-		}
+		return &wire.Rejection{Code: execution.RejectionPanic, Message: convertText(line, maxCrashLineBytes) + formatPanicLocation(traceback)}
 	default:
 		return &wire.Rejection{Code: execution.RejectionPanic, Message: convertText(line, maxCrashLineBytes)}
 	}

@@ -25,8 +25,7 @@ func CheckCalls(catalog *wire.Catalog, pendingCodeHashes [][]byte, candidate *wi
 	for _, other := range others {
 		for _, pair := range [][2]*wire.Manifest{{candidate, other.Manifest}, {other.Manifest, candidate}} {
 			if err := checkImports(pair[0], pair[1]); err != nil {
-				return fmt.Errorf("incompatible with version %.6x of module %s: %w",
-					other.CodeHash, other.Manifest.Module, err)
+				return fmt.Errorf("incompatible with version %.6x of module %s: %w", other.CodeHash, other.Manifest.Module, err)
 			}
 		}
 	}

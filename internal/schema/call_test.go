@@ -21,8 +21,7 @@ func newCallingManifest(module string, callees ...string) *wire.Manifest {
 		Handlers: []*wire.Handler{{
 			Name: "run", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Exported: true,
 			Request: listFields(), Result: listFields(), Entities: []*wire.EntityDeclaration{{
-				EntityType: module, IdTemplate: "{id}",
-				Rows: []*wire.RowDeclaration{{Table: "rows", KeyTemplate: "{key}"}},
+				EntityType: module, IdTemplate: "{id}", Rows: []*wire.RowDeclaration{{Table: "rows", KeyTemplate: "{key}"}},
 			}},
 		}},
 	}

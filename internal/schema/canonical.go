@@ -22,14 +22,11 @@ var (
 type captures [MaxTemplateFields][]byte
 
 // validateStruct checks that encoded is the canonical form of a struct. Equal
-// values then have equal bytes, on which the request hash of dedup relies. captured may be nil.
+// values then have equal bytes, on which the request hash of dedup relies.
 func validateStruct(fields []compiledField, encoded []byte, captured *captures) error {
 	fieldIndex := 0
 	for len(encoded) > 0 {
-		tag, tagLength := uint64(encoded[0]), 1
-		if tag >= 0x80 {
-			tag, tagLength = consumeMinimalVarint(encoded)
-		}
+		tag, tagLength := consumeMinimalVarint(encoded)
 		if tagLength < 0 {
 			return errMalformedVarint
 		}
@@ -40,10 +37,6 @@ func validateStruct(fields []compiledField, encoded []byte, captured *captures) 
 			return fmt.Errorf("field number %d is unknown, mistyped, repeated or out of order", tag>>3)
 		}
 		field := &fields[fieldIndex]
-		if length := field.acceptCommonValue(encoded[tagLength:], captured); length > 0 {
-			encoded, fieldIndex = encoded[tagLength+length:], fieldIndex+1
-			continue
-		}
 		valueLength, isZero, err := validateValue(field, encoded[tagLength:], captured)
 		if err != nil {
 			return prefixPath(field.Name, err)
@@ -57,35 +50,6 @@ func validateStruct(fields []compiledField, encoded []byte, captured *captures) 
 		encoded = encoded[tagLength+valueLength:]
 	}
 	return nil
-}
-
-// acceptCommonValue returns the length of a valid single value at the start of encoded, if that is a
-// 64-bit integer of up to 9 bytes, or an ASCII string of up to 127. It returns 0 for any other value.
-func (f *compiledField) acceptCommonValue(encoded []byte, captured *captures) (length int) {
-	if f.isSingleInteger64 {
-		for index, part := range encoded[:min(len(encoded), binary.MaxVarintLen64-1)] {
-			if part == 0 {
-				break
-			} else if part < 0x80 {
-				return index + 1
-			}
-		}
-		return 0
-	}
-	if !f.isSingleString || len(encoded) == 0 || encoded[0] == 0 || int(encoded[0]) >= len(encoded) {
-		return 0
-	}
-	value, combinedBits := encoded[:1+int(encoded[0])], byte(0)
-	for _, part := range value {
-		combinedBits |= part
-	}
-	if combinedBits >= 0x80 {
-		return 0
-	}
-	if f.captureIndex >= 0 && captured != nil {
-		captured[f.captureIndex] = value[1:]
-	}
-	return len(value)
 }
 
 // validateValue checks the value at the start of encoded.
@@ -117,7 +81,7 @@ func validateValue(field *compiledField, encoded []byte, captured *captures) (le
 		err = validateStruct(field.children, content, captured)
 	case field.Kind == wire.FieldKind_FIELD_KIND_STRING && !utf8.Valid(content):
 		err = errInvalidUTF8
-	case field.captureIndex >= 0 && captured != nil:
+	case field.captureIndex >= 0:
 		captured[field.captureIndex] = content
 	}
 	return length + len(content), value == 0, err

@@ -18,14 +18,12 @@ func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 	for _, deployed := range catalog.GetModules() {
 		for _, version := range deployed.Versions {
 			if deployed.Name == candidate.Module {
-				err = module.checkEarlierVersion(version.Manifest,
-					bytes.Equal(version.CodeHash, deployed.ActiveCodeHash))
+				err = module.checkEarlierVersion(version.Manifest, bytes.Equal(version.CodeHash, deployed.ActiveCodeHash))
 			} else {
 				err = module.checkOwnership(version.Manifest)
 			}
 			if err != nil {
-				return fmt.Errorf("incompatible with version %.6x of module %s: %w",
-					version.CodeHash, deployed.Name, err)
+				return fmt.Errorf("incompatible with version %.6x of module %s: %w", version.CodeHash, deployed.Name, err)
 			}
 		}
 	}

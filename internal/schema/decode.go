@@ -91,9 +91,7 @@ func parseRecords(records []record, encoded []byte) ([]record, error) {
 }
 
 func selectRecords(records []record, number uint32) []record {
-	start, _ := slices.BinarySearchFunc(records, number, func(r record, number uint32) int {
-		return cmp.Compare(r.number, number)
-	})
+	start, _ := slices.BinarySearchFunc(records, number, func(r record, number uint32) int { return cmp.Compare(r.number, number) })
 	end := start
 	for end < len(records) && records[end].number == number {
 		end++

@@ -56,7 +56,7 @@ func EncodeJSON(fields []*wire.Field, json []byte) ([]byte, error) {
 // EncodeRequest is EncodeJSON that also returns the input of Handler.CheckPresence.
 func EncodeRequest(fields []*wire.Field, json []byte) (payload, presence []byte, err error) {
 	e := encoderPool.Get().(*encoder)
-	defer e.returnToPool()
+	defer e.release()
 	e.json = bytes.TrimPrefix(json, byteOrderMark)
 	// The tokenizer reads a bytes.Buffer in place.
 	e.input = *bytes.NewBuffer(e.json)
@@ -74,7 +74,7 @@ func EncodeRequest(fields []*wire.Field, json []byte) (payload, presence []byte,
 	return output[:payloadLength:payloadLength], output[payloadLength:], nil
 }
 
-func (e *encoder) returnToPool() {
+func (e *encoder) release() {
 	if max(len(e.json), cap(e.output)) <= maxPooledBufferBytes {
 		e.output, e.spans, e.presence = e.output[:0], e.spans[:0], e.presence[:0]
 		encoderPool.Put(e)
@@ -96,10 +96,10 @@ func (e *encoder) encodeObject(fields []*wire.Field) error {
 			return newUnknownFieldError(name)
 		}
 		field, start := fields[index], len(e.output)
-		if present.hasField(index) {
+		if present.contains(index) {
 			return prefixPath(field.Name, errors.New("appears twice"))
 		}
-		present.addField(index)
+		present.add(index)
 		if err := e.encodeField(field); err != nil {
 			return prefixPath(field.Name, err)
 		}
@@ -109,7 +109,7 @@ func (e *encoder) encodeObject(fields []*wire.Field) error {
 		return err
 	}
 	for index, field := range fields {
-		if !present.hasField(index) && !field.Optional {
+		if !present.contains(index) && !field.Optional {
 			return prefixPath(field.Name, errors.New("is required"))
 		}
 	}
@@ -292,8 +292,7 @@ func (e *encoder) readDelimiter(kind jsontext.Kind, description string) error {
 }
 
 var kindDescriptions = map[jsontext.Kind]string{
-	'n': "null", 't': "a boolean", 'f': "a boolean", '"': "a string", '0': "a number",
-	'{': "an object", '[': "an array",
+	'n': "null", 't': "a boolean", 'f': "a boolean", '"': "a string", '0': "a number", '{': "an object", '[': "an array",
 }
 
 func (e *encoder) newKindError(expected string) error {

@@ -15,10 +15,8 @@ import (
 // compiledField is a validated field. A struct's fields are sorted by number.
 type compiledField struct {
 	*wire.Field
-	tag uint64
-	// These select the fast path of validation.
-	isSingleInteger64, isSingleString bool
-	children                          []compiledField
+	tag      uint64
+	children []compiledField
 	// captureIndex locates the field's value among a handler's template inputs; -1 if unused.
 	captureIndex int
 }
@@ -40,11 +38,7 @@ func compileStruct(fields []*wire.Field, depth int) ([]compiledField, error) {
 		if err != nil {
 			return nil, prefixPath(fmt.Sprintf("%.64s", field.GetName()), err)
 		}
-		compiled[index] = compiledField{
-			Field: field, tag: getTag(field), children: children, captureIndex: -1,
-			isSingleInteger64: !field.Repeated && field.BitSize == 64 && getWireType(field) == protowire.VarintType,
-			isSingleString:    !field.Repeated && field.Kind == wire.FieldKind_FIELD_KIND_STRING,
-		}
+		compiled[index] = compiledField{Field: field, tag: getTag(field), children: children, captureIndex: -1}
 	}
 	slices.SortFunc(compiled, func(a, b compiledField) int { return cmp.Compare(a.Number, b.Number) })
 	return compiled, nil

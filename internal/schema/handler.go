@@ -25,8 +25,7 @@ const (
 type Handler struct {
 	*wire.Handler
 	// Index identifies the handler to the guest.
-	Index      int
-	ResultType OutputType
+	Index int
 
 	request  []compiledField
 	entities []entityTemplate
@@ -65,7 +64,7 @@ type Resolver struct {
 	text     strings.Builder
 	accesses []Access
 	rows     []RowKey
-	// arguments is a stack with the captures of each callee that is being expanded. Its spare capacity is zero.
+	// arguments is a stack with the captures of each callee that is being expanded.
 	arguments []captures
 }
 
@@ -73,7 +72,7 @@ type Resolver struct {
 func (r *Resolver) Reset() { r.accesses, r.rows = r.accesses[:0], r.rows[:0] }
 
 // ValidateRequest checks that payload is a canonical request.
-func (h *Handler) ValidateRequest(payload []byte) error { return h.captureFields(payload, nil) }
+func (h *Handler) ValidateRequest(payload []byte) error { return h.captureFields(payload, &captures{}) }
 
 func (h *Handler) captureFields(payload []byte, captured *captures) error {
 	if len(payload) > MaxPayloadBytes {
@@ -119,14 +118,14 @@ func (r *Resolver) reserveText(length int) {
 // addAccess expands one entity declaration, without the rows whose keys use a capture in unknown.
 func (r *Resolver) addAccess(h *Handler, entityIndex int, captured *captures, unknown captureSet) error {
 	entity, declaration := &h.entities[entityIndex], h.Entities[entityIndex]
-	name := entity.name.expandPlaceholders(&r.text, captured)
+	name := entity.name.expand(&r.text, captured)
 	if err := placement.ValidateEntityID(name[len(declaration.EntityType)+1:]); err != nil {
 		return err
 	}
 	firstRow := len(r.rows)
 	for rowIndex, key := range entity.rowKeys {
 		if key.getLength(captured) <= maxHintKeyBytes && !key.usesAny(unknown) {
-			r.rows = append(r.rows, RowKey{declaration.Rows[rowIndex].Table, key.expandPlaceholders(&r.text, captured)})
+			r.rows = append(r.rows, RowKey{declaration.Rows[rowIndex].Table, key.expand(&r.text, captured)})
 		}
 	}
 	r.accesses = append(r.accesses, Access{Entity: name, Rows: slices.Clip(r.rows[firstRow:])})
@@ -160,9 +159,7 @@ func (h *Handler) compileEntities(module *Module) error {
 	return h.compileCalls(module)
 }
 
-func (h *Handler) compileEntity(
-	module *Module, declaration *wire.EntityDeclaration,
-) (entity entityTemplate, err error) {
+func (h *Handler) compileEntity(module *Module, declaration *wire.EntityDeclaration) (entity entityTemplate, err error) {
 	switch {
 	case !module.HasEntityType(declaration.GetEntityType()):
 		return entity, errors.New("entity type is not declared")

@@ -17,8 +17,7 @@ func compileSubmit(t testing.TB) *Handler {
 
 // encodeClaim encodes the sample claim after the given old, new replacements.
 func encodeClaim(t testing.TB, replacements ...string) []byte {
-	payload, err := EncodeJSON(compileSubmit(t).Request,
-		[]byte(strings.NewReplacer(replacements...).Replace(schematest.ClaimJSON)))
+	payload, err := EncodeJSON(compileSubmit(t).Request, []byte(strings.NewReplacer(replacements...).Replace(schematest.ClaimJSON)))
 	require.NoError(t, err)
 	return payload
 }
@@ -33,8 +32,7 @@ func TestResolveExpandsTemplates(t *testing.T) {
 	}, accesses)
 	require.LessOrEqual(t, testing.AllocsPerRun(100, func() { _, _ = handler.Resolve(payload) }), 3.0)
 
-	accesses, err = handler.Resolve(
-		encodeClaim(t, "2027-01-05", "20", "C-000001", strings.Repeat("x", maxHintKeyBytes+1)))
+	accesses, err = handler.Resolve(encodeClaim(t, "2027-01-05", "20", "C-000001", strings.Repeat("x", maxHintKeyBytes+1)))
 	require.NoError(t, err)
 	require.Equal(t, []RowKey{{"totals", "y20"}}, accesses[0].Rows)
 }

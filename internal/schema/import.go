@@ -17,10 +17,8 @@ const (
 
 // GetImportIndex returns the index in the manifest of the import with name, "module/handler".
 func (m *Module) GetImportIndex(name string) (index int, found bool) {
-	if index := m.importIndexes.GetValue(name); index != nil {
-		return *index, true
-	}
-	return 0, false
+	index, found = m.importIndexes[name]
+	return index, found
 }
 
 func formatImport(imported *wire.Import) string {
@@ -28,12 +26,13 @@ func formatImport(imported *wire.Import) string {
 }
 
 func (m *Module) addImports() error {
+	m.importIndexes = map[string]int{}
 	for index, imported := range m.Manifest.Imports {
 		name := formatImport(imported)
 		_, requestErr := compileStruct(imported.GetRequest(), 1)
 		_, resultErr := compileStruct(imported.GetResult(), 1)
 		err := cmp.Or(validateName(imported.GetModule()), validateName(imported.GetHandler()), requestErr, resultErr)
-		if m.importIndexes.GetValue(name) != nil {
+		if _, isRepeated := m.importIndexes[name]; isRepeated {
 			err = errors.New("name is declared twice")
 		} else if imported.GetModule() == m.Manifest.Module {
 			err = errors.New("a module cannot import its own handler; call the function")
@@ -41,7 +40,7 @@ func (m *Module) addImports() error {
 		if err != nil {
 			return fmt.Errorf("import %.129q: %w", name, err)
 		}
-		m.importIndexes.addValue(name, &index)
+		m.importIndexes[name] = index
 	}
 	return nil
 }
@@ -85,8 +84,7 @@ func (h *Handler) compileCall(module *Module, declaration *wire.CallDeclaration)
 	for _, argument := range declaration.Arguments {
 		field := findRequiredField(request, argument.GetFieldPath())
 		if field == nil || field.Kind != wire.FieldKind_FIELD_KIND_STRING {
-			return call, fmt.Errorf("%.256q is not a required string field of the import's request",
-				argument.GetFieldPath())
+			return call, fmt.Errorf("%.256q is not a required string field of the import's request", argument.GetFieldPath())
 		}
 		value, err := h.compileTemplate(argument.Template)
 		if err != nil {
@@ -100,20 +98,17 @@ func (h *Handler) compileCall(module *Module, declaration *wire.CallDeclaration)
 // checkImport requires that callee exports a handler that takes the caller's request and returns its result.
 func checkImport(imported *wire.Import, callee *wire.Manifest) error {
 	index := slices.IndexFunc(callee.Handlers, func(handler *wire.Handler) bool {
-		return handler.Name == imported.Handler && handler.Exported &&
-			handler.Kind != wire.HandlerKind_HANDLER_KIND_CALLBACK
+		return handler.Name == imported.Handler && handler.Exported && handler.Kind != wire.HandlerKind_HANDLER_KIND_CALLBACK
 	})
 	if index < 0 {
 		return errors.New("the callee exports no such handler")
 	}
 	handler := callee.Handlers[index]
-	err := cmp.Or(checkFields(imported.Request, handler.Request, false),
-		checkSentFields(imported.Request, handler.Request))
+	err := cmp.Or(checkFields(imported.Request, handler.Request, false), checkSentFields(imported.Request, handler.Request))
 	if err != nil {
 		return fmt.Errorf("request: %w", err)
 	}
-	err = cmp.Or(checkFields(imported.Result, handler.Result, false),
-		checkReturnedFields(handler.Result, imported.Result))
+	err = cmp.Or(checkFields(imported.Result, handler.Result, false), checkReturnedFields(handler.Result, imported.Result))
 	if err != nil {
 		return fmt.Errorf("result: %w", err)
 	}

@@ -23,18 +23,14 @@ var allKinds = []*wire.Field{
 	{Number: 3, Name: "count", Kind: wire.FieldKind_FIELD_KIND_UINT, BitSize: 64, Optional: true},
 	{Number: 4, Name: "ratio", Kind: wire.FieldKind_FIELD_KIND_FLOAT, BitSize: 32, Optional: true},
 	{Number: 5, Name: "data", Kind: wire.FieldKind_FIELD_KIND_BYTES, Optional: true},
-	{
-		Number: 6, Name: "items", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Repeated: true, Optional: true,
-		Fields: []*wire.Field{schematest.NewInt(1, "cents")},
-	},
+	{Number: 6, Name: "items", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Repeated: true, Optional: true, Fields: []*wire.Field{schematest.NewInt(1, "cents")}},
 }
 
 func TestEncodeJSONProducesCanonicalBytes(t *testing.T) {
 	const expected = "\x08\x01\x10\xff\x01\x2a\x01A\x32\x00\x32\x02\x08\x04\xe2\x12\x02\xc3\xa9"
 	for _, text := range []string{
 		`{"flag":true,"small":-128,"data":"QQ==","items":[{"cents":0},{"cents":2}],"text":"é"}`,
-		"\uFEFF\r\n" +
-			`{ "t\u0065xt": "\u00e9", "items": [ {"cents":-0}, {"cents":2} ], "ratio": -0.0, "count": 0, "data":"QQ==", "small":-128, "flag":true }` + "\r\n",
+		"\uFEFF\r\n" + `{ "t\u0065xt": "\u00e9", "items": [ {"cents":-0}, {"cents":2} ], "ratio": -0.0, "count": 0, "data":"QQ==", "small":-128, "flag":true }` + "\r\n",
 	} {
 		encoded, err := EncodeJSON(allKinds, []byte(text))
 		require.NoError(t, err)
@@ -58,8 +54,7 @@ func TestEncodeJSONNamesFaultsWithoutValues(t *testing.T) {
 		`{"flag":"SECRET"}`:              "field flag: expected a boolean, found a string",
 		`{"items":[{"cents":1},{}]}`:     "field items[1].cents: is required",
 		`{"items":[{"cents":"SECRET"}]}`: "field items[0].cents: expected a number, found a string",
-		`{"items":[{"cents":1.5}]}`: "field items[0].cents: expected an integer, " +
-			"found a number with a fraction or exponent",
+		`{"items":[{"cents":1.5}]}`:      "field items[0].cents: expected an integer, found a number with a fraction or exponent",
 		`{"small":128}`:                  "field small: value is out of range for int8",
 		`{"count":-1}`:                   "field count: value is out of range for uint64",
 		`{"count":18446744073709551616}`: "field count: value is out of range for uint64",
@@ -79,9 +74,7 @@ func TestEncodeJSONNamesFaultsWithoutValues(t *testing.T) {
 func TestDecodeToJSON(t *testing.T) {
 	decoded, err := DecodeToJSON(compileSubmit(t).Result, []byte("\x48\x07\x12\x02\xff\"\x55\x00\x00\x00\x00"))
 	require.NoError(t, err)
-	require.Equal(t,
-		"{\"claim_id\":\"\",\"member_id\":\"\uFFFD\\\"\",\"provider_id\":\"\",\"service_date\":\"\",\"lines\":[]}",
-		string(decoded))
+	require.Equal(t, "{\"claim_id\":\"\",\"member_id\":\"\uFFFD\\\"\",\"provider_id\":\"\",\"service_date\":\"\",\"lines\":[]}", string(decoded))
 
 	decoded, err = DecodeToJSON(allKinds, protowire.AppendFixed64([]byte{0x21}, math.Float64bits(math.NaN())))
 	require.NoError(t, err)
@@ -182,8 +175,7 @@ func FuzzEncodeJSON(f *testing.F) {
 
 // A value has one accepted binary form: whatever validates must survive a round trip.
 func FuzzCanonicalForm(f *testing.F) {
-	f.Add([]byte(
-		"\x08\x01\x10\xff\x01\x21\x00\x00\x00\x00\x00\x00\xf0\x3f\x2a\x01A\x32\x00\x32\x02\x08\x04\xe2\x12\x01a"))
+	f.Add([]byte("\x08\x01\x10\xff\x01\x21\x00\x00\x00\x00\x00\x00\xf0\x3f\x2a\x01A\x32\x00\x32\x02\x08\x04\xe2\x12\x01a"))
 	compiled, err := compileStruct(allKinds, 1)
 	require.NoError(f, err)
 	f.Fuzz(func(t *testing.T, encoded []byte) {

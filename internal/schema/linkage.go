@@ -25,9 +25,7 @@ func LinkModules(modules []*Module) Linkage {
 			callee := Callee{Err: errors.New("the callee is not deployed")}
 			if index >= 0 {
 				module := modules[index]
-				callee = Callee{
-					index, module, module.GetHandler(imported.Handler), checkImport(imported, module.Manifest),
-				}
+				callee = Callee{index, module, module.GetHandler(imported.Handler), checkImport(imported, module.Manifest)}
 			}
 			linkage[callerIndex] = append(linkage[callerIndex], callee)
 		}
@@ -56,12 +54,10 @@ func (r *Resolver) expandCalls(
 		callee := &expansion.linkage[moduleIndex][call.importIndex]
 		if int(call.EntityCount) == entityCount && callee.Err == nil && expansion.remainingCount > 0 {
 			depth := len(r.arguments)
-			r.arguments = slices.Grow(r.arguments, 1)[:depth+1]
+			r.arguments = append(r.arguments, captures{})
 			arguments := &r.arguments[depth]
-			r.expandCallee(expansion, callee, arguments,
-				call.bindArguments(callee.Handler, captured, unknown, arguments))
-			clear(r.arguments[depth][:len(callee.Handler.capturePaths)])
-			r.arguments = r.arguments[:depth]
+			r.expandCallee(expansion, callee, arguments, call.bindArguments(callee.Handler, captured, unknown, arguments))
+			r.arguments = slices.Delete(r.arguments, depth, depth+1)
 		}
 	}
 }

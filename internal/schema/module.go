@@ -38,10 +38,8 @@ type Module struct {
 	handlers NameIndex[Handler]
 	effects  NameIndex[wire.Effect]
 	targets  map[string]*Target
-	// payloadTypes is indexed by effect name.
-	payloadTypes NameIndex[OutputType]
 	// importIndexes is indexed by "module/handler".
-	importIndexes NameIndex[int]
+	importIndexes map[string]int
 	// tables is indexed by entity type, then by table name.
 	tables NameIndex[NameIndex[wire.Table]]
 	// referenceEntities has the entity, "type:id", of each reference table.
@@ -87,11 +85,6 @@ func (m *Module) GetHandler(name string) *Handler { return m.handlers.GetValue(n
 // GetEffect returns the named effect, or nil.
 func (m *Module) GetEffect(name string) *wire.Effect { return m.effects.GetValue(name) }
 
-// GetPayloadType returns the payload type of the named effect, or nil.
-func (m *Module) GetPayloadType(effectName string) *OutputType {
-	return m.payloadTypes.GetValue(effectName)
-}
-
 // GetTableIndex returns the tables of entityType, or nil.
 func (m *Module) GetTableIndex(entityType string) *NameIndex[wire.Table] {
 	return m.tables.GetValue(entityType)
@@ -135,11 +128,10 @@ func (m *Module) addHandler(index int, declaration *wire.Handler) error {
 	if err != nil {
 		return fmt.Errorf("request: %w", err)
 	}
-	resultType, err := compileOutputType(declaration.Result)
-	if err != nil {
+	if _, err := compileStruct(declaration.Result, 1); err != nil {
 		return fmt.Errorf("result: %w", err)
 	}
-	handler := &Handler{Handler: declaration, Index: index, ResultType: resultType, request: request}
+	handler := &Handler{Handler: declaration, Index: index, request: request}
 	switch declaration.Kind {
 	case wire.HandlerKind_HANDLER_KIND_COMMAND, wire.HandlerKind_HANDLER_KIND_QUERY:
 		if err := handler.compileEntities(m); err != nil {
@@ -161,8 +153,7 @@ func (m *Module) addEffect(effect *wire.Effect) error {
 	if err := validateName(effect.Gateway); err != nil {
 		return fmt.Errorf("gateway: %w", err)
 	}
-	payloadType, err := compileOutputType(effect.Payload)
-	if err != nil {
+	if _, err := compileStruct(effect.Payload, 1); err != nil {
 		return fmt.Errorf("payload: %w", err)
 	}
 	if callback := m.handlers.GetValue(effect.Callback); effect.Callback != "" &&
@@ -171,11 +162,9 @@ func (m *Module) addEffect(effect *wire.Effect) error {
 	}
 	if handler := m.handlers.GetValue(effect.LostPaymentHandler); effect.LostPaymentHandler != "" &&
 		(handler == nil || !handler.HiddenFromClients || len(handler.Entities) != 1) {
-		return fmt.Errorf("lost-payment handler %.64q is not a hidden command with one entity",
-			effect.LostPaymentHandler)
+		return fmt.Errorf("lost-payment handler %.64q is not a hidden command with one entity", effect.LostPaymentHandler)
 	}
 	m.effects.addValue(effect.Name, effect)
-	m.payloadTypes.addValue(effect.Name, &payloadType)
 	return nil
 }
 

@@ -30,8 +30,8 @@ var errMalformedPresence = errors.New("field presence is malformed")
 // fieldSet has one bit for each index into a struct's fields.
 type fieldSet [MaxFieldCount / 64]uint64
 
-func (s *fieldSet) addField(index int)      { s[index/64] |= 1 << (index % 64) }
-func (s *fieldSet) hasField(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
+func (s *fieldSet) add(index int)           { s[index/64] |= 1 << (index % 64) }
+func (s *fieldSet) contains(index int) bool { return s[index/64]&(1<<(index%64)) != 0 }
 
 // structPresence summarizes the objects of the struct whose first field is firstField.
 type structPresence struct {
@@ -41,14 +41,12 @@ type structPresence struct {
 
 type presenceTable []structPresence
 
-func (t presenceTable) findStruct(fields []*wire.Field) int {
-	return slices.IndexFunc(t, func(summary structPresence) bool {
-		return len(fields) > 0 && summary.firstField == fields[0]
-	})
+func (t presenceTable) find(fields []*wire.Field) int {
+	return slices.IndexFunc(t, func(summary structPresence) bool { return len(fields) > 0 && summary.firstField == fields[0] })
 }
 
 func (t *presenceTable) addObject(fields []*wire.Field, present fieldSet) {
-	if index := t.findStruct(fields); index >= 0 {
+	if index := t.find(fields); index >= 0 {
 		for word, bits := range present {
 			(*t)[index].inAny[word] |= bits
 			(*t)[index].inAll[word] &= bits
@@ -59,18 +57,17 @@ func (t *presenceTable) addObject(fields []*wire.Field, present fieldSet) {
 }
 
 func (t presenceTable) appendStruct(output []byte, fields []*wire.Field) []byte {
-	summaryIndex := t.findStruct(fields)
+	summaryIndex := t.find(fields)
 	for index, field := range fields {
-		if !t[summaryIndex].inAny.hasField(index) {
+		if !t[summaryIndex].inAny.contains(index) {
 			continue
 		}
 		value := uint64(field.Number) << presenceFlagBits
-		if t[summaryIndex].inAll.hasField(index) {
+		if t[summaryIndex].inAll.contains(index) {
 			value |= presenceInAllFlag
 		}
 		// A struct without fields counts as an object, so that a later version's required field is missed.
-		if field.Kind == wire.FieldKind_FIELD_KIND_STRUCT &&
-			(len(field.Fields) == 0 || t.findStruct(field.Fields) >= 0) {
+		if field.Kind == wire.FieldKind_FIELD_KIND_STRUCT && (len(field.Fields) == 0 || t.find(field.Fields) >= 0) {
 			output = t.appendStruct(protowire.AppendVarint(output, value|presenceNestedFlag), field.Fields)
 		} else {
 			output = protowire.AppendVarint(output, value)
@@ -86,7 +83,7 @@ func EncodeDeclaredPresence(fields []*wire.Field) []byte {
 	addStruct = func(fields []*wire.Field) {
 		var present fieldSet
 		for index, field := range fields {
-			present.addField(index)
+			present.add(index)
 			addStruct(field.Fields)
 		}
 		table.addObject(fields, present)
@@ -105,8 +102,7 @@ func (e *UnknownFieldError) Error() string {
 	return fmt.Sprintf("field with the numbers %v: is unknown", e.numbers)
 }
 
-// Describe returns the error with the field's name in other, a version of the handler, or nil if other lacks
-// the field too.
+// Describe returns the error with the field's name in other, a version of the handler, or nil if other lacks the field too.
 func (e *UnknownFieldError) Describe(other *Handler) error {
 	fields, path := other.request, ""
 	for _, number := range e.numbers {
@@ -147,7 +143,7 @@ func checkStructPresence(fields []compiledField, presence []byte) (remainder []b
 			return nil, &UnknownFieldError{[]uint32{uint32(number)}}
 		}
 		if value&presenceInAllFlag != 0 {
-			inAll.addField(index)
+			inAll.add(index)
 		}
 		if value&presenceNestedFlag == 0 {
 			continue
@@ -163,7 +159,7 @@ func checkStructPresence(fields []compiledField, presence []byte) (remainder []b
 		}
 	}
 	for index := range fields {
-		if !fields[index].Optional && !inAll.hasField(index) {
+		if !fields[index].Optional && !inAll.contains(index) {
 			return nil, prefixPath(fields[index].Name, errors.New("is required"))
 		}
 	}

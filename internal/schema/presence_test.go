@@ -58,10 +58,8 @@ func FuzzPresenceGivesTheVerdictOfTheJSON(f *testing.F) {
 func TestPresenceErrorsNameTheField(t *testing.T) {
 	versions := listPresenceVersions(t)
 	plain, withUnits := versions[0], versions[6]
-	require.EqualError(t, withUnits.CheckPresence(EncodeDeclaredPresence(plain.Request)),
-		"field lines.units: is required")
-	unknown, isUnknown := errors.AsType[*UnknownFieldError](
-		plain.CheckPresence(EncodeDeclaredPresence(withUnits.Request)))
+	require.EqualError(t, withUnits.CheckPresence(EncodeDeclaredPresence(plain.Request)), "field lines.units: is required")
+	unknown, isUnknown := errors.AsType[*UnknownFieldError](plain.CheckPresence(EncodeDeclaredPresence(withUnits.Request)))
 	require.True(t, isUnknown)
 	require.NoError(t, unknown.Describe(plain))
 	require.EqualError(t, unknown.Describe(withUnits), "field lines.units: is unknown")

@@ -11,8 +11,7 @@ import (
 
 func newReferenceManifest() (*wire.Manifest, *wire.EntityType) {
 	manifest, fees := schematest.NewManifest(), &wire.EntityType{Name: "fees", Tables: []*wire.Table{{
-		Name: ReferenceTableName, Kind: wire.TableKind_TABLE_KIND_REFERENCE,
-		Row: []*wire.Field{schematest.NewInt(1, "cents")},
+		Name: ReferenceTableName, Kind: wire.TableKind_TABLE_KIND_REFERENCE, Row: []*wire.Field{schematest.NewInt(1, "cents")},
 	}}}
 	manifest.EntityTypes = append(manifest.EntityTypes, fees)
 	return manifest, fees
@@ -35,9 +34,7 @@ func TestNamesOfAReferenceTableArePermanent(t *testing.T) {
 func TestReferenceTableMustBeTheOnlyDeclaration(t *testing.T) {
 	manifest, _ := newReferenceManifest()
 	handler := manifest.Handlers[0]
-	handler.Entities = append(handler.Entities, &wire.EntityDeclaration{
-		EntityType: "fees", IdTemplate: ReferenceEntityID,
-	})
+	handler.Entities = append(handler.Entities, &wire.EntityDeclaration{EntityType: "fees", IdTemplate: ReferenceEntityID})
 	_, err := Compile(manifest)
 	require.ErrorContains(t, err, "must declare it alone")
 }

@@ -31,30 +31,6 @@ func CheckRepresentable(fields []*wire.Field, encoded []byte) error {
 	return err
 }
 
-// OutputType is the compiled type of a result or a payload.
-type OutputType struct {
-	fields   []*wire.Field
-	compiled []compiledField
-	// No value of up to maxShortBytes can exceed MaxJSONOutputBytes.
-	maxShortBytes int
-}
-
-func compileOutputType(fields []*wire.Field) (OutputType, error) {
-	compiled, err := compileStruct(fields, 1)
-	if err != nil {
-		return OutputType{}, err
-	}
-	return OutputType{fields, compiled, MaxJSONOutputBytes/max(boundZeroJSONBytes(fields), 1) - 1}, nil
-}
-
-// CheckRepresentable equals the function of that name. The rules of the canonical form include those of checkValues.
-func (t *OutputType) CheckRepresentable(encoded []byte) error {
-	if len(encoded) <= t.maxShortBytes && validateStruct(t.compiled, encoded, nil) == nil {
-		return nil
-	}
-	return CheckRepresentable(t.fields, encoded)
-}
-
 func boundZeroJSONBytes(fields []*wire.Field) (byteCount int) {
 	for _, field := range fields {
 		byteCount += len(field.Name) + maxValueJSONBytes + boundZeroJSONBytes(field.Fields)

@@ -25,17 +25,6 @@ func TestCheckRepresentable(t *testing.T) {
 	}
 }
 
-func TestOutputTypeAgreesWithCheckRepresentable(t *testing.T) {
-	outputType, err := compileOutputType(allKinds)
-	require.NoError(t, err)
-	const valid = "\x08\x01\x21\x00\x00\x00\x00\x00\x00\xf0\x3f\x2a\x01A\x32\x02\x08\x04\xe2\x12\x01a"
-	for mutation := range 256 * len(valid) {
-		encoded := []byte(valid)
-		encoded[mutation/256] = byte(mutation)
-		require.Equal(t, CheckRepresentable(allKinds, encoded), outputType.CheckRepresentable(encoded))
-	}
-}
-
 func TestCheckRepresentableBoundsTheJSON(t *testing.T) {
 	list := &wire.Field{Number: 1, Name: "rows", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Repeated: true}
 	for number := range uint32(100) {

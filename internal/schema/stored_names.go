@@ -125,8 +125,7 @@ func checkOrphans(deployed *wire.CatalogModule, candidate *wire.Manifest) error 
 		return nil
 	}
 	return fmt.Errorf("module %s would orphan the data that earlier versions stored under %s; "+
-		"restore these names or, to abandon their data, list them in Module.Dropped",
-		deployed.Name, formatNames(orphans))
+		"restore these names or, to abandon their data, list them in Module.Dropped", deployed.Name, formatNames(orphans))
 }
 
 // checkRevertedRename allows a rollback that only hides names, which undoes an addition. One that also
@@ -160,10 +159,8 @@ func (m *Module) checkRowAddresses(earlier *wire.Manifest) error {
 	}
 	for _, entityType := range earlier.GetEntityTypes() {
 		for _, table := range entityType.Tables {
-			kind := m.GetTables(entityType.Name)[table.Name].GetKind()
-			if kind != 0 && table.Kind != 0 && kind != table.Kind {
-				return fmt.Errorf(
-					"table %s of entity type %s: changes between a record and a table, which hides its rows",
+			if kind := m.GetTables(entityType.Name)[table.Name].GetKind(); kind != 0 && table.Kind != 0 && kind != table.Kind {
+				return fmt.Errorf("table %s of entity type %s: changes between a record and a table, which hides its rows",
 					table.Name, entityType.Name)
 			}
 		}

@@ -16,8 +16,7 @@ func newStoringManifest() *wire.Manifest {
 	manifest.EntityTypes = append(manifest.EntityTypes, &wire.EntityType{
 		Name: "account", Timers: []string{"expiry"}, Effects: []string{"payout"},
 		Tables: []*wire.Table{{
-			Name: "balances", Kind: wire.TableKind_TABLE_KIND_KEYED,
-			Row: []*wire.Field{schematest.NewInt(1, "cents"), address},
+			Name: "balances", Kind: wire.TableKind_TABLE_KIND_KEYED, Row: []*wire.Field{schematest.NewInt(1, "cents"), address},
 		}},
 	})
 	return manifest
@@ -40,8 +39,7 @@ func TestDeploymentThatOrphansANameMustDeclareIt(t *testing.T) {
 		change(candidate)
 		// In the second catalog, only a version that is no longer active has the name.
 		for _, catalog := range []*wire.Catalog{
-			schematest.NewCatalog(newStoringManifest()),
-			schematest.NewCatalog(newStoringManifest(), candidate.CloneVT()),
+			schematest.NewCatalog(newStoringManifest()), schematest.NewCatalog(newStoringManifest(), candidate.CloneVT()),
 		} {
 			candidate.Dropped = nil
 			require.ErrorContains(t, CheckCompatibility(catalog, candidate), `stored under "`+name+`";`)

@@ -26,8 +26,7 @@ func (m *Module) addTargets() error {
 	for _, target := range m.Manifest.Targets {
 		name := formatTarget(target)
 		_, err := compileStruct(target.GetRequest(), 1)
-		err = errors.Join(validateName(target.GetModule()), validateName(target.GetHandler()), err)
-		if err == nil && m.targets[name] != nil {
+		if err = errors.Join(validateName(target.GetModule()), validateName(target.GetHandler()), err); err == nil && m.targets[name] != nil {
 			err = errors.New("name is declared twice")
 		}
 		if err == nil && target.Module == m.Manifest.Module {
@@ -50,8 +49,7 @@ func checkSends(candidate *wire.Manifest, other *wire.CatalogModule) error {
 				if target.Module != receiver.Module {
 					continue
 				}
-				err := checkTarget(target, receiver, bytes.Equal(version.CodeHash, other.ActiveCodeHash))
-				if err != nil {
+				if err := checkTarget(target, receiver, bytes.Equal(version.CodeHash, other.ActiveCodeHash)); err != nil {
 					return fmt.Errorf("incompatible with version %.6x of module %s: %s sends %s: %w",
 						version.CodeHash, other.Name, sender.Module, formatTarget(target), err)
 				}
@@ -61,8 +59,7 @@ func checkSends(candidate *wire.Manifest, other *wire.CatalogModule) error {
 	return nil
 }
 
-// checkTarget requires that sender and receiver agree on the fields that both have and, if mustAccept, that receiver
-// can run the send.
+// checkTarget requires that sender and receiver agree on the fields that both have and, if mustAccept, that receiver can run the send.
 func checkTarget(target *wire.Target, receiver *wire.Manifest, mustAccept bool) error {
 	index := slices.IndexFunc(receiver.Handlers, func(handler *wire.Handler) bool {
 		return handler.Name == target.Handler && handler.Kind == wire.HandlerKind_HANDLER_KIND_COMMAND

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -35,8 +36,8 @@ func (t template) getLength(captured *captures) int {
 	return length
 }
 
-// expandPlaceholders appends the template's text to builder and returns that text.
-func (t template) expandPlaceholders(builder *strings.Builder, captured *captures) string {
+// expand appends the template's text to builder and returns that text.
+func (t template) expand(builder *strings.Builder, captured *captures) string {
 	start := builder.Len()
 	for index := range t {
 		builder.WriteString(t[index].literal)
@@ -73,7 +74,7 @@ func (h *Handler) bindPlaceholder(target *segment, placeholder string) error {
 	if hasPrefix {
 		prefixLength, err := strconv.ParseUint(prefixText, 10, 16)
 		if err != nil || prefixLength == 0 {
-			return fmt.Errorf("prefix length is %.32q, expected 1 to 65535", prefixText)
+			return errors.New("prefix length must be 1 to 65535")
 		}
 		target.maxBytes = int(prefixLength)
 	}

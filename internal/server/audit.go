@@ -15,17 +15,16 @@ func (s *Server) executeOnPartition(input *parameters, request *wire.Request) (*
 	if request.Group = input.getPartition(s.backend); input.failure != nil {
 		return nil, input.failure
 	}
-	return s.executeRequest(input.request.Context(), request, requestTimeout)
+	return s.execute(input.request.Context(), request, requestTimeout)
 }
 
 // fetchProof returns the proof that the path and query name, if the token may see it.
 func (s *Server) fetchProof(r *http.Request) (*wire.Proof, *problem) {
 	input := parameters{request: r}
-	response, failure := s.executeOnPartition(&input,
-		&wire.Request{Operation: &wire.Request_Proof{Proof: &wire.ProofRequest{
-			LeafIndex: input.getNumber("leaf_index", 0, math.MaxInt64),
-			TreeSize:  input.getNumber("tree_size", 1, math.MaxInt64),
-		}}})
+	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_Proof{Proof: &wire.ProofRequest{
+		LeafIndex: input.getNumber("leaf_index", 0, math.MaxInt64),
+		TreeSize:  input.getNumber("tree_size", 1, math.MaxInt64),
+	}}})
 	if failure != nil {
 		return nil, failure
 	}
@@ -39,11 +38,10 @@ func (s *Server) getProof(_ http.ResponseWriter, r *http.Request) (any, *problem
 	}
 	document := client.Proof{
 		Version:   client.ProofVersion,
-		Partition: int(proof.GetPartition()), LeafIndex: proof.GetLeafIndex(), TreeSize: proof.GetTreeSize(),
-		Leaf: proof.GetLeaf(), CodeHash: convertHash(proof.GetCodeHash()), AuditRoot: convertHash(proof.GetAuditRoot()),
-		InclusionPath:   convertSlice(proof.GetInclusionPath(), convertHash),
-		ConsistencyPath: convertSlice(proof.GetConsistencyPath(), convertHash),
-		Checkpoint:      proof.GetCheckpoint(), MembershipChain: proof.GetMembershipChain(),
+		Partition: int(proof.GetPartition()), LeafIndex: proof.GetLeafIndex(), TreeSize: proof.GetTreeSize(), Leaf: proof.GetLeaf(),
+		CodeHash: convertHash(proof.GetCodeHash()), AuditRoot: convertHash(proof.GetAuditRoot()),
+		InclusionPath: convertSlice(proof.GetInclusionPath(), convertHash), ConsistencyPath: convertSlice(proof.GetConsistencyPath(), convertHash),
+		Checkpoint: proof.GetCheckpoint(), MembershipChain: proof.GetMembershipChain(),
 	}
 	if code := proof.GetCode(); code != nil {
 		document.Code = &client.CodeDescription{Preimage: code.Preimage, Manifest: code.Manifest}
@@ -63,14 +61,11 @@ func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *probl
 		return nil, newInvalidRequest("parameter command_id must be a UUID")
 	}
 	home := r.URL.Query().Get("home")
-	entityType, entityID, _ := strings.Cut(home, ":")
-	if entityType == "" || placement.ValidateEntityID(entityID) != nil {
+	if entityType, entityID, _ := strings.Cut(home, ":"); entityType == "" || placement.ValidateEntityID(entityID) != nil {
 		return nil, newInvalidRequest("parameter home must be an entity of the form type:id")
 	}
-	request := &wire.Request{
-		Operation: &wire.Request_FindReceipt{FindReceipt: &wire.ReceiptRequest{CommandId: id[:], Home: home}},
-	}
-	response, failure := s.executeRequest(r.Context(), request, requestTimeout)
+	request := &wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: &wire.ReceiptRequest{CommandId: id[:], Home: home}}}
+	response, failure := s.execute(r.Context(), request, requestTimeout)
 	if failure != nil {
 		return nil, failure
 	}
@@ -82,14 +77,11 @@ func (s *Server) getReceipt(_ http.ResponseWriter, r *http.Request) (any, *probl
 
 func (s *Server) getRoot(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input := parameters{request: r}
-	response, failure := s.executeOnPartition(&input,
-		&wire.Request{Operation: &wire.Request_Root{Root: &wire.RootRequest{
-			TreeSize: input.getNumber("tree_size", 1, math.MaxInt64),
-		}}})
+	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_Root{Root: &wire.RootRequest{
+		TreeSize: input.getNumber("tree_size", 1, math.MaxInt64),
+	}}})
 	if failure != nil {
 		return nil, failure
 	}
-	return client.Root{
-		TreeSize: response.GetRoot().GetTreeSize(), AuditRoot: convertHash(response.GetRoot().GetAuditRoot()),
-	}, nil
+	return client.Root{TreeSize: response.GetRoot().GetTreeSize(), AuditRoot: convertHash(response.GetRoot().GetAuditRoot())}, nil
 }

@@ -68,15 +68,14 @@ func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 			connlimit.MarkAuthenticated(r.Context(), connlimit.RoleClient)
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), credentialKey{}, credential)))
 		case hasToken && !a.credentials.IsLoaded():
-			a.newCredentialsNotLoaded().writeResponse(w)
+			a.newCredentialsNotLoaded().write(w)
 		case hasToken && a.credentials.Find(hash[:]) == nil && !a.backend.HasTokenLease():
-			a.newLeaseExpired().writeResponse(w)
+			a.newLeaseExpired().write(w)
 		default:
 			a.unauthenticatedCount.Add(1)
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			newProblem(wire.Code_CODE_UNAUTHENTICATED,
-				"header Authorization must hold a bearer token that is known, "+
-					"and not expired or revoked").writeResponse(w)
+				"header Authorization must hold a bearer token that is known, and not expired or revoked").write(w)
 		}
 	})
 }

@@ -87,8 +87,7 @@ func TestEveryRouteRefusesEveryOtherRole(t *testing.T) {
 	for pattern, route := range routes {
 		requireRefusal := func(token string, expectedStatus int) {
 			requestCount, lastAction := node.RequestCount.Load(), node.Host.LastAction.Load()
-			require.Equal(t, expectedStatus, sendWithToken(t, node, token, route, "{}").status,
-				"%s with token %q", pattern, token)
+			require.Equal(t, expectedStatus, sendWithToken(t, node, token, route, "{}").status, "%s with token %q", pattern, token)
 			require.Equal(t, requestCount, node.RequestCount.Load(), pattern)
 			require.Same(t, lastAction, node.Host.LastAction.Load(), pattern)
 		}
@@ -96,14 +95,12 @@ func TestEveryRouteRefusesEveryOtherRole(t *testing.T) {
 			requireRefusal(token, http.StatusUnauthorized)
 		}
 		for _, role := range access.Roles {
-			if expected := expectedRoles[pattern]; role != expected && role != access.RoleAdmin &&
-				expected != access.RoleAny {
+			if expected := expectedRoles[pattern]; role != expected && role != access.RoleAdmin && expected != access.RoleAny {
 				requireRefusal(addToken(node, role), http.StatusForbidden)
 				continue
 			}
 			status := sendWithToken(t, node, addToken(node, role), route, "{}").status
-			require.NotContains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, status,
-				"%s with role %s", pattern, role)
+			require.NotContains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, status, "%s with role %s", pattern, role)
 		}
 	}
 }
@@ -124,14 +121,12 @@ func TestScopedTokenReachesOnlyItsModules(t *testing.T) {
 		{access.RoleDeploy, "POST /v1/modules", string(artifact)},
 		{access.RoleAudit, "GET /v1/partitions/1/proofs/0?tree_size=1", ""},
 	} {
-		requireProblem(t, sendWithToken(t, node, addToken(node, request.role, "other"), request.route, request.body),
-			403, "forbidden", "limited to modules other")
+		requireProblem(t, sendWithToken(t, node, addToken(node, request.role, "other"), request.route, request.body), 403, "forbidden", "limited to modules other")
 		answer := sendWithToken(t, node, addToken(node, request.role, "other", "claims"), request.route, request.body)
 		require.Equal(t, http.StatusOK, answer.status, answer.text)
 	}
 	for _, route := range []string{"GET /v1/partitions/0/effects?gateway=bank", "GET /v1/operator-actions"} {
-		requireProblem(t, sendWithToken(t, node, addToken(node, access.RoleAudit, "claims"), route, ""), 403,
-			"forbidden", "covers all")
+		requireProblem(t, sendWithToken(t, node, addToken(node, access.RoleAudit, "claims"), route, ""), 403, "forbidden", "covers all")
 	}
 }
 
@@ -151,8 +146,7 @@ func TestStreamChecksEveryRequest(t *testing.T) {
 			requests := newStreamRequests()
 			operations := (&wire.Request{}).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 			for index := range operations.Len() {
-				if request, field := (&wire.Request{}), operations.Get(index); field.Name() != "command" &&
-					field.Name() != "query" {
+				if request, field := (&wire.Request{}), operations.Get(index); field.Name() != "command" && field.Name() != "query" {
 					request.ProtoReflect().Set(field, request.ProtoReflect().NewField(field))
 					requests = append(requests, request)
 				}
@@ -161,13 +155,11 @@ func TestStreamChecksEveryRequest(t *testing.T) {
 			stream := openStream(t, node, addToken(node, role, modules...), requests...)
 			for tag, response := range receiveResponses(t, stream, len(requests)) {
 				expected := wire.Code_CODE_FORBIDDEN
-				if tag < 2 && !slices.Contains(modules, "other") &&
-					(role == access.RoleAdmin || role == []access.Role{access.RoleSubmit, access.RoleRead}[tag]) {
+				if tag < 2 && !slices.Contains(modules, "other") && (role == access.RoleAdmin || role == []access.Role{access.RoleSubmit, access.RoleRead}[tag]) {
 					expected = wire.Code_CODE_OK
 					requestCount++
 				}
-				require.Equal(t, expected, response.Code,
-					"role %s, modules %v, request %v", role, modules, requests[tag])
+				require.Equal(t, expected, response.Code, "role %s, modules %v, request %v", role, modules, requests[tag])
 			}
 			require.Equal(t, requestCount, node.RequestCount.Load())
 		}
@@ -199,8 +191,7 @@ func TestRevocationReachesOpenStreamAndOutlivesOlderCatalog(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_UNAUTHENTICATED, receiveResponses(t, stream, 1)[0].Code)
 	}
 
-	description := sendRequest(t, node, "POST "+wireconnect.QuorateServiceDescribeProcedure, "{}",
-		"Content-Type", "application/json")
+	description := sendRequest(t, node, "POST "+wireconnect.QuorateServiceDescribeProcedure, "{}", "Content-Type", "application/json")
 	require.Contains(t, description.text, "modules")
 	require.NotContains(t, description.text, "credentials")
 	require.Len(t, node.GetCatalog().GetCredentials(), 1)
@@ -210,16 +201,13 @@ func TestOperatorActionDoesNotRunWithoutRecord(t *testing.T) {
 	node := servertest.StartCluster(t, 1).Nodes[0]
 	node.ClockOffset.Store(1)
 	node.Host.IsDiskFull.Store(true)
-	requireProblem(t, sendRequest(t, node, "POST /v1/clock/confirm", ""), 503, "unavailable",
-		"cannot record the action")
+	requireProblem(t, sendRequest(t, node, "POST /v1/clock/confirm", ""), 503, "unavailable", "cannot record the action")
 	require.EqualValues(t, 1, node.ClockOffset.Load())
 
 	node.Host.IsDiskFull.Store(false)
 	sendRequest(t, node, "POST /v1/groups/2/force-recovery", "")
 	action := node.Host.LastAction.Load()
-	require.Equal(t, []any{"POST /v1/groups/2/force-recovery", "initial", uint32(400)}, []any{
-		action.Request, action.TokenName, action.Status,
-	})
+	require.Equal(t, []any{"POST /v1/groups/2/force-recovery", "initial", uint32(400)}, []any{action.Request, action.TokenName, action.Status})
 	sendRequest(t, node, submitRoute, schematest.ClaimJSON)
 	require.Same(t, action, node.Host.LastAction.Load())
 }
@@ -240,16 +228,13 @@ func TestTokenRequestIsValidated(t *testing.T) {
 		requireProblem(t, sendRequest(t, node, "POST /v1/tokens", "{"+body+"}"), 400, "invalid_request", expectedDetail)
 	}
 	require.Zero(t, node.RequestCount.Load())
-	require.Equal(t, http.StatusOK,
-		sendRequest(t, node, "POST /v1/tokens", "{"+hash+`, "name": "a", "roles": ["read"]}`).status)
-	requireProblem(t, sendRequest(t, node, "POST /v1/tokens", "{"+hash+`, "name": "a", "roles": ["admin"]}`), 422,
-		"id_conflict", "another name")
+	require.Equal(t, http.StatusOK, sendRequest(t, node, "POST /v1/tokens", "{"+hash+`, "name": "a", "roles": ["read"]}`).status)
+	requireProblem(t, sendRequest(t, node, "POST /v1/tokens", "{"+hash+`, "name": "a", "roles": ["admin"]}`), 422, "id_conflict", "another name")
 }
 
 func TestRestartNeedsSpareVoterInEveryGroup(t *testing.T) {
 	node := servertest.StartCluster(t, 5).Nodes[0]
-	route := fmt.Sprintf("POST /v1/process/%s/restart",
-		sendRequest(t, node, "GET /v1/process", "").document["process_id"])
+	route := fmt.Sprintf("POST /v1/process/%s/restart", sendRequest(t, node, "GET /v1/process", "").document["process_id"])
 	setCurrentNodes := func(lastPartition ...uint32) {
 		node.Intercept(func(request *wire.Request, respond func(*wire.Response)) {
 			status := &wire.PartitionStatus{CurrentNodes: []uint32{1, 2, 3, 4, 5}}

@@ -17,9 +17,7 @@ func TestConsoleFilesNeedNoTokenAndCarryThePolicy(t *testing.T) {
 		node.Server.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, path, nil))
 		return recorder
 	}
-	for path, contentType := range map[string]string{
-		"/console/": "text/html", "/console/main.js": "javascript", "/console/console.css": "text/css",
-	} {
+	for path, contentType := range map[string]string{"/console/": "text/html", "/console/main.js": "javascript", "/console/console.css": "text/css"} {
 		response := fetchPath(path)
 		require.Equal(t, http.StatusOK, response.Code, path)
 		require.Contains(t, response.Header().Get("Content-Type"), contentType)

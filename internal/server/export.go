@@ -19,7 +19,7 @@ type Exporter interface {
 // protobufDocument is an encoded message that an endpoint returns instead of JSON.
 type protobufDocument []byte
 
-func (d protobufDocument) writeResponse(w http.ResponseWriter) {
+func (d protobufDocument) write(w http.ResponseWriter) {
 	w.Header().Set("Content-Type", "application/x-protobuf")
 	w.Header().Set("Content-Length", strconv.Itoa(len(d)))
 	w.Header().Set("Cache-Control", "no-store")

@@ -21,11 +21,8 @@ import (
 // maxFeedRequestCount bounds a node's unfinished requests for pages. Most of them wait for a record.
 const maxFeedRequestCount = 1024
 
-// feedEndpoints serves the change feed and exports. It keeps the consumers of a node from
-// taking the CPU time and the memory that its commands need.
-type feedEndpoints struct {
-	server *Server
-	// mutex guards requestCount.
+// feedLimiter keeps the consumers of a node from taking the CPU time and the memory that its commands need.
+type feedLimiter struct {
 	mutex        sync.Mutex
 	requestCount int
 	// conversionMutex limits the conversion to JSON to one core.
@@ -33,24 +30,23 @@ type feedEndpoints struct {
 }
 
 // addRequests reports whether the count stays within the limit, and otherwise leaves it unchanged.
-func (e *feedEndpoints) addRequests(count int) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.requestCount+count > maxFeedRequestCount {
+func (l *feedLimiter) addRequests(count int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.requestCount+count > maxFeedRequestCount {
 		return false
 	}
-	e.requestCount += count
+	l.requestCount += count
 	return true
 }
 
-func (e *feedEndpoints) limitRequests(serve endpoint) endpoint {
-	s := e.server
+func (s *Server) limitFeedRequests(serve endpoint) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if !e.addRequests(1) {
+		if !s.feedLimiter.addRequests(1) {
 			return nil, newProblem(wire.Code_CODE_OVERLOADED,
 				"node %v has %d unfinished requests for the change feed", s.nodeID, maxFeedRequestCount)
 		}
-		defer e.addRequests(-1)
+		defer s.feedLimiter.addRequests(-1)
 		return serve(w, r)
 	}
 }
@@ -59,13 +55,13 @@ func (e *feedEndpoints) limitRequests(serve endpoint) endpoint {
 func (p *parameters) checkNames(names ...string) {
 	query, err := url.ParseQuery(p.request.URL.RawQuery)
 	if err != nil {
-		p.recordFailure("the query string is malformed: %v", err)
+		p.fail("the query string is malformed: %v", err)
 	}
 	for name, values := range query {
 		if !slices.Contains(names, name) {
-			p.recordFailure("parameter %.32q is unknown, expected one of %v", name, names)
+			p.fail("parameter %.32q is unknown, expected one of %v", name, names)
 		} else if len(values) > 1 && name != "table" {
-			p.recordFailure("parameter %s appears %d times", name, len(values))
+			p.fail("parameter %s appears %d times", name, len(values))
 		}
 	}
 }
@@ -73,12 +69,12 @@ func (p *parameters) checkNames(names ...string) {
 func (p *parameters) getTables() (tables []*wire.ExportedTable) {
 	names := p.request.URL.Query()["table"]
 	if len(names) > feed.MaxTableCount {
-		p.recordFailure("parameter table appears %d times, limit is %d", len(names), feed.MaxTableCount)
+		p.fail("parameter table appears %d times, limit is %d", len(names), feed.MaxTableCount)
 	}
 	for _, name := range names {
 		entityType, table, _ := strings.Cut(name, "/")
 		if min(len(entityType), len(table)) == 0 || max(len(entityType), len(table)) > schema.MaxNameBytes {
-			p.recordFailure("parameter table must be ENTITY_TYPE/TABLE, each of 1 to %d bytes", schema.MaxNameBytes)
+			p.fail("parameter table must be ENTITY_TYPE/TABLE, each of 1 to %d bytes", schema.MaxNameBytes)
 		}
 		tables = append(tables, &wire.ExportedTable{EntityType: entityType, Name: table})
 	}
@@ -86,8 +82,7 @@ func (p *parameters) getTables() (tables []*wire.ExportedTable) {
 }
 
 // authorizeTables requires that some version declares each table, so that a misspelled one does not read as empty.
-func (e *feedEndpoints) authorizeTables(ctx context.Context, tables []*wire.ExportedTable) *problem {
-	s := e.server
+func (s *Server) authorizeTables(ctx context.Context, tables []*wire.ExportedTable) *problem {
 	for _, table := range tables {
 		module := s.backend.GetCatalog().FindTableModule(table.EntityType, table.Name)
 		if module == "" {
@@ -112,13 +107,13 @@ type partitionFeed struct {
 
 func (f partitionFeed) executeRequest(message *wire.FeedRequest) (*wire.FeedResponse, *problem) {
 	request := &wire.Request{Group: f.partition, Operation: &wire.Request_Feed{Feed: message}}
-	response, failure := f.server.executeRequest(f.ctx, request, requestTimeout)
+	response, failure := f.server.execute(f.ctx, request, requestTimeout)
 	return response.GetFeed(), failure
 }
 
 // convertPage calls format with the node's turn to convert.
 func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error)) (any, *problem) {
-	mutex, modules := &f.server.feed.conversionMutex, f.server.backend.GetCatalog()
+	mutex, modules := &f.server.feedLimiter.conversionMutex, f.server.backend.GetCatalog()
 	fetched := map[execution.CodeHash]*schema.Module{}
 	getVersion := func(codeHash []byte) (_ *schema.Module, err error) {
 		if found := cmp.Or(modules.GetVersion(codeHash), fetched[execution.CodeHash(codeHash)]); found != nil {
@@ -146,17 +141,14 @@ func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error))
 
 // fetchVersion serves a catalog that lags or has been rolled back. A partition keeps every version that it has run.
 func (f partitionFeed) fetchVersion(codeHash []byte) (*schema.Module, error) {
-	response, failure := f.executeRequest(&wire.FeedRequest{
-		Operation: &wire.FeedRequest_ReadManifest{ReadManifest: codeHash},
-	})
+	response, failure := f.executeRequest(&wire.FeedRequest{Operation: &wire.FeedRequest_ReadManifest{ReadManifest: codeHash}})
 	if failure != nil {
 		return nil, errors.New(failure.detail)
 	}
 	return schema.CompileShared(response.GetManifest())
 }
 
-func (e *feedEndpoints) getChanges(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	s := e.server
+func (s *Server) getChanges(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input, query := parameters{request: r}, r.URL.Query()
 	input.checkNames("cursor", "from", "limit", "wait_ms", "table")
 	source := partitionFeed{s, r.Context(), input.getPartition(s.backend)}
@@ -166,11 +158,11 @@ func (e *feedEndpoints) getChanges(_ http.ResponseWriter, r *http.Request) (any,
 		MaxRecordCount: uint32(cmp.Or(input.getNumber("limit", 1, feed.MaxRecordCount), feed.DefaultRecordCount)),
 	}
 	if query.Has("cursor") == (query.Get("from") != "") {
-		input.recordFailure(`exactly one of the parameters cursor and from ("start" or "end") is required`)
+		input.fail(`exactly one of the parameters cursor and from ("start" or "end") is required`)
 	} else if query.Has("cursor") {
 		position, err := feed.ParseCursor(query.Get("cursor"), source.partition)
 		if read.After = feed.EncodePosition(position); err != nil {
-			input.recordFailure("parameter cursor: %v", err)
+			input.fail("parameter cursor: %v", err)
 		}
 	}
 	if failure := source.checkInput(&input, tables); failure != nil {
@@ -197,41 +189,38 @@ func (f partitionFeed) checkInput(input *parameters, tables []*wire.ExportedTabl
 	if input.failure != nil {
 		return input.failure
 	}
-	if failure := f.server.feed.checkProtocol(); failure != nil {
+	if failure := f.server.checkFeedProtocol(); failure != nil {
 		return failure
 	}
-	return f.server.feed.authorizeTables(f.ctx, tables)
+	return f.server.authorizeTables(f.ctx, tables)
 }
 
-// checkProtocol keeps from the nodes of an earlier release what they would refuse with an unrelated message.
-func (e *feedEndpoints) checkProtocol() *problem {
-	s := e.server
+// checkFeedProtocol keeps from the nodes of an earlier release what they would refuse with an unrelated message.
+func (s *Server) checkFeedProtocol() *problem {
 	if current := s.host.GetProtocolVersion(); current < version.Second {
-		return newInvalidRequest(
-			"the change feed, its role and exports need protocol version %d, and the cluster has %d",
+		return newInvalidRequest("the change feed, its role and exports need protocol version %d, and the cluster has %d",
 			version.Second, current)
 	}
 	return nil
 }
 
-// checkRole refuses a token that the nodes of an earlier release would find invalid.
-func (e *feedEndpoints) checkRole(credential *wire.Credential) *problem {
+// checkFeedRole refuses a token that the nodes of an earlier release would find invalid.
+func (s *Server) checkFeedRole(credential *wire.Credential) *problem {
 	if slices.Contains(credential.Roles, string(access.RoleFeed)) {
-		return e.checkProtocol()
+		return s.checkFeedProtocol()
 	}
 	return nil
 }
 
-func (e *feedEndpoints) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	s := e.server
+func (s *Server) getRows(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	input, query := parameters{request: r}, r.URL.Query()
 	input.checkNames("table", "page_token")
 	source, tables := partitionFeed{s, r.Context(), input.getPartition(s.backend)}, input.getTables()
 	token, err := feed.ParsePageToken(query.Get("page_token"), source.partition)
 	if query.Has("page_token") == query.Has("table") {
-		input.recordFailure("exactly one of the parameters table and page_token is required")
+		input.fail("exactly one of the parameters table and page_token is required")
 	} else if query.Has("page_token") && err != nil {
-		input.recordFailure("parameter page_token: %v", err)
+		input.fail("parameter page_token: %v", err)
 	}
 	if failure := source.checkInput(&input, tables); failure != nil {
 		return nil, failure
@@ -243,20 +232,17 @@ func (e *feedEndpoints) getRows(_ http.ResponseWriter, r *http.Request) (any, *p
 	response, failure := source.executeRequest(message)
 	if failure == nil && access.IsScoped(getCredential(r.Context())) {
 		// Another token may have begun the export.
-		failure = e.authorizeTables(r.Context(), response.GetTables())
+		failure = s.authorizeTables(r.Context(), response.GetTables())
 	}
 	if failure != nil {
 		return nil, failure
 	}
-	return source.convertPage(func(converter *feed.Converter) ([]byte, error) {
-		return converter.FormatRowPage(response)
-	})
+	return source.convertPage(func(converter *feed.Converter) ([]byte, error) { return converter.FormatRowPage(response) })
 }
 
-func (e *feedEndpoints) postAction(action wire.EffectAction) endpoint {
-	s := e.server
+func (s *Server) postFeedAction(action wire.EffectAction) endpoint {
 	return func(w http.ResponseWriter, r *http.Request) (any, *problem) {
-		if failure := e.checkProtocol(); failure != nil {
+		if failure := s.checkFeedProtocol(); failure != nil {
 			return nil, failure
 		}
 		input := parameters{request: r}

@@ -16,11 +16,9 @@ func TestFeedAndItsRoleAreRefusedUnderProtocol1(t *testing.T) {
 		"GET /v1/partitions/1/feed?from=start":          "",
 		"GET /v1/partitions/1/rows?table=member/claims": "",
 		"POST /v1/partitions/1/feed/enable":             "",
-		"POST /v1/tokens": fmt.Sprintf(
-			`{"token_hash": "%064x", "name": "warehouse", "roles": ["feed"]}`, 1),
+		"POST /v1/tokens":                               fmt.Sprintf(`{"token_hash": "%064x", "name": "warehouse", "roles": ["feed"]}`, 1),
 	} {
-		requireProblem(t, sendRequest(t, node, route, body), http.StatusBadRequest,
-			"invalid_request", "protocol version 2")
+		requireProblem(t, sendRequest(t, node, route, body), http.StatusBadRequest, "invalid_request", "protocol version 2")
 	}
 	require.Zero(t, node.RequestCount.Load())
 }

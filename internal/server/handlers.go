@@ -44,9 +44,7 @@ func (s *Server) postQuery(w http.ResponseWriter, r *http.Request) (any, *proble
 }
 
 // runHandler serves a command or query; build sets the operation of request.
-func (s *Server) runHandler(
-	w http.ResponseWriter, input *parameters, request *wire.Request, build func(*catalog.Catalog, []byte) error,
-) (any, *problem) {
+func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *wire.Request, build func(*catalog.Catalog, []byte) error) (any, *problem) {
 	ctx := input.request.Context()
 	body, failure := readBody(w, input.request, schema.MaxPayloadBytes)
 	if failure != nil {
@@ -66,7 +64,7 @@ func (s *Server) runHandler(
 	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 		return nil, newProblem(refusal.Code, "%s", refusal.Message)
 	}
-	response, failure := s.executeRequest(ctx, request, requestTimeout)
+	response, failure := s.execute(ctx, request, requestTimeout)
 	if failure != nil {
 		return nil, failure
 	}

@@ -63,8 +63,7 @@ func TestCommandReturnsReceiptAndReplays(t *testing.T) {
 	first := sendRequest(t, node, submitRoute, schematest.ClaimJSON, "Quorate-Priority", "batch")
 	require.Equal(t, http.StatusOK, first.status, first.text)
 	require.Contains(t, first.text, `{"result":`+schematest.ClaimJSON+`,"session_token":"`)
-	require.Contains(t, first.text, `"receipt":{"command_id":"`+commandID+
-		`","partition":1,"epoch":"1152921504606846977","log_index":1,"leaf_index":0,"tree_size":1,"audit_root":"`)
+	require.Contains(t, first.text, `"receipt":{"command_id":"`+commandID+`","partition":1,"epoch":"1152921504606846977","log_index":1,"leaf_index":0,"tree_size":1,"audit_root":"`)
 	require.Empty(t, first.header.Get("Idempotent-Replayed"))
 	require.True(t, node.LastRequest.Load().BatchPriority)
 
@@ -75,11 +74,8 @@ func TestCommandReturnsReceiptAndReplays(t *testing.T) {
 	require.Equal(t, first.text, retry.text)
 	require.Equal(t, "true", retry.header.Get("Idempotent-Replayed"))
 
-	query := sendRequest(t, node, queryRoute+"?consistency=session", queryJSON, "Session-Token",
-		first.document["session_token"].(string))
-	require.Equal(t, map[string]any{
-		"result": map[string]any{"member_id": "r01/M17"}, "session_token": first.document["session_token"],
-	}, query.document)
+	query := sendRequest(t, node, queryRoute+"?consistency=session", queryJSON, "Session-Token", first.document["session_token"].(string))
+	require.Equal(t, map[string]any{"result": map[string]any{"member_id": "r01/M17"}, "session_token": first.document["session_token"]}, query.document)
 	require.True(t, node.LastRequest.Load().GetQuery().SessionConsistency)
 	require.NotEmpty(t, node.LastRequest.Load().SessionToken)
 }
@@ -87,9 +83,7 @@ func TestCommandReturnsReceiptAndReplays(t *testing.T) {
 func TestRejectionReplacesResult(t *testing.T) {
 	node := servertest.StartCluster(t, 1).Nodes[0]
 	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
-		respond(&wire.Response{
-			Rejection: &wire.Rejection{Code: "not_covered", Message: `a "quote"`}, Receipt: &wire.Receipt{},
-		})
+		respond(&wire.Response{Rejection: &wire.Rejection{Code: "not_covered", Message: `a "quote"`}, Receipt: &wire.Receipt{}})
 	})
 	answer := sendRequest(t, node, submitRoute, schematest.ClaimJSON)
 	require.Equal(t, map[string]any{"code": "not_covered", "message": `a "quote"`}, answer.document["rejection"])
@@ -105,10 +99,7 @@ func TestInvalidRequestsNeverReachTheBackend(t *testing.T) {
 		status       int
 		code, detail string
 	}{
-		{
-			submitRoute, schematest.ClaimJSON, []string{"Authorization", "Bearer wrong"}, 401,
-			"unauthenticated", "Authorization",
-		},
+		{submitRoute, schematest.ClaimJSON, []string{"Authorization", "Bearer wrong"}, 401, "unauthenticated", "Authorization"},
 		{"GET /metrics", "", []string{"Authorization", ""}, 401, "unauthenticated", ""},
 		{"GET /absent", "", []string{"Authorization", ""}, 401, "unauthenticated", ""},
 		{"GET /absent", "", nil, 404, "not_found", "no route"},
@@ -116,17 +107,10 @@ func TestInvalidRequestsNeverReachTheBackend(t *testing.T) {
 		{"POST /v1/commands/absent/submit", "{}", nil, 404, "not_found", "not deployed"},
 		{"POST /v1/commands/claims/record", "{}", nil, 404, "not_found", "no command"},
 		{submitRoute, schematest.ClaimJSON, []string{"Idempotency-Key", ""}, 400, "invalid_request", "Idempotency-Key"},
-		{
-			submitRoute, schematest.ClaimJSON, []string{
-				"Idempotency-Key", strings.Replace(commandID, "7abc", "4abc", 1),
-			}, 400, "invalid_request", "UUIDv7",
-		},
+		{submitRoute, schematest.ClaimJSON, []string{"Idempotency-Key", strings.Replace(commandID, "7abc", "4abc", 1)}, 400, "invalid_request", "UUIDv7"},
 		{submitRoute, schematest.ClaimJSON, []string{"Session-Token", "AA=="}, 400, "invalid_request", "base64url"},
 		{submitRoute, schematest.ClaimJSON, []string{"Session-Token", "AQE"}, 400, "invalid_request", "malformed"},
-		{
-			submitRoute, schematest.ClaimJSON, []string{"Quorate-Priority", "high"}, 400,
-			"invalid_request", "Quorate-Priority",
-		},
+		{submitRoute, schematest.ClaimJSON, []string{"Quorate-Priority", "high"}, 400, "invalid_request", "Quorate-Priority"},
 		{submitRoute, `{"claim_id":1}`, nil, 400, "invalid_request", "field claim_id"},
 		{submitRoute, strings.Repeat(" ", 1<<20+1), nil, 413, "too_large", "1048576"},
 		{submitRoute, strings.Repeat(" ", 10<<20), nil, 413, "too_large", "1048576"},
@@ -136,18 +120,11 @@ func TestInvalidRequestsNeverReachTheBackend(t *testing.T) {
 		{"GET /v1/partitions/0/root?tree_size=0", "", nil, 400, "invalid_request", "tree_size"},
 		{"GET /v1/partitions/0/proofs/-1", "", nil, 400, "invalid_request", "leaf_index"},
 		{"GET /v1/partitions/0/effects", "", nil, 400, "invalid_request", "gateway"},
-		{
-			"POST /v1/partitions/0/effects", `{"gateway":"bank","action":"delete"}`, nil, 400,
-			"invalid_request", "field action",
-		},
-		{
-			"POST /v1/partitions/0/effects", `{"gateway":"bank","action":"pause","x":1}`, nil, 400,
-			"invalid_request", "field x",
-		},
+		{"POST /v1/partitions/0/effects", `{"gateway":"bank","action":"delete"}`, nil, 400, "invalid_request", "field action"},
+		{"POST /v1/partitions/0/effects", `{"gateway":"bank","action":"pause","x":1}`, nil, 400, "invalid_request", "field x"},
 		{"POST /v1/groups/65535/force-recovery", "", nil, 404, "not_found", "partition"},
 	} {
-		requireProblem(t, sendRequest(t, node, test.route, test.body, test.headers...), test.status,
-			test.code, test.detail)
+		requireProblem(t, sendRequest(t, node, test.route, test.body, test.headers...), test.status, test.code, test.detail)
 	}
 	require.Zero(t, node.RequestCount.Load())
 }
@@ -204,8 +181,7 @@ func TestLaggingCatalogIsRefreshed(t *testing.T) {
 	second.Handlers[1].Name, second.Handlers[0].Result[0].Name = "find", "renamed"
 	cluster.Deploy(t, schematest.NewManifest(), second)
 	require.Equal(t, http.StatusOK, sendRequest(t, cluster.Nodes[0], "POST /v1/queries/claims/find", queryJSON).status)
-	require.Contains(t, sendRequest(t, cluster.Nodes[1], submitRoute, schematest.ClaimJSON).document["result"],
-		"renamed")
+	require.Contains(t, sendRequest(t, cluster.Nodes[1], submitRoute, schematest.ClaimJSON).document["result"], "renamed")
 }
 
 func TestLaggingCatalogDoesNotRestrictACommand(t *testing.T) {
@@ -238,10 +214,6 @@ func TestStatusAnswersWithoutSilentPartitions(t *testing.T) {
 	})
 	partitions := sendRequest(t, cluster.Nodes[0], "GET /v1/status", "").document["partitions"]
 	require.Len(t, partitions, servertest.PartitionCount)
-	require.Subset(t, partitions.([]any)[0], map[string]any{
-		"id": 0.0, "leader": "n1", "replicas": []any{"n1", "n2"}, "serving": true,
-	})
-	require.Subset(t, partitions.([]any)[1], map[string]any{
-		"id": 1.0, "leader": "", "serving": false, "error": "unavailable: no response within 500ms",
-	})
+	require.Subset(t, partitions.([]any)[0], map[string]any{"id": 0.0, "leader": "n1", "replicas": []any{"n1", "n2"}, "serving": true})
+	require.Subset(t, partitions.([]any)[1], map[string]any{"id": 1.0, "leader": "", "serving": false, "error": "unavailable: no response within 500ms"})
 }

@@ -62,32 +62,23 @@ func getOwnToken(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 }
 
 func (s *Server) getActivity(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	document := activityDocument{
-		Time: time.Now().UTC(), Partitions: make([]partitionActivity, s.backend.Describe().PartitionCount),
-	}
+	document := activityDocument{Time: time.Now().UTC(), Partitions: make([]partitionActivity, s.backend.Describe().PartitionCount)}
 	for bucket := range wire.LatencyBucketCount {
 		document.LatencyBoundsMicros = append(document.LatencyBoundsMicros, wire.GetLatencyBound(bucket).Microseconds())
 	}
 	var requests sync.WaitGroup
 	for partition := range document.Partitions {
 		requests.Go(func() {
-			operation := &wire.Request_PartitionStatus{
-				PartitionStatus: &wire.PartitionStatusRequest{IncludeActivity: true},
-			}
-			response, failure := s.executeRequest(r.Context(),
-				&wire.Request{Group: uint32(partition), Operation: operation}, statusTimeout)
+			operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{IncludeActivity: true}}
+			response, failure := s.execute(r.Context(), &wire.Request{Group: uint32(partition), Operation: operation}, statusTimeout)
 			if failure != nil {
-				document.Partitions[partition] = partitionActivity{
-					ID: partition, Error: protocol.FormatCode(failure.code) + ": " + failure.detail,
-				}
+				document.Partitions[partition] = partitionActivity{ID: partition, Error: protocol.FormatCode(failure.code) + ": " + failure.detail}
 				return
 			}
 			activity := response.GetPartitionStatus().GetActivity()
 			report := &activityReport{
-				Node: formatNode(activity.GetNode()), LatencyCounts: append([]uint64{}, activity.GetLatencyCounts()...),
-				ErrorCount:      activity.GetErrorCount(),
-				LockHolderCount: activity.GetLockHolderCount(),
-				LockHolders:     convertSlice(activity.GetLockHolders(), convertLockHolder),
+				Node: formatNode(activity.GetNode()), LatencyCounts: append([]uint64{}, activity.GetLatencyCounts()...), ErrorCount: activity.GetErrorCount(),
+				LockHolderCount: activity.GetLockHolderCount(), LockHolders: convertSlice(activity.GetLockHolders(), convertLockHolder),
 			}
 			document.Partitions[partition] = partitionActivity{ID: partition, activityReport: report}
 		})
@@ -97,10 +88,7 @@ func (s *Server) getActivity(_ http.ResponseWriter, r *http.Request) (any, *prob
 }
 
 func convertLockHolder(source *wire.LockHolder) lockHolder {
-	holder := lockHolder{
-		Module: source.Module, Handler: source.Handler, Route: source.Route, LockedAt: convertTime(source.UnixNanos),
-		EntityTypes: source.EntityTypes,
-	}
+	holder := lockHolder{Module: source.Module, Handler: source.Handler, Route: source.Route, LockedAt: convertTime(source.UnixNanos), EntityTypes: source.EntityTypes}
 	copy(holder.CommandID[:], source.CommandId)
 	return holder
 }
@@ -117,13 +105,9 @@ func (s *Server) getEffectTrace(_ http.ResponseWriter, r *http.Request) (any, *p
 	}
 	trace := response.GetEffectTrace()
 	return effectTraceDocument{
-		Intents: convertSlice(trace.GetIntents(), func(intent *wire.Intent) client.Intent {
-			return convertIntent(int(request.Group), intent)
-		}),
+		Intents: convertSlice(trace.GetIntents(), func(intent *wire.Intent) client.Intent { return convertIntent(int(request.Group), intent) }),
 		Results: convertSlice(trace.GetResults(), func(result *wire.RecordedEffectResult) effectResult {
-			return effectResult{
-				result.LeafIndex, convertTime(result.UnixNanos), formatOutcome(result.Outcome), result.KeyPrefix,
-			}
+			return effectResult{result.LeafIndex, convertTime(result.UnixNanos), formatOutcome(result.Outcome), result.KeyPrefix}
 		}),
 		NextLeafIndex: trace.GetNextLeafIndex(), TreeSize: trace.GetTreeSize(),
 	}, nil

@@ -23,8 +23,7 @@ func TestNodeWithoutTokenLeaseAllowsOnlyMonitoringAndRecovery(t *testing.T) {
 	for pattern, route := range listRoutes(node) {
 		answer := sendWithToken(t, node, servertest.Token, route, "{}")
 		role := expectedRoles[pattern]
-		if role == access.RoleAny || role == access.RoleMonitor ||
-			pattern == "POST /v1/groups/{partition}/force-recovery" {
+		if role == access.RoleAny || role == access.RoleMonitor || pattern == "POST /v1/groups/{partition}/force-recovery" {
 			require.NotContains(t, answer.text, detail, pattern)
 		} else {
 			requireProblem(t, answer, http.StatusServiceUnavailable, "unavailable", detail)
@@ -43,9 +42,7 @@ func TestStatusHasNoCountsForSilentPartitionsAndShowsLiveness(t *testing.T) {
 	node.Refuse(wire.Code_CODE_UNAVAILABLE)
 	node.IsCutOff.Store(true)
 	status := sendRequest(t, node, "GET /v1/status", "").document
-	require.Equal(t, map[string]any{
-		"id": 0.0, "leader": "n1", "replicas": []any{"n1", "n2"}, "serving": false, "error": "unavailable: refused",
-	},
+	require.Equal(t, map[string]any{"id": 0.0, "leader": "n1", "replicas": []any{"n1", "n2"}, "serving": false, "error": "unavailable: refused"},
 		status["partitions"].([]any)[0])
 	require.Subset(t, status["nodes"].([]any)[0], map[string]any{"liveness": "up"})
 	require.Subset(t, status["nodes"].([]any)[1], map[string]any{"liveness": "down"})

@@ -56,7 +56,7 @@ func (s *Server) getLostPayments(_ http.ResponseWriter, r *http.Request) (any, *
 		Scan:    &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS, Cursor: cursor},
 	}
 	request := &wire.Request{Group: matching.RecordPartition, Operation: &wire.Request_ListEffects{ListEffects: list}}
-	response, failure := s.executeRequest(r.Context(), request, requestTimeout)
+	response, failure := s.execute(r.Context(), request, requestTimeout)
 	if failure != nil {
 		return nil, failure
 	}
@@ -85,12 +85,11 @@ func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) (an
 	input, document := parameters{request: r}, client.Acknowledgement{}
 	switch err := json.Unmarshal(bytes.TrimPrefix(body, []byte("\uFEFF")), &document); {
 	case err != nil:
-		input.recordFailure("body is not an acknowledgement")
+		input.fail("body is not an acknowledgement")
 	case len(document.Keys) == 0 || len(document.Keys) > client.MaxAcknowledgedKeyCount:
-		input.recordFailure("field keys has %d elements, expected 1 to %d",
-			len(document.Keys), client.MaxAcknowledgedKeyCount)
+		input.fail("field keys has %d elements, expected 1 to %d", len(document.Keys), client.MaxAcknowledgedKeyCount)
 	case document.HeldIntents != "" && document.HeldIntents != "send" && document.HeldIntents != "decline":
-		input.recordFailure("field held_intents: expected send or decline")
+		input.fail("field held_intents: expected send or decline")
 	}
 	operation := &wire.EffectOperation{
 		OperationId: input.getIdempotencyKey(), Action: wire.EffectAction_EFFECT_ACTION_MATCH,
@@ -107,7 +106,7 @@ func (s *Server) postAcknowledgement(w http.ResponseWriter, r *http.Request) (an
 		Group:     matching.RecordPartition,
 		Operation: &wire.Request_EffectOperation{EffectOperation: operation},
 	}
-	response, failure := s.executeRequest(r.Context(), request, requestTimeout)
+	response, failure := s.execute(r.Context(), request, requestTimeout)
 	if failure != nil {
 		return nil, failure
 	}
@@ -142,7 +141,7 @@ func (s *Server) postStatement(w http.ResponseWriter, r *http.Request) (any, *pr
 func (s *Server) listPaymentHolds(r *http.Request) (holds []*wire.PaymentHold, _ *problem) {
 	for partition := range s.backend.Describe().PartitionCount {
 		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
-		response, failure := s.executeRequest(
+		response, failure := s.execute(
 			r.Context(),
 			&wire.Request{Group: partition, Operation: operation},
 			statusTimeout,

@@ -31,24 +31,20 @@ func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem
 	if current == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the topology is not loaded yet")
 	}
-	list := client.NodeList{Moves: []client.ReplicaMove{},
-		Nodes: convertSlice(current.Nodes, func(node *wire.TopologyNode) client.NodePlacement {
-			return client.NodePlacement{
-				ID: formatNode(node.Id), NodeAddress: client.NodeAddress{URL: node.Url, Zone: node.Zone},
-				State:        client.NodeState(strings.ToLower(strings.TrimPrefix(node.State.String(), "NODE_STATE_"))),
-				ReplicaCount: topology.CountReplicas(current, node.Id), Liveness: s.getLiveness(node.Id),
-				LeaderCount:           topology.CountLeaders(current, node.Id),
-				RelievedAtBusyPercent: int(node.RelievedAtBusyPercent),
-			}
-		})}
+	list := client.NodeList{Moves: []client.ReplicaMove{}, Nodes: convertSlice(current.Nodes, func(node *wire.TopologyNode) client.NodePlacement {
+		return client.NodePlacement{
+			ID: formatNode(node.Id), NodeAddress: client.NodeAddress{URL: node.Url, Zone: node.Zone},
+			State:        client.NodeState(strings.ToLower(strings.TrimPrefix(node.State.String(), "NODE_STATE_"))),
+			ReplicaCount: topology.CountReplicas(current, node.Id), Liveness: s.getLiveness(node.Id),
+			LeaderCount: topology.CountLeaders(current, node.Id), RelievedAtBusyPercent: int(node.RelievedAtBusyPercent),
+		}
+	})}
 	for _, move := range topology.ListMoves(current) {
 		name := strconv.Itoa(move.GroupIndex)
 		if move.GroupIndex == len(current.Groups)-1 {
 			name = "control"
 		}
-		list.Moves = append(list.Moves, client.ReplicaMove{
-			Group: name, From: formatNode(move.From), To: formatNode(move.To),
-		})
+		list.Moves = append(list.Moves, client.ReplicaMove{Group: name, From: formatNode(move.From), To: formatNode(move.To)})
 	}
 	return list, nil
 }
@@ -78,8 +74,7 @@ func (s *Server) postNode(w http.ResponseWriter, r *http.Request) (any, *problem
 	return s.changeNode(r, &wire.NodeChange{Node: node})
 }
 
-// postNodeURL refuses a node that runs. The change then commits without it, so a wrong URL costs no majority and
-// can be undone.
+// postNodeURL refuses a node that runs. The change then commits without it, so a wrong URL costs no majority and can be undone.
 func (s *Server) postNodeURL(w http.ResponseWriter, r *http.Request) (any, *problem) {
 	node, failure := readNodeAddress(w, r, nodeAddressFields[:1])
 	if failure != nil {
@@ -88,10 +83,8 @@ func (s *Server) postNodeURL(w http.ResponseWriter, r *http.Request) (any, *prob
 	members := s.backend.Describe().Nodes
 	for _, member := range members {
 		liveness := s.getLiveness(member.Id)
-		if formatNode(member.Id) == r.PathValue("node") && member.Url != node.Url &&
-			liveness != client.LivenessDown && len(members) > 1 {
-			return nil, newInvalidRequest("the liveness of %s is %s, expected down; stop it first",
-				formatNode(member.Id), liveness)
+		if formatNode(member.Id) == r.PathValue("node") && member.Url != node.Url && liveness != client.LivenessDown && len(members) > 1 {
+			return nil, newInvalidRequest("the liveness of %s is %s, expected down; stop it first", formatNode(member.Id), liveness)
 		}
 	}
 	return s.changeNode(r, &wire.NodeChange{Node: node, ReplacesUrl: true})
@@ -118,7 +111,7 @@ func (s *Server) changeNode(r *http.Request, change *wire.NodeChange) (any, *pro
 		return nil, input.failure
 	}
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_ChangeNode{ChangeNode: change}}
-	if _, failure := s.executeRequest(r.Context(), request, requestTimeout); failure != nil {
+	if _, failure := s.execute(r.Context(), request, requestTimeout); failure != nil {
 		return nil, failure
 	}
 	return struct{}{}, nil

@@ -27,13 +27,9 @@ func (s *Server) getModules(_ http.ResponseWriter, r *http.Request) (any, *probl
 	if modules == nil || modules.GetWireCatalog() == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
-	return map[string]any{"modules": convertSlice(modules.GetWireCatalog().Modules,
-		func(module *wire.CatalogModule) client.Module {
-			return client.Module{
-				Name: module.Name, ActiveCodeHash: convertHash(module.ActiveCodeHash),
-				Versions: convertSlice(module.Versions, convertVersion),
-			}
-		})}, nil
+	return map[string]any{"modules": convertSlice(modules.GetWireCatalog().Modules, func(module *wire.CatalogModule) client.Module {
+		return client.Module{Name: module.Name, ActiveCodeHash: convertHash(module.ActiveCodeHash), Versions: convertSlice(module.Versions, convertVersion)}
+	})}, nil
 }
 
 func convertVersion(source *wire.ModuleVersion) client.ModuleVersion {
@@ -71,7 +67,7 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 
 func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {
 	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Deploy{Deploy: deploy}}
-	response, failure := s.executeRequest(r.Context(), request, deployTimeout)
+	response, failure := s.execute(r.Context(), request, deployTimeout)
 	if failure != nil {
 		return nil, failure
 	}
@@ -89,17 +85,16 @@ func (s *Server) getEffects(_ http.ResponseWriter, r *http.Request) (any, *probl
 		Limit:         uint32(input.getNumber("limit", 0, maxEffectListLimit)),
 	}
 	if list.Gateway == "" || len(list.Gateway) > schema.MaxNameBytes {
-		input.recordFailure("parameter gateway must have 1 to %d bytes", schema.MaxNameBytes)
+		input.fail("parameter gateway must have 1 to %d bytes", schema.MaxNameBytes)
 	}
 	request := &wire.Request{Operation: &wire.Request_ListEffects{ListEffects: list}}
 	response, failure := s.executeOnPartition(&input, request)
 	if failure != nil {
 		return nil, failure
 	}
-	return map[string]any{"intents": convertSlice(response.GetEffects().GetIntents(),
-		func(intent *wire.Intent) client.Intent {
-			return convertIntent(int(request.Group), intent)
-		})}, nil
+	return map[string]any{"intents": convertSlice(response.GetEffects().GetIntents(), func(intent *wire.Intent) client.Intent {
+		return convertIntent(int(request.Group), intent)
+	})}, nil
 }
 
 func convertIntent(partition int, source *wire.Intent) client.Intent {
@@ -144,20 +139,14 @@ func (s *Server) postEffectOperation(w http.ResponseWriter, r *http.Request) (an
 	input := parameters{request: r}
 	operation := &wire.EffectOperation{
 		OperationId: input.getIdempotencyKey(),
-		Action: wire.EffectAction(
-			wire.EffectAction_value["EFFECT_ACTION_"+strings.ToUpper(string(document.Action))]),
-		Gateway: document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note,
+		Action:      wire.EffectAction(wire.EffectAction_value["EFFECT_ACTION_"+strings.ToUpper(string(document.Action))]),
+		Gateway:     document.Gateway, Sequence: document.Sequence, Key: document.Key, Note: document.Note,
 	}
-	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED ||
-		operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD {
-		input.recordFailure(
-			"field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, " +
-				"resend or retry_callback")
+	if operation.Action == wire.EffectAction_EFFECT_ACTION_UNSPECIFIED || operation.Action >= wire.EffectAction_EFFECT_ACTION_RECORD {
+		input.fail("field action: expected pause, resume, end_reconciliation, resolve_applied, resolve_declined, resend or retry_callback")
 	}
 	describeAction(r, "%s, gateway %s, sequence %d", operation.Action, operation.Gateway, operation.Sequence)
-	response, failure := s.executeOnPartition(&input, &wire.Request{
-		Operation: &wire.Request_EffectOperation{EffectOperation: operation},
-	})
+	response, failure := s.executeOnPartition(&input, &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
 	if failure != nil {
 		return nil, failure
 	}

@@ -36,8 +36,7 @@ func (s *Server) auditEndpoint(serve endpoint) endpoint {
 		credential, id := getCredential(r.Context()), uuid.Must(uuid.NewV7())
 		action := &wire.OperatorAction{
 			Id: id[:], UnixNanos: time.Now().UnixNano(), Node: uint32(s.nodeID),
-			TokenId: access.GetTokenID(credential), TokenName: credential.Name,
-			Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
+			TokenId: access.GetTokenID(credential), TokenName: credential.Name, Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
 		}
 		if err := s.host.BeginAction(action); err != nil {
 			return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v cannot record the action: %v", s.nodeID, err)
@@ -47,8 +46,7 @@ func (s *Server) auditEndpoint(serve endpoint) endpoint {
 		if action.Status = http.StatusOK; failure != nil {
 			action.Status = uint32(failure.status)
 		}
-		s.logger.Info("operator action", "action_id", id.String(), "token_id", action.TokenId,
-			"token_name", action.TokenName,
+		s.logger.Info("operator action", "action_id", id.String(), "token_id", action.TokenId, "token_name", action.TokenName,
 			"request", action.Request, "detail", action.Detail, "status", action.Status)
 		return document, failure
 	}
@@ -63,18 +61,15 @@ func (s *Server) getOperatorActions(_ http.ResponseWriter, r *http.Request) (any
 		}
 		list.AfterId = id[:]
 	}
-	response, failure := s.executeAdministration(r.Context(), &wire.AdministrationRequest{
-		Operation: &wire.AdministrationRequest_ListActions{ListActions: list},
-	})
+	response, failure := s.administer(r.Context(), &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_ListActions{ListActions: list}})
 	if failure != nil {
 		return nil, failure
 	}
-	return map[string]any{"actions": convertSlice(response.GetOperatorActions().GetActions(),
-		func(action *wire.OperatorAction) client.OperatorAction {
-			return client.OperatorAction{
-				ID: uuid.UUID(action.Id).String(), Time: convertTime(action.UnixNanos), Node: formatNode(action.Node),
-				TokenID: action.TokenId, TokenName: action.TokenName, Request: action.Request, Detail: action.Detail,
-				Status: int(action.Status), LeafIndex: action.GetLeafIndex(),
-			}
-		})}, nil
+	return map[string]any{"actions": convertSlice(response.GetOperatorActions().GetActions(), func(action *wire.OperatorAction) client.OperatorAction {
+		return client.OperatorAction{
+			ID: uuid.UUID(action.Id).String(), Time: convertTime(action.UnixNanos), Node: formatNode(action.Node),
+			TokenID: action.TokenId, TokenName: action.TokenName, Request: action.Request, Detail: action.Detail,
+			Status: int(action.Status), LeafIndex: action.GetLeafIndex(),
+		}
+	})}, nil
 }

@@ -61,9 +61,7 @@ func (s *Server) postOutcomeConfirmation(w http.ResponseWriter, r *http.Request)
 	}
 	content := audit.VerifiedLeaf{Leaf: leaf, Manifest: manifest}
 	if err := content.ConfirmOutcome(document.Request, response.Result, rejection); err != nil {
-		return map[string]any{
-			"confirmed": false, "needs_request": errors.Is(err, audit.ErrAmbiguousResult), "detail": err.Error(),
-		}, nil
+		return map[string]any{"confirmed": false, "needs_request": errors.Is(err, audit.ErrAmbiguousResult), "detail": err.Error()}, nil
 	}
 	return map[string]any{"confirmed": true}, nil
 }

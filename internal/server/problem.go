@@ -56,7 +56,7 @@ func getPublicCode(code wire.Code) wire.Code {
 	return code
 }
 
-func (p *problem) writeResponse(w http.ResponseWriter) {
+func (p *problem) write(w http.ResponseWriter) {
 	switch p.status {
 	case http.StatusTooEarly, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		w.Header().Set("Retry-After", strconv.Itoa(max((int(p.retryDelayMillis)+999)/1000, 1)))

@@ -31,10 +31,8 @@ type Host interface {
 func (s *Server) getProcess(http.ResponseWriter, *http.Request) (any, *problem) {
 	build := version.GetBuild()
 	return client.Process{
-		Node: s.nodeID.String(), ProcessID: s.processID,
-		Ready: s.lifetime.Err() == nil && s.backend.IsReady(), Build: build.Version,
-		ProtocolVersion: s.host.GetProtocolVersion(), OldestProtocolVersion: build.ProtocolVersions.Oldest,
-		NewestProtocolVersion: build.ProtocolVersions.Newest,
+		Node: s.nodeID.String(), ProcessID: s.processID, Ready: s.lifetime.Err() == nil && s.backend.IsReady(), Build: build.Version,
+		ProtocolVersion: s.host.GetProtocolVersion(), OldestProtocolVersion: build.ProtocolVersions.Oldest, NewestProtocolVersion: build.ProtocolVersions.Newest,
 	}, nil
 }
 
@@ -66,25 +64,20 @@ func (s *Server) checkSpareVoter(ctx context.Context, described *wire.GroupDescr
 	}
 	if isControl {
 		name, request.Operation = "the control group", &wire.Request_Administration{
-			Administration: &wire.AdministrationRequest{
-				Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true},
-			},
+			Administration: &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true}},
 		}
 	}
 	majority := len(described.ReplicaNodes)/2 + 1
 	if majority == len(described.ReplicaNodes) {
-		return newInvalidRequest(
-			"%s has %d replicas, so it cannot serve during a restart; stop and start the node instead", name, majority)
+		return newInvalidRequest("%s has %d replicas, so it cannot serve during a restart; stop and start the node instead", name, majority)
 	}
-	response, failure := s.executeRequest(ctx, request, requestTimeout)
+	response, failure := s.execute(ctx, request, requestTimeout)
 	if failure != nil {
 		return newProblem(wire.Code_CODE_UNAVAILABLE, "the leader of %s does not answer: %s", name, failure.detail)
 	}
-	remaining := slices.DeleteFunc(response.GetPartitionStatus().GetCurrentNodes(),
-		func(id uint32) bool { return id == uint32(s.nodeID) })
+	remaining := slices.DeleteFunc(response.GetPartitionStatus().GetCurrentNodes(), func(id uint32) bool { return id == uint32(s.nodeID) })
 	if len(remaining) < majority {
-		return newProblem(wire.Code_CODE_UNAVAILABLE,
-			"%s has no spare voter: without node %v, %d replicas are current, and it needs %d",
+		return newProblem(wire.Code_CODE_UNAVAILABLE, "%s has no spare voter: without node %v, %d replicas are current, and it needs %d",
 			name, s.nodeID, len(remaining), majority)
 	}
 	return nil
@@ -110,10 +103,8 @@ func (s *Server) postProtocolVersion(_ http.ResponseWriter, r *http.Request) (an
 	if input.failure != nil {
 		return nil, input.failure
 	}
-	request := &wire.AdministrationRequest{
-		Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: raised},
-	}
-	if _, failure := s.executeAdministration(r.Context(), request); failure != nil {
+	request := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: raised}}
+	if _, failure := s.administer(r.Context(), request); failure != nil {
 		return nil, failure
 	}
 	return struct{}{}, nil

@@ -41,8 +41,7 @@ func (s *Server) limitMemory(next http.Handler) http.Handler {
 		cost += requestOverheadBytes
 		defer s.reservedBytes.Add(-cost)
 		if s.reservedBytes.Add(cost) > maxReservedBytes {
-			newProblem(wire.Code_CODE_OVERLOADED,
-				"node %v has too many unfinished HTTP requests", s.nodeID).writeResponse(w)
+			newProblem(wire.Code_CODE_OVERLOADED, "node %v has too many unfinished HTTP requests", s.nodeID).write(w)
 			return
 		}
 		next.ServeHTTP(w, r)
@@ -71,7 +70,7 @@ type parameters struct {
 	failure *problem
 }
 
-func (p *parameters) recordFailure(format string, arguments ...any) {
+func (p *parameters) fail(format string, arguments ...any) {
 	if p.failure == nil {
 		p.failure = newInvalidRequest(format, arguments...)
 	}
@@ -79,7 +78,7 @@ func (p *parameters) recordFailure(format string, arguments ...any) {
 
 func (p *parameters) getHeader(name string) string {
 	if len(p.request.Header[name]) > 1 {
-		p.recordFailure("header %s appears more than once", name)
+		p.fail("header %s appears more than once", name)
 	}
 	return p.request.Header.Get(name)
 }
@@ -87,7 +86,7 @@ func (p *parameters) getHeader(name string) string {
 func (p *parameters) getIdempotencyKey() []byte {
 	id, err := client.ParseCommandID(strings.Trim(p.getHeader(protocol.HeaderIdempotencyKey), `"`))
 	if err != nil {
-		p.recordFailure("header %s: %v", protocol.HeaderIdempotencyKey, err)
+		p.fail("header %s: %v", protocol.HeaderIdempotencyKey, err)
 	}
 	return id[:]
 }
@@ -96,11 +95,11 @@ func (p *parameters) getIdempotencyKey() []byte {
 func (p *parameters) newRequest() *wire.Request {
 	token, err := protocol.ParseSessionToken(p.getHeader(protocol.HeaderSessionToken))
 	if err != nil {
-		p.recordFailure("header %s: %v", protocol.HeaderSessionToken, err)
+		p.fail("header %s: %v", protocol.HeaderSessionToken, err)
 	}
 	priority := p.getHeader(protocol.HeaderPriority)
 	if priority != "" && priority != "batch" {
-		p.recordFailure(`header %s must be "batch" or absent`, protocol.HeaderPriority)
+		p.fail(`header %s must be "batch" or absent`, protocol.HeaderPriority)
 	}
 	return &wire.Request{SessionToken: token, BatchPriority: priority != ""}
 }
@@ -109,7 +108,7 @@ func (p *parameters) newRequest() *wire.Request {
 func (p *parameters) getChoice(name, defaultValue, alternative string) bool {
 	value := p.request.URL.Query().Get(name)
 	if value != "" && value != defaultValue && value != alternative {
-		p.recordFailure("parameter %s must be %q or %q", name, defaultValue, alternative)
+		p.fail("parameter %s must be %q or %q", name, defaultValue, alternative)
 	}
 	return value == alternative
 }
@@ -125,7 +124,7 @@ func (p *parameters) getNumber(name string, minimum, maximum uint64) uint64 {
 	}
 	value, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || value < minimum || value > maximum {
-		p.recordFailure("parameter %s must be an integer from %d to %d", name, minimum, maximum)
+		p.fail("parameter %s must be an integer from %d to %d", name, minimum, maximum)
 	}
 	return value
 }
@@ -134,18 +133,15 @@ func (p *parameters) getPartition(backend Backend) uint32 {
 	partition, err := strconv.ParseUint(p.request.PathValue("partition"), 10, 64)
 	count := min(backend.Describe().PartitionCount, uint32(group.ControlID))
 	if err != nil {
-		p.recordFailure("parameter partition must be an integer from 0 to %d", count-1)
+		p.fail("parameter partition must be an integer from 0 to %d", count-1)
 	} else if partition >= uint64(count) && p.failure == nil {
-		p.failure = newProblem(wire.Code_CODE_NOT_FOUND,
-			"partition %d does not exist; the cluster has %d", partition, count)
+		p.failure = newProblem(wire.Code_CODE_NOT_FOUND, "partition %d does not exist; the cluster has %d", partition, count)
 	}
 	return uint32(partition)
 }
 
-// executeRequest returns the backend's response if it is CODE_OK.
-func (s *Server) executeRequest(
-	ctx context.Context, request *wire.Request, timeout time.Duration,
-) (*wire.Response, *problem) {
+// execute returns the backend's response if it is CODE_OK.
+func (s *Server) execute(ctx context.Context, request *wire.Request, timeout time.Duration) (*wire.Response, *problem) {
 	responses := make(chan *wire.Response, 1)
 	s.backend.Handle(request, func(response *wire.Response) { responses <- response })
 	timer := time.NewTimer(timeout)

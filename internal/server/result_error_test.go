@@ -14,9 +14,7 @@ import (
 func TestCommittedBinaryStringIsAnErrorBesideItsReceipt(t *testing.T) {
 	node := servertest.StartCluster(t, 1).Nodes[0]
 	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
-		respond(&wire.Response{
-			Result: []byte("\x0a\x01\xff"), Receipt: &wire.Receipt{CodeHash: schematest.GetCodeHash(0)},
-		})
+		respond(&wire.Response{Result: []byte("\x0a\x01\xff"), Receipt: &wire.Receipt{CodeHash: schematest.GetCodeHash(0)}})
 	})
 	answer := sendRequest(t, node, submitRoute, schematest.ClaimJSON)
 	require.Equal(t, http.StatusOK, answer.status)

@@ -13,7 +13,7 @@ func (s *Server) postActivation(_ http.ResponseWriter, r *http.Request) (any, *p
 	var codeHash client.Hash
 	deploy := &wire.DeployRequest{OperationId: input.getIdempotencyKey(), CodeHash: codeHash[:]}
 	if codeHash.UnmarshalText([]byte(r.PathValue("code_hash"))) != nil {
-		input.recordFailure("code hash must have %d hexadecimal digits", 2*len(codeHash))
+		input.fail("code hash must have %d hexadecimal digits", 2*len(codeHash))
 	}
 	if input.failure != nil {
 		return nil, input.failure
@@ -23,8 +23,7 @@ func (s *Server) postActivation(_ http.ResponseWriter, r *http.Request) (any, *p
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
 	if version := modules.GetVersion(codeHash[:]); version == nil || version.Manifest.Module != r.PathValue("module") {
-		return nil, newProblem(wire.Code_CODE_NOT_FOUND,
-			"module %.64q has no version with code hash %s", r.PathValue("module"), codeHash)
+		return nil, newProblem(wire.Code_CODE_NOT_FOUND, "module %.64q has no version with code hash %s", r.PathValue("module"), codeHash)
 	}
 	return s.runDeployment(r, deploy)
 }

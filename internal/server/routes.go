@@ -38,10 +38,7 @@ func (s *Server) listClusterRoutes() []route {
 		{"GET /v1/partitions/{partition}/leaves/{leaf_index}/effects", access.RoleAudit, s.getEffectTrace},
 		{"GET /v1/partitions/{partition}/effects", access.RoleAudit, s.getEffects},
 		{"POST /v1/partitions/{partition}/effects", access.RoleAdmin, s.postEffectOperation},
-		{
-			"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard",
-			access.RoleAdmin, s.postSendDiscard,
-		},
+		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/discard", access.RoleAdmin, s.postSendDiscard},
 		{"POST /v1/partitions/{partition}/sends/{target_module}/{handler}/{command_id}/discard",
 			access.RoleAdmin, s.postSendDiscard},
 		// A failure's message can quote the request.
@@ -50,9 +47,9 @@ func (s *Server) listClusterRoutes() []route {
 		{"POST /v1/gateways/{gateway}/lost-payments/acknowledge", access.RoleAdmin, s.postAcknowledgement},
 		{"POST /v1/gateways/{gateway}/statement", access.RoleAdmin, s.postStatement},
 		{"POST /v1/partitions/{partition}/feed/enable",
-			access.RoleAdmin, s.feed.postAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED)},
+			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_ENABLE_FEED)},
 		{"POST /v1/partitions/{partition}/feed/disable",
-			access.RoleAdmin, s.feed.postAction(wire.EffectAction_EFFECT_ACTION_DISABLE_FEED)},
+			access.RoleAdmin, s.postFeedAction(wire.EffectAction_EFFECT_ACTION_DISABLE_FEED)},
 		{forceRecoveryRoute, access.RoleAdmin, s.postForceRecovery},
 		{"POST /v1/clock/confirm", access.RoleAdmin, s.postConfirmClock},
 		{"GET /v1/nodes", access.RoleMonitor, s.getNodes},
@@ -85,8 +82,8 @@ func (s *Server) listModuleRoutes() []route {
 		{"GET /v1/partitions/{partition}/proofs/{leaf_index}", access.RoleAudit, s.getProof},
 		{confirmOutcomeRoute, access.RoleAudit, s.postOutcomeConfirmation},
 		{"GET /v1/receipts/{command_id}", access.RoleAudit, s.getReceipt},
-		{"GET /v1/partitions/{partition}/feed", access.RoleFeed, s.feed.limitRequests(s.feed.getChanges)},
-		{"GET /v1/partitions/{partition}/rows", access.RoleFeed, s.feed.limitRequests(s.feed.getRows)},
+		{"GET /v1/partitions/{partition}/feed", access.RoleFeed, s.limitFeedRequests(s.getChanges)},
+		{"GET /v1/partitions/{partition}/rows", access.RoleFeed, s.limitFeedRequests(s.getRows)},
 		// A root covers all modules, and reveals nothing about any.
 		{"GET /v1/partitions/{partition}/root", access.RoleAudit, s.getRoot},
 	}
@@ -125,7 +122,7 @@ func (s *Server) newRouter(config Config) http.Handler {
 		mux.Handle("/debug/pprof/", s.guardHandler(access.RoleAdmin, config.Profiler))
 	}
 	mux.Handle("/", s.guardHandler(access.RoleAny, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		newProblem(wire.Code_CODE_NOT_FOUND, "no route matches the request's path").writeResponse(w)
+		newProblem(wire.Code_CODE_NOT_FOUND, "no route matches the request's path").write(w)
 	})))
 	return mux
 }
@@ -153,7 +150,7 @@ func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 func (s *Server) guardHandler(role access.Role, next http.Handler) http.Handler {
 	return s.authorizer.authenticateRequests(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if failure := s.authorizer.authorizeRequest(r, role, false); failure != nil {
-			failure.writeResponse(w)
+			failure.write(w)
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -55,8 +55,7 @@ func (s *Server) postSendDiscard(w http.ResponseWriter, r *http.Request) (any, *
 		Key: r.PathValue("target_module") + "/" + r.PathValue("handler"),
 	}
 	if len(operation.Key) > maxSendTargetBytes {
-		return nil, newInvalidRequest("module and handler have %d bytes, limit is %d",
-			len(operation.Key), maxSendTargetBytes)
+		return nil, newInvalidRequest("module and handler have %d bytes, limit is %d", len(operation.Key), maxSendTargetBytes)
 	}
 	if strings.Count(operation.Key, "/") != 1 {
 		return nil, newInvalidRequest("module or handler contains a slash")

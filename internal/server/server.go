@@ -76,7 +76,7 @@ type Server struct {
 	// reservedBytes is the memory charged to unfinished HTTP requests.
 	reservedBytes atomic.Int64
 	streamCount   atomic.Int32
-	feed          feedEndpoints
+	feedLimiter   feedLimiter
 }
 
 // endpoint returns the JSON document of a successful request: encoded, or as a Go value.
@@ -90,7 +90,6 @@ func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
 	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials}
 	s.host, s.processID = config.Host, rand.Text()
-	s.feed.server = s
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)
@@ -131,13 +130,13 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Allow", allowed)
 		failure := newProblem(wire.Code_CODE_INVALID_REQUEST, "method is not allowed, expected %s", allowed)
 		failure.status = http.StatusMethodNotAllowed
-		failure.writeResponse(w)
+		failure.write(w)
 		return
 	}
 	if document, failure := serve(w, r); failure != nil {
-		failure.writeResponse(w)
+		failure.write(w)
 	} else if encoded, isProtobuf := document.(protobufDocument); isProtobuf {
-		encoded.writeResponse(w)
+		encoded.write(w)
 	} else {
 		writeJSON(w, http.StatusOK, "application/json", document)
 	}

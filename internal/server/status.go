@@ -67,10 +67,8 @@ func (s *Server) getLiveness(id uint32) client.Liveness {
 // fetchActivations returns nil unless the control group's leader lists them.
 func (s *Server) fetchActivations(ctx context.Context) []client.Activation {
 	administration := &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_GetStatus{GetStatus: true}}
-	request := &wire.Request{
-		Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: administration},
-	}
-	response, _ := s.executeRequest(ctx, request, statusTimeout)
+	request := &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: administration}}
+	response, _ := s.execute(ctx, request, statusTimeout)
 	list := response.GetPartitionStatus().GetActivations()
 	if list == nil {
 		return nil
@@ -83,11 +81,9 @@ func (s *Server) fetchActivations(ctx context.Context) []client.Activation {
 	})
 }
 
-func (s *Server) getPartitionStatus(
-	ctx context.Context, partition *wire.GroupDescription, isLocal bool,
-) client.PartitionStatus {
+func (s *Server) getPartitionStatus(ctx context.Context, partition *wire.GroupDescription, isLocal bool) client.PartitionStatus {
 	operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{Local: isLocal}}
-	response, failure := s.executeRequest(ctx, &wire.Request{Group: partition.Id, Operation: operation}, statusTimeout)
+	response, failure := s.execute(ctx, &wire.Request{Group: partition.Id, Operation: operation}, statusTimeout)
 	status := convertPartitionStatus(response.GetPartitionStatus())
 	status.ID, status.Leader = int(partition.Id), formatNode(partition.LeaderNode)
 	status.Replicas = convertSlice(partition.ReplicaNodes, formatNode)
@@ -130,12 +126,8 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		}
 	}
 	for _, last := range report.GatewayErrors {
-		index := slices.IndexFunc(status.Outboxes, func(outbox client.Outbox) bool {
-			return outbox.Gateway == last.Gateway
-		})
-		if index >= 0 {
-			status.Outboxes[index].LastError, status.Outboxes[index].LastErrorAt =
-				last.Text, convertTime(last.UnixNanos)
+		if index := slices.IndexFunc(status.Outboxes, func(outbox client.Outbox) bool { return outbox.Gateway == last.Gateway }); index >= 0 {
+			status.Outboxes[index].LastError, status.Outboxes[index].LastErrorAt = last.Text, convertTime(last.UnixNanos)
 		}
 	}
 	for module, codeHash := range report.ActiveCodeHashes {

@@ -34,9 +34,7 @@ type batchStream = connect.BidiStream[wire.RequestBatch, wire.ResponseBatch]
 // streamService implements wireconnect.QuorateServiceHandler.
 type streamService struct{ *Server }
 
-func (s streamService) Describe(
-	ctx context.Context, request *connect.Request[wire.DescribeRequest],
-) (*connect.Response[wire.ClusterDescription], error) {
+func (s streamService) Describe(ctx context.Context, request *connect.Request[wire.DescribeRequest]) (*connect.Response[wire.ClusterDescription], error) {
 	if request.Header().Get(protocol.HeaderRefreshCatalog) != "" {
 		refreshCatalog(ctx, s.backend)
 	}
@@ -48,18 +46,17 @@ func (s streamService) Describe(
 func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 	defer s.streamCount.Add(-1)
 	if s.streamCount.Add(1) > maxStreams || s.lifetime.Err() != nil {
-		return connect.NewError(connect.CodeUnavailable,
-			fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, maxStreams))
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("node %v is stopping or has %d streams", s.nodeID, maxStreams))
 	}
 	current := &stream{
 		server: s.Server, batches: batches, tokenHash: getCredential(ctx).TokenHash,
 		wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
 	}
 	current.drained.L = &current.mutex
-	defer context.AfterFunc(s.lifetime, func() { current.stopStream(errStopping) })()
+	defer context.AfterFunc(s.lifetime, func() { current.stop(errStopping) })()
 	defer current.discardResponses()
 	// Returning closes the request's body, which ends the receiver.
-	go func() { current.stopStream(current.receiveBatches()) }()
+	go func() { current.stop(current.receiveBatches()) }()
 	return current.sendBatches(ctx)
 }
 
@@ -128,8 +125,7 @@ func (s *stream) admitRequest(size int) *wire.Response {
 	switch {
 	case s.isClosed || s.server.lifetime.Err() != nil:
 		return wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %v is stopping", s.server.nodeID)
-	case s.requestCount > maxStreamRequests || s.requestBytes > maxStreamRequestBytes ||
-		s.queuedBytes > maxQueuedResponseBytes:
+	case s.requestCount > maxStreamRequests || s.requestBytes > maxStreamRequestBytes || s.queuedBytes > maxQueuedResponseBytes:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unfinished requests"}
 	}
 	return nil
@@ -146,8 +142,7 @@ func validateRequest(request *wire.Request) *wire.Response {
 	case len(command.GetPayload())+len(query.GetPayload()) > schema.MaxPayloadBytes:
 		return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE, "payload has more than %d bytes", schema.MaxPayloadBytes)
 	case len(request.SessionToken) > session.MaxTokenBytes:
-		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST,
-			"session token has more than %d bytes", session.MaxTokenBytes)
+		return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "session token has more than %d bytes", session.MaxTokenBytes)
 	}
 	return nil
 }
@@ -178,8 +173,7 @@ func (s *stream) queueResponse(tag uint64, requestSize int, isCommand bool, resp
 
 func estimateSize(response *wire.Response) int {
 	const fixedBytes = 160
-	return fixedBytes + len(response.Result) + len(response.SessionToken) + len(response.Message) +
-		len(response.Rejection.GetMessage())
+	return fixedBytes + len(response.Result) + len(response.SessionToken) + len(response.Message) + len(response.Rejection.GetMessage())
 }
 
 func (s *stream) wakeSender() {
@@ -189,7 +183,7 @@ func (s *stream) wakeSender() {
 	}
 }
 
-func (s *stream) stopStream(reason error) {
+func (s *stream) stop(reason error) {
 	s.mutex.Lock()
 	s.stopReason = cmp.Or(s.stopReason, reason)
 	s.mutex.Unlock()
@@ -254,8 +248,7 @@ func (s *stream) sendBatches(ctx context.Context) error {
 func (s *stream) sendResponses(responses []*wire.Response) error {
 	// The commands of one log entry have one session token; sorting makes them adjacent.
 	slices.SortFunc(responses, func(a, b *wire.Response) int {
-		return cmp.Or(cmp.Compare(a.Receipt.GetPartition(), b.Receipt.GetPartition()),
-			cmp.Compare(a.Receipt.GetLogIndex(), b.Receipt.GetLogIndex()))
+		return cmp.Or(cmp.Compare(a.Receipt.GetPartition(), b.Receipt.GetPartition()), cmp.Compare(a.Receipt.GetLogIndex(), b.Receipt.GetLogIndex()))
 	})
 	for {
 		count := 0

@@ -58,8 +58,7 @@ func newCommand(payload []byte) *wire.Request {
 
 func TestStreamRequiresToken(t *testing.T) {
 	node := servertest.StartCluster(t, 1).Nodes[0]
-	require.Equal(t, connect.CodeUnauthenticated,
-		connect.CodeOf(receiveEnd(openStream(t, node, "wrong", newCommand(nil)))))
+	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(receiveEnd(openStream(t, node, "wrong", newCommand(nil)))))
 	require.Zero(t, node.RequestCount.Load())
 }
 
@@ -74,8 +73,7 @@ func TestStreamRefusesInvalidOperations(t *testing.T) {
 	require.NoError(t, stream.CloseRequest())
 	responses := receiveResponses(t, stream, 5)
 	for tag, expected := range []wire.Code{
-		wire.Code_CODE_FORBIDDEN, wire.Code_CODE_FORBIDDEN, wire.Code_CODE_INVALID_REQUEST,
-		wire.Code_CODE_TOO_LARGE, wire.Code_CODE_OK,
+		wire.Code_CODE_FORBIDDEN, wire.Code_CODE_FORBIDDEN, wire.Code_CODE_INVALID_REQUEST, wire.Code_CODE_TOO_LARGE, wire.Code_CODE_OK,
 	} {
 		require.Equal(t, expected, responses[uint64(tag)].Code)
 	}
@@ -112,8 +110,7 @@ func TestCloseAnswersUnfinishedRequests(t *testing.T) {
 
 func TestRepeatedSessionTokensAreElided(t *testing.T) {
 	responses := []*wire.Response{
-		{SessionToken: []byte("a")}, {Code: wire.Code_CODE_OVERLOADED}, {SessionToken: []byte("a")},
-		{SessionToken: []byte("b")}, {SessionToken: []byte("a")},
+		{SessionToken: []byte("a")}, {Code: wire.Code_CODE_OVERLOADED}, {SessionToken: []byte("a")}, {SessionToken: []byte("b")}, {SessionToken: []byte("a")},
 	}
 	getTokens := func() (tokens []string) {
 		for _, response := range responses {

@@ -18,19 +18,13 @@ import (
 
 const maxTokenRequestBytes = 8 << 10
 
-func (s *Server) executeAdministration(
-	ctx context.Context, request *wire.AdministrationRequest,
-) (*wire.Response, *problem) {
-	return s.executeRequest(ctx, &wire.Request{
-		Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: request},
-	}, requestTimeout)
+func (s *Server) administer(ctx context.Context, request *wire.AdministrationRequest) (*wire.Response, *problem) {
+	return s.execute(ctx, &wire.Request{Group: uint32(group.ControlID), Operation: &wire.Request_Administration{Administration: request}}, requestTimeout)
 }
 
 func (s *Server) replicateCredentials(ctx context.Context, updates ...*wire.Credential) *problem {
 	set := &wire.CredentialSet{Credentials: updates}
-	_, failure := s.executeAdministration(ctx, &wire.AdministrationRequest{
-		Operation: &wire.AdministrationRequest_MergeCredentials{MergeCredentials: set},
-	})
+	_, failure := s.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_MergeCredentials{MergeCredentials: set}})
 	return failure
 }
 
@@ -52,8 +46,7 @@ func findCredential(credentials []*wire.Credential, tokenID string) (*wire.Crede
 func convertCredential(credential *wire.Credential) client.Token {
 	return client.Token{
 		ID: access.GetTokenID(credential), Name: credential.Name, Roles: credential.Roles, Modules: credential.Modules,
-		CreatedAt: convertTime(credential.CreatedUnixNanos), ExpiresAt: convertTime(credential.ExpiresUnixNanos),
-		Revoked: credential.Revoked,
+		CreatedAt: convertTime(credential.CreatedUnixNanos), ExpiresAt: convertTime(credential.ExpiresUnixNanos), Revoked: credential.Revoked,
 	}
 }
 
@@ -82,11 +75,10 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 		return nil, failure
 	}
 	created := updates[0]
-	if failure := s.feed.checkRole(created); failure != nil {
+	if failure := s.checkFeedRole(created); failure != nil {
 		return nil, failure
 	}
-	describeAction(r, "token %s (%s), roles %v, modules %v, replaces %q",
-		access.GetTokenID(created), created.Name, created.Roles, created.Modules, request.Replaces)
+	describeAction(r, "token %s (%s), roles %v, modules %v, replaces %q", access.GetTokenID(created), created.Name, created.Roles, created.Modules, request.Replaces)
 	if failure := s.replicateCredentials(r.Context(), updates...); failure != nil {
 		return nil, failure
 	}
@@ -95,12 +87,9 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 }
 
 // buildCredentials returns the new credential and, for a rotation, the one that it replaces.
-func buildCredentials(
-	request *client.TokenRequest, existing []*wire.Credential, now time.Time,
-) ([]*wire.Credential, *problem) {
+func buildCredentials(request *client.TokenRequest, existing []*wire.Credential, now time.Time) ([]*wire.Credential, *problem) {
 	created := &wire.Credential{
-		TokenHash: request.TokenHash[:], Name: request.Name, Roles: request.Roles, Modules: request.Modules,
-		CreatedUnixNanos: now.UnixNano(),
+		TokenHash: request.TokenHash[:], Name: request.Name, Roles: request.Roles, Modules: request.Modules, CreatedUnixNanos: now.UnixNano(),
 	}
 	updates := []*wire.Credential{created}
 	if !request.ExpiresAt.IsZero() {
@@ -114,10 +103,8 @@ func buildCredentials(
 		if failure != nil {
 			return nil, failure
 		}
-		if request.Name != "" || len(request.Roles)+len(request.Modules) > 0 ||
-			bytes.Equal(replaced.TokenHash, created.TokenHash) {
-			return nil, newInvalidRequest(
-				"with replaces, token_hash must be new, and name, roles and modules must be absent")
+		if request.Name != "" || len(request.Roles)+len(request.Modules) > 0 || bytes.Equal(replaced.TokenHash, created.TokenHash) {
+			return nil, newInvalidRequest("with replaces, token_hash must be new, and name, roles and modules must be absent")
 		}
 		created.Name, created.Roles, created.Modules = replaced.Name, replaced.Roles, replaced.Modules
 		replaced = access.Clone(replaced)
@@ -133,8 +120,7 @@ func buildCredentials(
 	earlier, _ := findCredential(existing, access.GetTokenID(created))
 	if earlier != nil && (earlier.Name != created.Name || !bytes.Equal(earlier.TokenHash, created.TokenHash) ||
 		!slices.Equal(earlier.Roles, created.Roles) || !slices.Equal(earlier.Modules, created.Modules)) {
-		return nil, newProblem(wire.Code_CODE_ID_CONFLICT,
-			"token_hash belongs to a token with another name, roles or modules")
+		return nil, newProblem(wire.Code_CODE_ID_CONFLICT, "token_hash belongs to a token with another name, roles or modules")
 	}
 	return updates, nil
 }
@@ -155,8 +141,7 @@ func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *p
 	revoked.Revoked = true
 	s.authorizer.credentials.Merge([]*wire.Credential{revoked})
 	if err := s.host.SaveCredentials(); err != nil {
-		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN,
-			"node %v refuses the token, but cannot store that: %v", s.nodeID, err)
+		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "node %v refuses the token, but cannot store that: %v", s.nodeID, err)
 	}
 	isReplicated := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash).GetRevoked()
 	return client.Revocation{Replicated: isReplicated || s.replicateCredentials(r.Context(), revoked) == nil}, nil

@@ -14,9 +14,7 @@ import (
 func makeVector(positions ...[3]uint64) session.Vector {
 	var vector session.Vector
 	for _, position := range positions {
-		vector = append(vector, session.Position{
-			Partition: group.ID(position[0]), Epoch: position[1], Index: position[2],
-		})
+		vector = append(vector, session.Position{Partition: group.ID(position[0]), Epoch: position[1], Index: position[2]})
 	}
 	return vector
 }
@@ -25,8 +23,7 @@ func TestMergeKeepsThePositionOfAnEarlierEpoch(t *testing.T) {
 	a := makeVector([3]uint64{1, 10, 100}, [3]uint64{2, 10, 5})
 	b := makeVector([3]uint64{0, 10, 1}, [3]uint64{1, 11, 90}, [3]uint64{2, 10, 7})
 	merged := a.Merge(b)
-	require.Equal(t, makeVector([3]uint64{0, 10, 1}, [3]uint64{1, 10, 100}, [3]uint64{1, 11, 90}, [3]uint64{2, 10, 7}),
-		merged)
+	require.Equal(t, makeVector([3]uint64{0, 10, 1}, [3]uint64{1, 10, 100}, [3]uint64{1, 11, 90}, [3]uint64{2, 10, 7}), merged)
 	require.Equal(t, merged, b.Merge(a))
 	require.Equal(t, merged[1:3], merged.GetPositions(1))
 	require.Empty(t, merged.GetPositions(3))

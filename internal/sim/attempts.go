@@ -3,10 +3,8 @@ package sim
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
-	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -38,40 +36,27 @@ func (v *verifier) verifyAttemptNumbers(payload []byte) {
 	}
 }
 
-// hasKeptEpoch reports whether the partitions of m's family and, if includesAll, of m and its provider, had no cold
-// start between the rollback and an operation of startTime at positions. A partition must have had none at all if it
-// has no position, or if mayServeInOldEpoch is false.
-// Their majorities resumed with intact disks, so they have lost nothing and serve until they learn of a disagreement.
-func (v *verifier) hasKeptEpoch(m member, includesAll bool, startTime time.Duration, positions session.Vector) bool {
+// hasKeptEpoch reports whether the partitions of m's family and, if includesAll, of m and its provider, had no cold start after
+// the rollback. Their majorities resumed with intact disks, so they have lost nothing and serve until they learn of a disagreement.
+func (v *verifier) hasKeptEpoch(m member, includesAll bool) bool {
 	names := []string{m.getFamilyID()}
 	if includesAll {
 		names = append(names, m.getID(), m.getProviderID())
 	}
 	return !slices.ContainsFunc(names, func(name string) bool {
 		partition := v.cluster.Placement.NamedGroups[name]
-		epoch := v.finalEpochs[partition]
-		if own := positions.GetPositions(partition); len(own) > 0 && v.mayServeInOldEpoch(partition, startTime) {
-			epoch = own[len(own)-1].Epoch
-		}
-		return epoch != v.nemesis.rollback.epochs[partition]
+		return v.getPartitionStatus(int(partition)).Epoch != v.nemesis.rollback.epochs[partition]
 	})
-}
-
-func (v *verifier) isReadInKeptEpoch(r *read) bool {
-	positions, _ := session.Decode(r.token) // mergeToken has checked it.
-	return v.hasKeptEpoch(r.member, r.isSummary, r.startTime, positions)
 }
 
 // verifyNoServiceBeforeHalt requires that partitions which had a cold start after the rollback showed nothing of their state.
 func (v *verifier) verifyNoServiceBeforeHalt() {
 	restoreTime := v.nemesis.rollback.restoreTime
 	for _, r := range v.workload.reads {
-		v.require(r.startTime <= restoreTime || v.isReadInKeptEpoch(r),
-			"P4: a read succeeded between the rollback and the halt")
+		v.require(r.startTime <= restoreTime || v.hasKeptEpoch(r.member, r.isSummary), "P4: a read succeeded between the rollback and the halt")
 	}
 	for _, c := range v.workload.claims {
-		v.require(c.startTime <= restoreTime || !c.isExecuted ||
-			v.hasKeptEpoch(c.member, true, c.startTime, c.leafPositions),
+		v.require(c.startTime <= restoreTime || !c.isExecuted || v.hasKeptEpoch(c.member, true),
 			"P4: a claim was executed between the rollback and the halt")
 	}
 }

@@ -201,7 +201,6 @@ func (m *machine) handleFault(err error) {
 
 // endProcess ends the process without telling its peers.
 func (m *machine) endProcess() {
-	m.simulation.recordResumptions()
 	m.recordCommittedIndexes()
 	if m.process != nil {
 		m.process.Kill()

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -46,8 +45,6 @@ type claim struct {
 	// isExecuted is true if the final audit tree holds the claim, from the entry at logIndex.
 	isExecuted bool
 	logIndex   uint64
-	// leafPositions are those of its command leaf and its decision leaf in that tree.
-	leafPositions session.Vector
 	// The gateway's log gives the remaining fields.
 	effectKey          string
 	isPaid, isDeclined bool

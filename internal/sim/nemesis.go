@@ -45,8 +45,6 @@ type rollback struct {
 	isKept map[*claim]bool
 	// epochs holds each group's newest epoch just before the copies were installed.
 	epochs map[group.ID]uint64
-	// resumptions is empty except in ModeUnevenRollback.
-	resumptions map[group.ID]resumption
 }
 
 // injectFaults returns once every fault has been repaired.
@@ -170,7 +168,7 @@ func (n *nemesis) rollBackAllDisks() {
 	}
 	n.logger.Info("fault", "name", n.mode, "has_survivor", survivor != nil, "first_backup_time", record.firstBackupTime, "last_backup_time", record.lastBackupTime)
 	n.counts[faultCounterPrefix+string(n.mode)]++
-	record.epochs, record.resumptions = map[group.ID]uint64{}, map[group.ID]resumption{}
+	record.epochs = map[group.ID]uint64{}
 	for _, report := range n.listReplicas() {
 		record.epochs[report.Group] = max(record.epochs[report.Group], report.Details.Epoch)
 	}

@@ -2,15 +2,12 @@ package sim
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
-	"github.com/nivara-health/quorate/internal/node"
-	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -62,14 +59,8 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 		s.verifier.verifyAttemptNumbers(message.Payload)
 	}
 	m.verifyReleasedMessage(message)
-	links, receiver, sendTime := &s.links, s.machines[to-1], s.GetElapsed()
-	deliver := func() {
-		receiver.deliverInput(func() {
-			if !receiver.wouldOutliveRollback(sendTime) {
-				receiver.node.Receive(m.id, message)
-			}
-		})
-	}
+	links, receiver := &s.links, s.machines[to-1]
+	deliver := func() { receiver.deliverInput(func() { receiver.node.Receive(m.id, message) }) }
 	scheduleLate := func() {
 		s.Schedule(s.drawDuration(drawElement(s.random, 10*time.Millisecond, 200*time.Millisecond, maxMessageDelay)), deliver)
 	}
@@ -96,19 +87,4 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 	*arrival = max(*arrival, s.GetElapsed()+s.drawLatency())
 	s.Schedule(*arrival-s.GetElapsed(), deliver)
 	return true
-}
-
-// wouldOutliveRollback reports whether a message of sendTime could give m history that ModeRollback has discarded.
-// A disk that was stuck since its copy equals that copy, so its replicas resume as members, and would append a delayed
-// entry. The groups would then be restored to different moments, which is the fault of ModeUnevenRollback.
-func (m *machine) wouldOutliveRollback(sendTime time.Duration) bool {
-	s := m.simulation
-	if s.mode != ModeRollback {
-		return false
-	}
-	record := &s.nemesis.rollback
-	return record.lastBackupTime < sendTime && sendTime <= record.restoreTime &&
-		slices.ContainsFunc(m.node.ListReplicas(), func(report node.ReplicaReport) bool {
-			return report.Details.Phase == replica.PhaseMember && report.Details.Epoch <= record.epochs[report.Group]
-		})
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/callload"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
-	"github.com/nivara-health/quorate/internal/testmodules/calls"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -30,6 +29,20 @@ type refund struct {
 	hasReceipt      bool
 }
 
+type refundBody struct {
+	BookID      string `json:"book_id"`
+	AmountCents int64  `json:"amount_cents"`
+}
+
+// parseRefund returns nil for the body of another effect.
+func parseRefund(body []byte) *refundBody {
+	parsed := &refundBody{}
+	if json.Unmarshal(body, parsed) != nil || parsed.BookID == "" {
+		return nil
+	}
+	return parsed
+}
+
 func (c *callWorkload) scheduleRefund() {
 	c.Schedule(c.drawDuration(maxRefundInterval), func() {
 		if !c.workload.isStopped {
@@ -42,8 +55,9 @@ func (c *callWorkload) scheduleRefund() {
 func (c *callWorkload) sendRefund() {
 	sent := &refund{orderID: fmt.Sprint("refunded", len(c.refunds)), bookID: fmt.Sprint("refunds", len(c.refunds))}
 	c.refunds = append(c.refunds, sent)
-	request := callload.Refund{BookID: sent.bookID, AmountCents: refundCents}.FormatRequest(sent.orderID, calls.FaultNone)
-	command := c.encodeCommand(c.module.examples["orders"], "refund_order", request)
+	command := c.encodeCommand(c.module.examples["orders"], "refund_order", fmt.Sprintf(
+		`{"order_id":%q,"book_id":%q,"amount_cents":%d,"wallet_id":"","second_wallet_id":"","fault":0}`,
+		sent.orderID, sent.bookID, refundCents))
 	command.Id = c.generateID(0)
 	c.sendRequest(drawElement(c.random, c.machines...), wrapCommand(command), func(response *wire.Response) {
 		c.require(response.Rejection == nil && response.Code != wire.Code_CODE_INVALID_REQUEST,
@@ -72,7 +86,7 @@ func (c *callWorkload) verifyRefunds() {
 		committedCents[sent.bookID] = orderCents
 	}
 	for _, call := range c.gateway.Log.Calls {
-		body := callload.ParseRefund(call.Body)
+		body := parseRefund(call.Body)
 		if call.Method != http.MethodPost || body == nil {
 			continue
 		}

@@ -7,11 +7,9 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
-	"github.com/nivara-health/quorate/internal/callload"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -23,8 +21,6 @@ type verifier struct {
 	*simulation
 	// attemptCommands holds the encoded command of each attempt that was sent.
 	attemptCommands map[attemptKey][]byte
-	// finalEpochs holds each partition's epoch after the recovery.
-	finalEpochs []uint64
 }
 
 // verifyPromises requires that all faults have been repaired and the clients have stopped.
@@ -44,7 +40,6 @@ func (v *verifier) verifyPromises() {
 	}
 	for partition := range v.cluster.PartitionReplicas {
 		status := v.getPartitionStatus(partition)
-		v.finalEpochs = append(v.finalEpochs, status.Epoch)
 		v.verifyRoots(status)
 		v.verifyArchive(status)
 		v.readAuditTree(status, claimsByID)
@@ -107,12 +102,7 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 	for leafIndex := range status.TreeSize {
 		leaf, err := audit.ParseLeaf(v.fetchProof(status.Partition, leafIndex, status.TreeSize).GetLeaf())
 		v.require(err == nil, "P6: leaf %d of partition %d: %v", leafIndex, status.Partition, err)
-		c := claimsByID[string(leaf.CommandID[:])]
-		if c != nil && (leaf.Kind == audit.KindCommand || leaf.Kind == audit.KindDecision) {
-			position := session.Position{Partition: group.ID(status.Partition), Epoch: leaf.Epoch, Index: leaf.LogIndex}
-			c.leafPositions = c.leafPositions.Merge(session.Vector{position})
-		}
-		if c != nil && leaf.Kind == audit.KindCommand {
+		if c := claimsByID[string(leaf.CommandID[:])]; c != nil && leaf.Kind == audit.KindCommand {
 			v.require(!c.isExecuted, "P2: claim %d has a second leaf, at index %d of partition %d", c.index, leafIndex, status.Partition)
 			c.isExecuted, c.logIndex = true, leaf.LogIndex
 		}
@@ -123,8 +113,7 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 	rollback := v.nemesis.rollback
 	restoreUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-rollback.restoreTime)
 	for _, call := range v.gateway.Log.Calls {
-		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil ||
-			callload.ParseRefund(call.Body) != nil {
+		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil {
 			continue
 		}
 		var body struct {
@@ -180,7 +169,7 @@ func (v *verifier) verifyClaim(c *claim, isHalted bool) {
 func (v *verifier) verifyRead(r *read, isHalted bool) {
 	restoreTime, claims := v.nemesis.rollback.restoreTime, v.workload.claims
 	// The rollback has not reached partitions that kept their epoch: they must still show what the others have lost.
-	isBeforeRollback := r.endTime <= restoreTime || isHalted && v.isReadInKeptEpoch(r)
+	isBeforeRollback := r.endTime <= restoreTime || isHalted && v.hasKeptEpoch(r.member, r.isSummary)
 	upperBound := computeSummary(r.member, claims, func(c *claim) bool {
 		return c.startTime <= r.endTime && (c.isExecuted || isBeforeRollback && c.unrefusedCount > 0)
 	})

@@ -205,9 +205,7 @@ func (w *workload) sendClaimTo(target *machine, send sendFunc, c *claim, sender 
 	request, sendTime := wrapCommand(c.command), w.GetElapsed()
 	request.BatchPriority = w.drawChance(0.2)
 	c.unrefusedCount++
-	w.recordResumptions()
 	send(target, request, func(response *wire.Response) {
-		w.recordResumptions()
 		w.logger.Debug("claim", "index", c.index, "member", c.member, "node", target.id, "sent", sendTime,
 			"code", response.Code, "message", response.Message, "leaf_index", response.Receipt.GetLeafIndex())
 		switch response.Code {
@@ -292,9 +290,7 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 	if r.isSessionRead {
 		request.SessionToken = c.positions.Encode()
 	}
-	w.recordResumptions()
 	send(target, request, func(response *wire.Response) {
-		w.recordResumptions()
 		switch response.Code {
 		case wire.Code_CODE_OK:
 			if w.mayReadCorruptRow(r) {

@@ -45,8 +45,7 @@ func checkFormat(device disk.Disk) (isInitialized bool, err error) {
 		return false, fmt.Errorf("%w: file %s is invalid", ErrCorrupt, formatFileName)
 	}
 	if version != formatVersion {
-		return false, fmt.Errorf("the data directory has format version %d, but this binary supports only version %d",
-			version, formatVersion)
+		return false, fmt.Errorf("the data directory has format version %d, but this binary supports only version %d", version, formatVersion)
 	}
 	return true, nil
 }

@@ -6,23 +6,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/prefetch"
 )
 
 // keysPerFilterBlock gives a full filter 16 bits per key, and about 0.1% false positives.
 const keysPerFilterBlock = 32
 
-// recordHashBit is set in the hashes of record keys only. It is in a cache tag, above the bits of any table index.
-const recordHashBit = 1 << (cacheTagBits - 2)
-
-func hashKey(key []byte) uint64 {
-	hash := xxhash.Sum64(key) &^ recordHashBit
-	if kv.IsRecordKey(key) {
-		hash |= recordHashBit
-	}
-	return hash
-}
+func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 // filterBlock is one cache line, in which a key sets one bit of each word.
 type filterBlock [cacheLineBytes / 8]uint64

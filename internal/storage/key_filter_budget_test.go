@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/storage/disk"
 )
 
 func TestGroupsShareTheFilterBudgetByTheirKeys(t *testing.T) {
@@ -52,43 +51,4 @@ func TestGroupsShareTheFilterBudgetByTheirKeys(t *testing.T) {
 	f.closeStore()
 	openAll()
 	requireUsableFilters()
-}
-
-// estimateCountingDisk counts the estimates that cover the keys of all groups.
-type estimateCountingDisk struct {
-	disk.Disk
-	estimateCount *int
-}
-
-type estimateCountingEngine struct {
-	disk.Engine
-	estimateCount *int
-}
-
-func (d estimateCountingDisk) OpenEngine(mayCreate bool, onFault func(error)) (disk.Engine, error) {
-	engine, err := d.Disk.OpenEngine(mayCreate, onFault)
-	return estimateCountingEngine{engine, d.estimateCount}, err
-}
-
-func (e estimateCountingEngine) EstimateKeyCount(start, end []byte) (int, error) {
-	if len(start) < statePrefixBytes {
-		*e.estimateCount++
-	}
-	return e.Engine.EstimateKeyCount(start, end)
-}
-
-func TestOpenEstimatesTheKeysOfTheNodeOnce(t *testing.T) {
-	f := newSimulatedFixture(t, 1)
-	f.openStore()
-	for id := range group.ID(8) {
-		_, state := f.openGroup(id)
-		addNewKeys(state, 10)
-	}
-	f.scheduler.RunFor(time.Minute)
-	f.closeStore()
-	estimateCount := 0
-	f.disk = estimateCountingDisk{f.disk, &estimateCount}
-	f.openStore()
-	require.Len(t, f.store.listGroups(), 8)
-	require.Equal(t, 1, estimateCount)
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -37,11 +38,10 @@ type filterLoader struct {
 
 // resetFilter replaces the filter of a state that has no buffered rows. It
 // reads a small state at once, and the rest of a large one in the background.
-// The filter's size depends on the last Store.updateKeyCount.
 func (s *State) resetFilter() error {
 	s.filter.releaseFilter(s.store)
 	keyCount, err := s.store.engine.EstimateKeyCount(s.prefix[:], s.prefix.getEnd())
-	if err == nil {
+	if err = errors.Join(err, s.store.updateKeyCount(0)); err == nil {
 		err = s.beginFilterLoad(keyCount, 0).loadKeys()
 		s.adoptLoadedFilter()
 	}

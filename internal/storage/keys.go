@@ -18,7 +18,7 @@ const (
 	stateTag = 's'
 
 	markerKeyBytes   = 3
-	statePrefixBytes = disk.StatePrefixBytes
+	statePrefixBytes = 7
 )
 
 func encodeNodeKey(name string) []byte { return append([]byte{nodeTag}, name...) }
@@ -53,9 +53,7 @@ type stateMarker struct {
 }
 
 func (m stateMarker) addToBatch(batch disk.Batch, id group.ID) {
-	record := storagepb.StateMarker{
-		Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term,
-	}
+	record := storagepb.StateMarker{Generation: m.generation, AppliedIndex: m.applied.Index, AppliedTerm: m.applied.Term}
 	value, _ := record.MarshalVT() // Never fails.
 	batch.Set(binary.BigEndian.AppendUint16([]byte{stateTag}, uint16(id)), value)
 }

@@ -48,8 +48,7 @@ func decodeEntryPosition(encoded []byte) Position {
 
 // decodeEntry verifies that encoded is the entry at expected. The result refers to encoded.
 func decodeEntry(encoded []byte, expected Position) (entry *raftpb.Entry, isValid bool) {
-	if binary.LittleEndian.Uint32(encoded) != wal.ComputeChecksum(encoded[4:]) ||
-		decodeEntryPosition(encoded) != expected {
+	if binary.LittleEndian.Uint32(encoded) != wal.ComputeChecksum(encoded[4:]) || decodeEntryPosition(encoded) != expected {
 		return nil, false
 	}
 	entry = &raftpb.Entry{Index: &expected.Index, Term: &expected.Term}
@@ -97,10 +96,7 @@ func (s *Store) replayRecord(position uint64, data []byte) (size int, err error)
 			return 0, errTruncatedRecord
 		}
 		entry := decodeEntryPosition(encoded)
-		err := l.replayEntry(entry.Index, entrySlot{
-			term: entry.Term, position: position + uint64(size), size: entrySize,
-		})
-		if err != nil {
+		if err := l.replayEntry(entry.Index, entrySlot{term: entry.Term, position: position + uint64(size), size: entrySize}); err != nil {
 			return 0, err
 		}
 		size += entrySize
@@ -148,8 +144,7 @@ func (l *Log) replayEntry(index uint64, slot entrySlot) error {
 
 func (l *Log) finishReplay() error {
 	if len(l.slots) > 0 && l.replayedFirstIndex != l.base.Index+1 {
-		return fmt.Errorf("%w: group %d: the log begins at index %d, expected %d",
-			ErrCorrupt, l.id, l.replayedFirstIndex, l.base.Index+1)
+		return fmt.Errorf("%w: group %d: the log begins at index %d, expected %d", ErrCorrupt, l.id, l.replayedFirstIndex, l.base.Index+1)
 	}
 	l.evictedCount = len(l.slots)
 	return nil

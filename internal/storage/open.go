@@ -106,9 +106,6 @@ func (s *Store) load() error {
 
 // loadStates reads each group's marker, and deletes the generations that interrupted installations left behind.
 func (s *Store) loadStates() error {
-	if err := s.updateKeyCount(0); err != nil {
-		return err
-	}
 	var unusedPrefixes []statePrefix
 	for start := []byte{stateTag}; ; {
 		var key, value []byte

@@ -82,10 +82,8 @@ func (r cachedRow) setValue(value []byte, classVersion uint32) {
 // The index has at most one slot for a key, and a row without a slot is garbage.
 type readCache struct {
 	budget *cacheBudget
-	// indexes has one table for records and one for other keys. Most accesses are to new keys of the
-	// second kind, of which few are ever admitted, so their table stays in the processor's cache.
-	indexes [2]cacheIndex
-	chunks  []cacheChunk
+	index  cacheIndex
+	chunks []cacheChunk
 	// firstChunkNumber is that of chunks[0].
 	firstChunkNumber uint64
 	// reportedIndexBytes is this cache's part of budget.indexBytes.
@@ -96,10 +94,6 @@ type readCache struct {
 	classVersions [256]uint32
 }
 
-func (c *readCache) getIndex(tag uint32) *cacheIndex { return &c.indexes[tag/recordHashBit%2] }
-
-func (c *readCache) findBucket(tag uint32) *cacheBucket { return c.getIndex(tag).findBucket(tag) }
-
 func (c *readCache) getChunk(slot cacheSlot) *cacheChunk {
 	return &c.chunks[(uint64(slot)>>cacheOffsetBits-c.firstChunkNumber)%(1<<(cacheAddressBits-cacheOffsetBits))]
 }
@@ -109,18 +103,17 @@ func (c *readCache) getRow(slot cacheSlot) cachedRow {
 }
 
 func (c *readCache) makeSlot(tag uint32, chunkIndex, offset int) cacheSlot {
-	return makeCacheSlot(tag,
-		(c.firstChunkNumber+uint64(chunkIndex))<<cacheOffsetBits|uint64(offset/cachedRowAlignment))
+	return makeCacheSlot(tag, (c.firstChunkNumber+uint64(chunkIndex))<<cacheOffsetBits|uint64(offset/cachedRowAlignment))
 }
 
 func (c *readCache) prefetchBucket(hash uint64) {
-	prefetch.LoadLine(c.findBucket(getCacheTag(hash)))
+	prefetch.LoadLine(c.index.findBucket(getCacheTag(hash)))
 }
 
 // prefetchRow waits for the bucket of hash. It reports whether a row has the same tag.
 func (c *readCache) prefetchRow(hash uint64) (isLikelyCached bool) {
 	tag := getCacheTag(hash)
-	if bucket := c.findBucket(tag); bucket != nil {
+	if bucket := c.index.findBucket(tag); bucket != nil {
 		for _, slot := range bucket {
 			if slot.getTag() == tag {
 				prefetchBytes(c.getRow(slot))
@@ -133,7 +126,7 @@ func (c *readCache) prefetchRow(hash uint64) (isLikelyCached bool) {
 
 func (c *readCache) findRow(key []byte, hash uint64) (cachedRow, cacheSlot) {
 	tag := getCacheTag(hash)
-	if bucket := c.findBucket(tag); bucket != nil {
+	if bucket := c.index.findBucket(tag); bucket != nil {
 		for _, slot := range bucket {
 			if slot.getTag() != tag {
 				continue
@@ -166,15 +159,14 @@ func (c *readCache) writeRow(key []byte, hash uint64, value []byte, shouldAdmit 
 		row.setValue(value, c.classVersions[getKeyClass(key)])
 		return
 	case row != nil:
-		c.getIndex(slot.getTag()).removeSlot(slot)
+		c.index.removeSlot(slot)
 		c.getChunk(slot).garbageBytes += row.getSize()
 		c.unreportedGarbageBytes += row.getSize()
 	case !shouldAdmit:
 		return
 	}
 	// The free space lets the counters in a value grow without moving the row.
-	size = roundUp(size+cachedRowAlignment, cachedRowAlignment)
-	if size > c.budget.getChunkBytes()/minRowsPerCacheChunk {
+	if size = roundUp(size+cachedRowAlignment, cachedRowAlignment); size > c.budget.getChunkBytes()/minRowsPerCacheChunk {
 		return
 	}
 	row = c.addRow(getCacheTag(hash), size)
@@ -195,7 +187,7 @@ func (c *readCache) addRow(tag uint32, size int) cachedRow {
 	chunk := &c.chunks[last]
 	offset := len(chunk.rows)
 	chunk.rows = chunk.rows[:offset+size]
-	c.getIndex(tag).addSlot(c.makeSlot(tag, last, offset))
+	c.index.addSlot(c.makeSlot(tag, last, offset))
 	row := cachedRow(chunk.rows[offset:])
 	binary.LittleEndian.PutUint32(row, tag)
 	binary.LittleEndian.PutUint16(row[8:], uint16(size))
@@ -228,12 +220,12 @@ func (c *readCache) evictOldestChunk() {
 	c.chunks[0], c.chunks = cacheChunk{}, c.chunks[1:]
 	c.firstChunkNumber++
 	for offset := 0; offset < len(rows); offset += rows[offset:].getSize() {
-		prefetch.LoadLine(c.findBucket(rows[offset:].getTag()))
+		prefetch.LoadLine(c.index.findBucket(rows[offset:].getTag()))
 	}
 	keptBytes := 0
 	for offset := 0; offset < len(rows); offset += rows[offset:].getSize() {
 		row := rows[offset:]
-		isLive := c.getIndex(row.getTag()).removeSlot(c.makeSlot(row.getTag(), -1, offset))
+		isLive := c.index.removeSlot(c.makeSlot(row.getTag(), -1, offset))
 		if isLive && (isCompacting || row[isReferencedOffset] != 0) && keptBytes+row.getSize() <= maxKeptBytes {
 			row[isReferencedOffset] = 0
 			keptBytes += copy(c.addRow(row.getTag(), row.getSize()), row)
@@ -243,7 +235,7 @@ func (c *readCache) evictOldestChunk() {
 }
 
 func (c *readCache) reportSizes() {
-	indexBytes := (c.indexes[0].bucketCount + c.indexes[1].bucketCount) * cacheLineBytes
+	indexBytes := c.index.bucketCount * cacheLineBytes
 	c.budget.indexBytes.Add(int64(indexBytes - c.reportedIndexBytes))
 	c.budget.garbageBytes.Add(int64(c.unreportedGarbageBytes))
 	c.reportedIndexBytes, c.unreportedGarbageBytes = indexBytes, 0
@@ -253,6 +245,6 @@ func (c *readCache) dropRows() {
 	for _, chunk := range c.chunks {
 		c.unreportedGarbageBytes -= chunk.garbageBytes
 	}
-	c.indexes, c.chunks = [2]cacheIndex{}, nil
+	c.index, c.chunks = cacheIndex{}, nil
 	c.reportSizes()
 }

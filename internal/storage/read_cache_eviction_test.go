@@ -17,7 +17,7 @@ func TestCompactionDropsRowsOfALooselyFilledChunk(t *testing.T) {
 		key := fmt.Append(nil, "row", index)
 		cache.writeRow(key, hashKey(key), make([]byte, maxCacheChunkBytes/6), true)
 	}
-	require.Equal(t, rowCount, cache.indexes[0].slotCount+cache.indexes[1].slotCount)
+	require.Equal(t, rowCount, cache.index.slotCount)
 	cache.evictOldestChunk()
-	require.Less(t, cache.indexes[0].slotCount+cache.indexes[1].slotCount, rowCount)
+	require.Less(t, cache.index.slotCount, rowCount)
 }

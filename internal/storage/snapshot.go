@@ -301,7 +301,7 @@ func (s *State) FinishInstall(install *Install, position Position, done func()) 
 	if s.filter = install.filter; len(s.filter.current) > 0 {
 		s.filter.setCurrent(s.filter.current, s.filter.keyCount)
 	} else {
-		_ = s.store.recordFault(errors.Join(s.store.updateKeyCount(0), s.resetFilter()))
+		_ = s.store.recordFault(s.resetFilter())
 	}
 	s.runDeferredFlushes()
 	s.Flush(done)

@@ -1,7 +1,6 @@
 package storage
 
-// Scan visits the keys in [start, end) in order until visit returns false.
-// The arguments are valid only during the call.
+// Scan visits the keys in [start, end) in order until visit returns false. The arguments are valid only during the call.
 func (s *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
 	if !s.isScanned {
 		// After a failed commit, the view lacks entries.

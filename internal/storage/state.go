@@ -108,20 +108,6 @@ func (s *State) prefetchIndexes(hash uint64) {
 	prefetch.LoadLine(s.dirty.getFirstSlot(hash))
 }
 
-// prefetchAllIndexes is prefetchIndexes for each of hashes. A prefetch waits for its page walk,
-// and those overlap only if few instructions separate them, so each table has its own loop.
-func (s *State) prefetchAllIndexes(hashes []uint64) {
-	for _, hash := range hashes {
-		s.cache.prefetchBucket(hash)
-	}
-	for _, hash := range hashes {
-		s.filter.prefetchBlocks(hash)
-	}
-	for _, hash := range hashes {
-		prefetch.LoadLine(s.dirty.getFirstSlot(hash))
-	}
-}
-
 // PrefetchKeys implements kv.Store.
 func (s *State) PrefetchKeys(keys [][]byte) {
 	var hashes [32]uint64
@@ -130,8 +116,8 @@ func (s *State) PrefetchKeys(keys [][]byte) {
 		batch := keys[firstIndex:min(firstIndex+len(hashes), len(keys))]
 		for index, key := range batch {
 			hashes[index] = hashKey(key)
+			s.prefetchIndexes(hashes[index])
 		}
-		s.prefetchAllIndexes(hashes[:len(batch)])
 		for index, hash := range hashes[:len(batch)] {
 			if !s.cache.prefetchRow(hash) && s.filter.current.mayContain(hash) {
 				s.uncachedIndexes = append(s.uncachedIndexes, firstIndex+index)
@@ -211,9 +197,7 @@ func (s *State) Scan(start, end []byte, visit func(key, value []byte) bool) {
 	}
 	scanOlder := scanEngine
 	if frozen := s.frozen; frozen != nil {
-		scanOlder = func(start, end []byte, visit visitFunc) error {
-			return frozen.scanOver(start, end, visit, scanEngine)
-		}
+		scanOlder = func(start, end []byte, visit visitFunc) error { return frozen.scanOver(start, end, visit, scanEngine) }
 	}
 	if err := s.dirty.scanOver(start, end, visit, scanOlder); err != nil {
 		s.store.reportFault(err)

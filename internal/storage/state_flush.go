@@ -16,10 +16,6 @@ const (
 	maxKeptIntervals  = 3
 )
 
-// A committed buffer answers reads until its successor has this fraction of its size, or a period of
-// Limits.DirtyInterval ends. Its last rows are about to be read again, by the results of their intents.
-const frozenRetentionDivisor = 8
-
 var stepCommitState = probe.NewStep("storage.commit_state")
 
 func (s *State) attach(applyLoop loop.Loop) {
@@ -82,19 +78,17 @@ func (s *State) resetRows() {
 func (s *State) FinishEntry(position Position) {
 	s.applied, s.isInEntry = position, false
 	s.releaseMemory()
-	if s.frozen != nil && s.dirty.size >= s.frozen.size/frozenRetentionDivisor {
-		s.releaseFrozen()
-	}
 	if s.isDirtyBufferFull() {
 		s.commitInBackground()
 	}
 	s.runDeferredFlushes()
 }
 
-// releaseMemory drops a replaced filter and expired cache chunks.
+// releaseMemory drops a replaced filter, a committed buffer and expired cache chunks.
 func (s *State) releaseMemory() {
 	s.adoptLoadedFilter()
 	s.filter.shrinkFilter(s.store)
+	s.releaseFrozen()
 	s.cache.evictExpiredChunks()
 }
 
@@ -130,15 +124,13 @@ func (s *State) hasUnfrozenEntries() bool { return s.dirty.size > 0 || s.stateMa
 
 func (s *State) writeOldRows() {
 	s.releaseMemory()
-	s.releaseFrozen()
 	switch {
 	case !s.hasUnfrozenEntries():
 		// An idle group keeps no buffer memory.
 		if s.spare = nil; len(s.dirty.table) > minTableSlots {
 			s.dirty = newWriteBuffer()
 		}
-	case s.dirty.size >= minKeptDirtyBytes && s.dirty.size < maxKeptDirtyBytes &&
-		s.keptIntervalCount < maxKeptIntervals:
+	case s.dirty.size >= minKeptDirtyBytes && s.dirty.size < maxKeptDirtyBytes && s.keptIntervalCount < maxKeptIntervals:
 		s.keptIntervalCount++
 	case !s.isInEntry && s.frozen == nil:
 		s.commitInBackground()

@@ -235,7 +235,7 @@ func TestCachesShareTheirBudgetAndKeepHotRows(t *testing.T) {
 		require.Less(t, missCount, 2*hotKeyCount)
 	}
 	idle.evictExpiredChunks()
-	require.LessOrEqual(t, idle.indexes[0].bucketCount+idle.indexes[1].bucketCount, hotKeyCount+1)
+	require.LessOrEqual(t, idle.index.bucketCount, hotKeyCount+1)
 	busy.evictExpiredChunks()
 	usedBytes := int64((len(idle.chunks)+len(busy.chunks))*maxCacheChunkBytes) + budget.indexBytes.Load()
 	require.LessOrEqual(t, usedBytes, budget.limitBytes)

@@ -101,13 +101,10 @@ func (s *Store) OpenGroup(id group.ID, raftLoop, applyLoop loop.Loop) (*Log, *St
 func (s *Store) getOrCreateGroup(id group.ID) *groupStorage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index, found := slices.BinarySearchFunc(s.groups, id,
-		func(g *groupStorage, id group.ID) int { return cmp.Compare(g.id, id) })
+	index, found := slices.BinarySearchFunc(s.groups, id, func(g *groupStorage, id group.ID) int { return cmp.Compare(g.id, id) })
 	if !found {
 		state := newState(s, id)
-		s.groups = slices.Insert(slices.Clone(s.groups), index, &groupStorage{
-			id: id, log: newLog(s, id, state), state: state,
-		})
+		s.groups = slices.Insert(slices.Clone(s.groups), index, &groupStorage{id: id, log: newLog(s, id, state), state: state})
 	}
 	return s.groups[index]
 }

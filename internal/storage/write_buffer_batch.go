@@ -16,9 +16,7 @@ import (
 
 // addRangesToBatch adds the union of the deleted ranges, in ascending order.
 func (b *writeBuffer) addRangesToBatch(batch disk.Batch, prefix statePrefix) {
-	ranges := slices.SortedFunc(slices.Values(b.ranges), func(x, y keyRange) int {
-		return bytes.Compare(x.start, y.start)
-	})
+	ranges := slices.SortedFunc(slices.Values(b.ranges), func(x, y keyRange) int { return bytes.Compare(x.start, y.start) })
 	for len(ranges) > 0 {
 		merged := ranges[0]
 		for ; len(ranges) > 0 && bytes.Compare(ranges[0].start, merged.end) <= 0; ranges = ranges[1:] {

@@ -84,8 +84,7 @@ func (c *rowCursor) selectInOnePass(class *rowClass) (isComplete bool) {
 		}
 		if c.selected = append(c.selected, address); len(c.selected) == 2*minSelectedRows {
 			slices.SortFunc(c.selected, b.compareRows)
-			bounds.end, c.selected, isComplete =
-				b.getOrderKey(c.selected[minSelectedRows]), c.selected[:minSelectedRows], false
+			bounds.end, c.selected, isComplete = b.getOrderKey(c.selected[minSelectedRows]), c.selected[:minSelectedRows], false
 		}
 	}
 	slices.SortFunc(c.selected, b.compareRows)
@@ -125,10 +124,9 @@ func (b *writeBuffer) scanOver(start, end []byte, visit visitFunc, scanOlder sca
 		var skippedCount int
 		return b.mergeOver(start, end, &skippedCount, visit, scanOlder)
 	}
-	return b.emptyRanges.scanAround(start, end, visit,
-		func(start, end []byte, skippedCount *int, visit visitFunc) error {
-			return b.mergeOver(start, end, skippedCount, visit, scanOlder)
-		})
+	return b.emptyRanges.scanAround(start, end, visit, func(start, end []byte, skippedCount *int, visit visitFunc) error {
+		return b.mergeOver(start, end, skippedCount, visit, scanOlder)
+	})
 }
 
 // mergeOver is scanOver as a countingScan, which passes every deleted row.

@@ -50,9 +50,7 @@ type loadPlanner struct {
 
 // estimateNode divides the use of the machine among the node's replicas, in proportion to their work.
 func estimateNode(node *wire.TopologyNode, load *nodeLoad) *nodeEstimate {
-	estimate := &nodeEstimate{
-		TopologyNode: node, load: load, busyShare: load.BusyShare, followerCosts: map[int]float64{},
-	}
+	estimate := &nodeEstimate{TopologyNode: node, load: load, busyShare: load.BusyShare, followerCosts: map[int]float64{}}
 	totalWork := 0.0
 	for _, replica := range load.Replicas {
 		if totalWork += replica.Work; replica.IsLeading {

@@ -46,8 +46,7 @@ func ListNeighbors(t *wire.Topology, id group.NodeID) []group.NodeID {
 		neighbors = nil
 		for _, offset := range ringOffsets {
 			if 2*offset <= len(ring) {
-				neighbors = append(neighbors, ring[(position+offset)%len(ring)],
-					ring[(position+len(ring)-offset)%len(ring)])
+				neighbors = append(neighbors, ring[(position+offset)%len(ring)], ring[(position+len(ring)-offset)%len(ring)])
 			}
 		}
 		for _, placement := range t.Groups {

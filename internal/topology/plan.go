@@ -166,8 +166,7 @@ func orderLike(ids, order []uint32) []uint32 {
 // canMove reports whether the group has a leader with a current majority, and no move in progress.
 func (p *planner) canMove(index int) bool {
 	placement, report := p.topology.Groups[index], p.Groups[index]
-	return report != nil && len(report.CurrentNodes) > len(report.Voters)/2 &&
-		len(subtractIDs(placement.Target, placement.Replicas)) == 0
+	return report != nil && len(report.CurrentNodes) > len(report.Voters)/2 && len(subtractIDs(placement.Target, placement.Replicas)) == 0
 }
 
 // planMove moves the first replica of the group for which reason holds and a destination exists.
@@ -185,8 +184,7 @@ func (p *planner) planMove(index int, report *GroupReport, reason Reason) (hasMo
 		kept := slices.Delete(slices.Clone(target), position, position+1)
 		to, excess := p.chooseNode(kept, target, len(target))
 		// A busy destination is awaited, because a worse one would have to be corrected later.
-		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount ||
-			isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
+		if to == nil || p.incomingCounts[to.Id] >= maxIncomingCount || isOptional && !p.isImprovement(target, from, to.Id, excess, reason) {
 			continue
 		}
 		if reason == ReasonDead {

@@ -66,15 +66,12 @@ func FindNode(t *wire.Topology, id uint32) *wire.TopologyNode {
 }
 
 func searchNode(t *wire.Topology, id uint32) (index int, found bool) {
-	return slices.BinarySearchFunc(t.GetNodes(), id,
-		func(node *wire.TopologyNode, id uint32) int { return cmp.Compare(node.Id, id) })
+	return slices.BinarySearchFunc(t.GetNodes(), id, func(node *wire.TopologyNode, id uint32) int { return cmp.Compare(node.Id, id) })
 }
 
 // ListMembers returns the nodes that have not been removed.
 func ListMembers(t *wire.Topology) []*wire.TopologyNode {
-	return slices.DeleteFunc(slices.Clone(t.GetNodes()), func(node *wire.TopologyNode) bool {
-		return node.State == wire.NodeState_NODE_STATE_REMOVED
-	})
+	return slices.DeleteFunc(slices.Clone(t.GetNodes()), func(node *wire.TopologyNode) bool { return node.State == wire.NodeState_NODE_STATE_REMOVED })
 }
 
 // CountReplicas returns the number of groups of which the node is or will be a replica.
@@ -100,8 +97,7 @@ func CountLeaders(t *wire.Topology, id uint32) (count int) {
 // ListMoves returns the moves in progress, without their reasons.
 func ListMoves(t *wire.Topology) (moves []Move) {
 	for index, placement := range t.Groups {
-		outgoing, incoming := subtractIDs(placement.Replicas,
-			placement.Target), subtractIDs(placement.Target, placement.Replicas)
+		outgoing, incoming := subtractIDs(placement.Replicas, placement.Target), subtractIDs(placement.Target, placement.Replicas)
 		for position := range min(len(outgoing), len(incoming)) {
 			moves = append(moves, Move{GroupIndex: index, From: outgoing[position], To: incoming[position]})
 		}
@@ -135,12 +131,10 @@ func ChangeNode(t *wire.Topology, change *wire.TopologyNode) error {
 		// A repeated addition does not undo a later drain.
 		return nil
 	case isActive(existing) && !isActive(change):
-		remainingCount := len(
-			slices.DeleteFunc(slices.Clone(t.Nodes), func(node *wire.TopologyNode) bool { return !isActive(node) })) - 1
+		remainingCount := len(slices.DeleteFunc(slices.Clone(t.Nodes), func(node *wire.TopologyNode) bool { return !isActive(node) })) - 1
 		for _, placement := range t.Groups {
 			if remainingCount < len(placement.Target) {
-				return fmt.Errorf("without %s, %d active nodes would remain for groups of %d replicas; "+
-					"add a node first", name, remainingCount, len(placement.Target))
+				return fmt.Errorf("without %s, %d active nodes would remain for groups of %d replicas; add a node first", name, remainingCount, len(placement.Target))
 			}
 		}
 	}
@@ -179,8 +173,7 @@ func addNode(t *wire.Topology, node *wire.TopologyNode) error {
 			return fmt.Errorf("url %s belongs to %s", node.Url, group.NodeID(other.Id))
 		}
 		if (other.Zone == "") != (node.Zone == "") {
-			return fmt.Errorf("zone is %q and that of %s is %q, expected a zone for all nodes or for none",
-				node.Zone, group.NodeID(other.Id), other.Zone)
+			return fmt.Errorf("zone is %q and that of %s is %q, expected a zone for all nodes or for none", node.Zone, group.NodeID(other.Id), other.Zone)
 		}
 	}
 	index, _ := searchNode(t, node.Id)

@@ -59,8 +59,7 @@ func newRequest(handler string, target *hold, format string, arguments ...any) R
 // ListSetupCommands returns the commands that must succeed before the first DrawCommand.
 func (l *Load) ListSetupCommands() (commands []Request) {
 	for _, id := range l.accountIDs {
-		commands = append(commands,
-			newRequest("open_account", nil, `"account_id":%q,"amount_cents":%d`, id, int64(openingCents)))
+		commands = append(commands, newRequest("open_account", nil, `"account_id":%q,"amount_cents":%d`, id, int64(openingCents)))
 	}
 	return commands
 }
@@ -72,18 +71,15 @@ func (l *Load) DrawCommand(random *rand.Rand) Request {
 	case choice < 3:
 		payments := make([]string, 1+random.IntN(3))
 		for index := range payments {
-			payments[index] = fmt.Sprintf(`{"payee_id":%q,"amount_cents":%d}`,
-				drawAccount(), 1+random.IntN(maxAmountCents))
+			payments[index] = fmt.Sprintf(`{"payee_id":%q,"amount_cents":%d}`, drawAccount(), 1+random.IntN(maxAmountCents))
 		}
 		l.transferCount++
-		return newRequest("transfer", nil, `"account_id":%q,"transfer_id":"T%d","payments":[%s]`,
-			drawAccount(), l.transferCount, strings.Join(payments, ","))
+		return newRequest("transfer", nil, `"account_id":%q,"transfer_id":"T%d","payments":[%s]`, drawAccount(), l.transferCount, strings.Join(payments, ","))
 	case choice < 7 || len(l.holds) == 0:
 		placed := &hold{fields: fmt.Sprintf(`"account_id":%q,"hold_id":"H%d"`, drawAccount(), len(l.holds))}
 		l.holds = append(l.holds, placed)
 		durationMillis := 1 + random.Int64N(MaxHoldDuration.Milliseconds()>>random.IntN(6))
-		return newRequest("place_hold", placed,
-			`%s,"amount_cents":%d,"duration_ms":%d`, placed.fields, 1+random.IntN(maxAmountCents), durationMillis)
+		return newRequest("place_hold", placed, `%s,"amount_cents":%d,"duration_ms":%d`, placed.fields, 1+random.IntN(maxAmountCents), durationMillis)
 	default:
 		ended := l.holds[len(l.holds)-1-random.IntN(min(len(l.holds), recentHoldCount))]
 		if choice == 7 {
@@ -155,13 +151,11 @@ func (l *Load) Verify(query QueryFunc, executedCount uint64) error {
 		return err
 	}
 	if expectedCents := int64(len(l.accountIDs)) * openingCents; bank != sum || sum.BalanceCents != expectedCents {
-		return fmt.Errorf("the accounts sum to %+v and the bank's totals are %+v, expected %d cents in both",
-			sum, bank, expectedCents)
+		return fmt.Errorf("the accounts sum to %+v and the bank's totals are %+v, expected %d cents in both", sum, bank, expectedCents)
 	}
 	expiredCount, err := l.verifyHolds(query)
 	if err == nil && executedCount != uint64(sum.EntryCount+expiredCount) {
-		return fmt.Errorf("%d sent commands ran, expected %d entries and %d expiries",
-			executedCount, sum.EntryCount, expiredCount)
+		return fmt.Errorf("%d sent commands ran, expected %d entries and %d expiries", executedCount, sum.EntryCount, expiredCount)
 	}
 	return err
 }
@@ -177,15 +171,12 @@ func (l *Load) verifyHolds(query QueryFunc) (expiredCount int64, err error) {
 			return 0, err
 		}
 		acknowledged := placed.acknowledgedStatus
-		if row.Status == "held" || acknowledged == "held" && row.Status == "" ||
-			acknowledged != "held" && acknowledged != "" && row.Status != acknowledged {
-			return 0, fmt.Errorf("hold {%s} has the final status %q, after a receipt for %q",
-				placed.fields, row.Status, acknowledged)
+		if row.Status == "held" || acknowledged == "held" && row.Status == "" || acknowledged != "held" && acknowledged != "" && row.Status != acknowledged {
+			return 0, fmt.Errorf("hold {%s} has the final status %q, after a receipt for %q", placed.fields, row.Status, acknowledged)
 		}
 		if row.Status == "expired" {
 			if expiredCount++; row.EndUnixMillis < row.ExpiryUnixMillis {
-				return 0, fmt.Errorf("hold {%s} expired %d ms early",
-					placed.fields, row.ExpiryUnixMillis-row.EndUnixMillis)
+				return 0, fmt.Errorf("hold {%s} expired %d ms early", placed.fields, row.ExpiryUnixMillis-row.EndUnixMillis)
 			}
 		}
 	}

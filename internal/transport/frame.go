@@ -61,8 +61,7 @@ func (r *frameReader) readFrame() (network.Message, error) {
 	}
 	length := binary.LittleEndian.Uint32(header[4:])
 	if length > network.MaxPayloadBytes {
-		return network.Message{}, fmt.Errorf("%w: payload has %d bytes, limit %d",
-			errInvalidFrame, length, network.MaxPayloadBytes)
+		return network.Message{}, fmt.Errorf("%w: payload has %d bytes, limit %d", errInvalidFrame, length, network.MaxPayloadBytes)
 	}
 	payload := make([]byte, length)
 	if _, err := io.ReadFull(r.reader, payload); err != nil {
@@ -71,9 +70,7 @@ func (r *frameReader) readFrame() (network.Message, error) {
 	if computeChecksum(header, payload) != binary.LittleEndian.Uint32(header[checksumOffset:]) {
 		return network.Message{}, fmt.Errorf("%w: checksum mismatch", errInvalidFrame)
 	}
-	return network.Message{
-		Kind: network.Kind(header[1]), Group: group.ID(binary.LittleEndian.Uint16(header[2:])), Payload: payload,
-	}, nil
+	return network.Message{Kind: network.Kind(header[1]), Group: group.ID(binary.LittleEndian.Uint16(header[2:])), Payload: payload}, nil
 }
 
 // hasWholeFrame reports whether the next frame can be read without blocking.

@@ -82,9 +82,7 @@ func (t *Transport) beginHandshake(ctx context.Context, peer *peer, lane network
 	}
 	connection = t.secureConnection(newSpillingConnection(connection), peer.id)
 	cancelInterrupt := context.AfterFunc(ctx, func() { _ = connection.SetDeadline(time.Now()) })
-	exchange := &handshake{
-		clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text(),
-	}
+	exchange := &handshake{clusterID: t.config.ClusterID, from: t.config.NodeID, to: peer.id, lane: lane, dialerNonce: rand.Text()}
 	err = t.requestUpgrade(connection, peer, exchange)
 	if !cancelInterrupt() {
 		err = ctx.Err()
@@ -118,11 +116,9 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusSwitchingProtocols {
 		reason, _ := io.ReadAll(response.Body)
-		return fmt.Errorf("%w with status %d: %s", errHandshakeRefused, response.StatusCode,
-			strings.TrimSpace(string(reason)))
+		return fmt.Errorf("%w with status %d: %s", errHandshakeRefused, response.StatusCode, strings.TrimSpace(string(reason)))
 	}
-	exchange.acceptorNonce, exchange.acceptorProcessID =
-		response.Header.Get(nonceHeader), response.Header.Get(processHeader)
+	exchange.acceptorNonce, exchange.acceptorProcessID = response.Header.Get(nonceHeader), response.Header.Get(processHeader)
 	proof, _ := hex.DecodeString(response.Header.Get(proofHeader))
 	if !hmac.Equal(proof, exchange.computeProof(t.config.Secret, acceptorRole)) {
 		return fmt.Errorf("%w: the peer has a different cluster_secret", errHandshakeRefused)
@@ -157,8 +153,7 @@ func (t *Transport) acceptUpgrade(connection net.Conn, exchange *handshake) erro
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintf(connection,
-		"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
+	_, err := fmt.Fprintf(connection, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n%s: %x\r\n\r\n",
 		upgradeProtocol, processHeader, t.processID, nonceHeader, exchange.acceptorNonce,
 		proofHeader, exchange.computeProof(t.config.Secret, acceptorRole))
 	if err != nil {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/network"
 )
 
@@ -59,7 +58,7 @@ func newSender(transport *Transport, peer *peer, lane network.Lane) *sender {
 	return s
 }
 
-func (s *sender) enqueueMessage(message network.Message) bool {
+func (s *sender) enqueue(message network.Message) bool {
 	size := len(message.Payload) + queueEntryBytes
 	s.mutex.Lock()
 	if !s.isStarted {
@@ -84,7 +83,7 @@ func (s *sender) enqueueMessage(message network.Message) bool {
 // startGoroutine requires mutex.
 func (s *sender) startGoroutine() {
 	s.isStarted = true
-	s.isRefusing = !s.transport.startGoroutine(s.maintainConnection)
+	s.isRefusing = !s.transport.startGoroutine(s.run)
 }
 
 func (s *sender) wakeGoroutine() {
@@ -127,9 +126,9 @@ func (s *sender) discardAndRefuse() {
 	s.queue, s.queuedBytes, s.isRefusing = nil, 0, true
 }
 
-// maintainConnection dials until the transport closes: at once after a connection fails, and
+// run dials until the transport closes: at once after a connection fails, and
 // after a failed dial or an idle connection only for a Send or a standby.
-func (s *sender) maintainConnection() {
+func (s *sender) run() {
 	defer s.discardAndRefuse()
 	ctx := s.peer.ctx
 	for {
@@ -178,8 +177,7 @@ func (s *sender) recordDialFailure(err error) {
 	}
 	logger := s.transport.config.Logger
 	if isAuthenticationFailure(err) && !s.peer.isRefusalLogged.Swap(true) {
-		logger.Error("cannot authenticate with peer",
-			"peer", s.peer.id.String(), "address", s.peer.address, "error", err)
+		logger.Error("cannot authenticate with peer", "peer", s.peer.id.String(), "address", s.peer.address, "error", err)
 	}
 	if !s.peer.isReachable.Swap(false) {
 		return
@@ -197,16 +195,15 @@ func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
 	go func() {
 		defer close(failed)
 		if isDuplicate := readAcknowledgements(connection); isDuplicate && s.transport.config.OnFault != nil {
-			s.transport.config.OnFault(fmt.Errorf("%w, as %s has found; stop the copy for good",
-				ErrDuplicateNode, s.peer.id))
+			s.transport.config.OnFault(fmt.Errorf("%w, as %s has found; stop the copy for good", ErrDuplicateNode, s.peer.id))
 		}
 	}()
 	defer func() {
 		_ = connection.Close()
 		<-failed
 	}()
-	pingTimer := time.NewTimer(s.getPingDelay())
-	defer pingTimer.Stop()
+	pingTicker := time.NewTicker(pingInterval)
+	defer pingTicker.Stop()
 	s.setConnection(bufio.NewWriterSize(connection, bufferBytes), getSpillingConnection(connection))
 	defer s.setConnection(nil, nil)
 	for isPingDue := false; ; {
@@ -216,18 +213,12 @@ func (s *sender) sendFrames(connection net.Conn) (isIdle bool) {
 		select {
 		case <-s.wake:
 			isPingDue = false
-		case <-pingTimer.C:
+		case <-pingTicker.C:
 			isPingDue = true
-			pingTimer.Reset(s.getPingDelay())
 		case <-failed:
 			return false
 		}
 	}
-}
-
-// getPingDelay rounds to loop.WakePeriod and not to pingInterval, so that hundreds of pings form no burst.
-func (s *sender) getPingDelay() time.Duration {
-	return pingInterval - s.transport.config.Runtime.GetElapsed()%loop.WakePeriod
 }
 
 func (s *sender) setConnection(writer *bufio.Writer, socket *spillingConnection) {

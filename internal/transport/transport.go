@@ -121,8 +121,7 @@ func (t *Transport) Send(to group.NodeID, lane network.Lane, message network.Mes
 		return true
 	}
 	destination := t.getPeers()[to]
-	if destination == nil || len(message.Payload) > network.MaxPayloadBytes ||
-		!destination.senders[lane].enqueueMessage(message) {
+	if destination == nil || len(message.Payload) > network.MaxPayloadBytes || !destination.senders[lane].enqueue(message) {
 		t.refusedMessageCount.Add(1)
 		return false
 	}
@@ -132,8 +131,7 @@ func (t *Transport) Send(to group.NodeID, lane network.Lane, message network.Mes
 // GetStatistics is safe for concurrent use.
 func (t *Transport) GetStatistics() Statistics {
 	return Statistics{
-		t.sentMessageCount.Load(), t.sentBytes.Load(), t.flushCount.Load(), t.refusedMessageCount.Load(),
-		t.duplicateCount.Load(),
+		t.sentMessageCount.Load(), t.sentBytes.Load(), t.flushCount.Load(), t.refusedMessageCount.Load(), t.duplicateCount.Load(),
 	}
 }
 
@@ -204,8 +202,7 @@ func (t *Transport) serveConnection(requestContext context.Context, connection n
 	if exchange.lane == network.LaneNormal {
 		source.senders[network.LaneNormal].openStandby()
 	}
-	t.receiveFrames(source, exchange.lane,
-		bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes))
+	t.receiveFrames(source, exchange.lane, bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes))
 }
 
 // receiveFrames returns when reader fails.

@@ -18,8 +18,7 @@ func (t *Transport) getVersions() version.Range {
 func (t *Transport) checkDialerVersions(text string) error {
 	offered, err := version.ParseRange(text)
 	if own := t.getVersions(); err == nil && !own.Overlaps(offered) {
-		return fmt.Errorf("the dialer needs a protocol version in %s, and node %s one in %s; upgrade the older binary",
-			offered, t.config.NodeID, own)
+		return fmt.Errorf("the dialer needs a protocol version in %s, and node %s one in %s; upgrade the older binary", offered, t.config.NodeID, own)
 	}
 	return err
 }

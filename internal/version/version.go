@@ -38,8 +38,7 @@ func ParseRange(text string) (Range, error) {
 	oldest, oldestErr := strconv.ParseUint(oldestText, 10, 32)
 	newest, newestErr := strconv.ParseUint(newestText, 10, 32)
 	if oldestErr != nil || newestErr != nil || oldest == 0 || oldest > newest {
-		return Range{}, fmt.Errorf("protocol versions are %.24q, expected OLDEST-NEWEST with 0 < OLDEST <= NEWEST",
-			text)
+		return Range{}, fmt.Errorf("protocol versions are %.24q, expected OLDEST-NEWEST with 0 < OLDEST <= NEWEST", text)
 	}
 	return Range{uint32(oldest), uint32(newest)}, nil
 }
@@ -83,6 +82,5 @@ func CheckSupported(version uint32) error {
 	if Supported.Contains(version) {
 		return nil
 	}
-	return fmt.Errorf("the protocol version is %d, but this build implements %s; install a build that implements it",
-		version, Supported)
+	return fmt.Errorf("the protocol version is %d, but this build implements %s; install a build that implements it", version, Supported)
 }

@@ -58,9 +58,7 @@ func (r *Run) sendUntilFinal(ctx context.Context, request Request, done func(Ans
 
 // sendAll sends buildRequest(i) for each i below count, and passes each final
 // answer to handle, which must be safe for concurrent use. It stops at the first error.
-func (r *Run) sendAll(
-	ctx context.Context, count int, buildRequest func(int) Request, handle func(int, Answer, error) error,
-) error {
+func (r *Run) sendAll(ctx context.Context, count int, buildRequest func(int) Request, handle func(int, Answer, error) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var waitGroup sync.WaitGroup

@@ -55,9 +55,7 @@ func (b *clusterBackend) GetPlacement() Placement {
 	return Placement{
 		PartitionCount: len(b.topology.Partitions),
 		// The client is connected, so this does not wait.
-		GetPartition: func(entityID string) (int, error) {
-			return b.client.GetPartition(context.Background(), entityID)
-		},
+		GetPartition: func(entityID string) (int, error) { return b.client.GetPartition(context.Background(), entityID) },
 	}
 }
 
@@ -70,9 +68,7 @@ func (b *clusterBackend) Send(ctx context.Context, request Request, done func(An
 }
 
 // SendToModule is Backend.Send for a handler of module.
-func SendToModule(
-	ctx context.Context, sender *client.Client, module string, request Request, done func(Answer, error),
-) {
+func SendToModule(ctx context.Context, sender *client.Client, module string, request Request, done func(Answer, error)) {
 	convertResult := func(result *client.Result, err error) {
 		if err != nil {
 			done(Answer{}, err)
@@ -85,8 +81,7 @@ func SendToModule(
 		done(answer, nil)
 	}
 	if request.ID.IsZero() {
-		sender.QueryAsync(ctx,
-			client.Query{Module: module, Name: request.Handler, Request: request.Body}, convertResult)
+		sender.QueryAsync(ctx, client.Query{Module: module, Name: request.Handler, Request: request.Body}, convertResult)
 		return
 	}
 	command := client.Command{ID: request.ID, Module: module, Name: request.Handler, Request: request.Body}
@@ -107,9 +102,7 @@ func (b *clusterBackend) VerifyProof(ctx context.Context, receipt client.Receipt
 }
 
 // ReadRoots implements Backend. It is not safe for concurrent use.
-func (b *clusterBackend) ReadRoots(
-	ctx context.Context, partition int, treeSize uint64,
-) (map[string]client.Hash, error) {
+func (b *clusterBackend) ReadRoots(ctx context.Context, partition int, treeSize uint64) (map[string]client.Hash, error) {
 	if b.runningNodeURLs == nil || (partition == 0 && treeSize == 0) {
 		if err := b.findRunningNodes(ctx); err != nil {
 			return nil, err
@@ -152,9 +145,7 @@ func (b *clusterBackend) findRunningNodes(ctx context.Context) (err error) {
 	return nil
 }
 
-func (b *clusterBackend) waitForRoot(
-	ctx context.Context, node string, partition int, treeSize uint64,
-) (client.Root, error) {
+func (b *clusterBackend) waitForRoot(ctx context.Context, node string, partition int, treeSize uint64) (client.Root, error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	for {
@@ -163,8 +154,7 @@ func (b *clusterBackend) waitForRoot(
 			return root, nil
 		}
 		if !delay.SleepFor(ctx, catchUpInterval) {
-			return root, fmt.Errorf("read the root of partition %d at tree size %d on %s: %w",
-				partition, treeSize, node, err)
+			return root, fmt.Errorf("read the root of partition %d at tree size %d on %s: %w", partition, treeSize, node, err)
 		}
 	}
 }

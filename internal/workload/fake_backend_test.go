@@ -114,8 +114,7 @@ func (b *fakeBackend) executeOnce(request Request) fakeAnswer {
 		b.treeSizes[partition]++
 		treeSize := b.treeSizes[partition]
 		answer.receipt = client.Receipt{
-			CommandID: request.ID, Partition: partition, LeafIndex: treeSize - 1, TreeSize: treeSize,
-			AuditRoot: computeFakeRoot(treeSize),
+			CommandID: request.ID, Partition: partition, LeafIndex: treeSize - 1, TreeSize: treeSize, AuditRoot: computeFakeRoot(treeSize),
 		}
 		b.answers[request.ID] = answer
 	}
@@ -153,17 +152,13 @@ func (b *fakeBackend) runHandler(request Request, claim *model.Claim) fakeAnswer
 	return fakeAnswer{result: b.model.GetLedger(claim.ProviderID)}
 }
 
-func (b *fakeBackend) storeClaim(
-	claim *model.Claim, status string, amounts model.Amounts, rejection model.Rejection,
-) fakeAnswer {
+func (b *fakeBackend) storeClaim(claim *model.Claim, status string, amounts model.Amounts, rejection model.Rejection) fakeAnswer {
 	if rejection != "" {
 		return fakeAnswer{rejection: rejection}
 	}
 	b.claims[claim.ClaimID] = claimResult{
 		status, amounts.AllowedCents, amounts.DeductibleCents, amounts.CoinsuranceCents, amounts.PlanPaidCents,
-		[]adjustment{
-			{"CO-45", amounts.ContractualCents}, {"PR-1", amounts.DeductibleCents}, {"PR-2", amounts.CoinsuranceCents},
-		},
+		[]adjustment{{"CO-45", amounts.ContractualCents}, {"PR-1", amounts.DeductibleCents}, {"PR-2", amounts.CoinsuranceCents}},
 	}
 	return fakeAnswer{result: b.claims[claim.ClaimID]}
 }
@@ -173,10 +168,8 @@ func (b *fakeBackend) deliverPayout(claim *model.Claim, amountCents int64) {
 		return
 	}
 	call := gatewayCall{
-		Key: "key-" + claim.ClaimID,
-		Body: payoutRequest{
-			claim.ClaimID, claim.MemberID, claim.ProviderID, b.bankAccounts[claim.ProviderID], amountCents,
-		},
+		Key:     "key-" + claim.ClaimID,
+		Body:    payoutRequest{claim.ClaimID, claim.MemberID, claim.ProviderID, b.bankAccounts[claim.ProviderID], amountCents},
 		Outcome: gatewaystub.OutcomeApplied,
 	}
 	if b.declineInterval != 0 && amountCents%b.declineInterval == 0 {

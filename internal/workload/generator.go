@@ -93,15 +93,12 @@ type Generator struct {
 func (g *Generator) GetRunID() string { return g.runID }
 
 // NewGenerator returns the generator of a workload. runID must consist of letters and digits.
-func NewGenerator(
-	parameters Parameters, runID string, placement Placement, fees model.FeeSchedule,
-) (*Generator, error) {
+func NewGenerator(parameters Parameters, runID string, placement Placement, fees model.FeeSchedule) (*Generator, error) {
 	if err := parameters.Validate(); err != nil {
 		return nil, err
 	}
 	if parameters.MemberCount < placement.PartitionCount {
-		return nil, fmt.Errorf("member count is %d, expected at least the partition count %d",
-			parameters.MemberCount, placement.PartitionCount)
+		return nil, fmt.Errorf("member count is %d, expected at least the partition count %d", parameters.MemberCount, placement.PartitionCount)
 	}
 	partitionGroups, err := findPartitionGroups(placement)
 	if err != nil {
@@ -133,8 +130,7 @@ func findPartitionGroups(placement Placement) ([][]string, error) {
 	missingCount := placement.PartitionCount
 	for candidate := 0; candidate < namedGroupCount || missingCount > 0; candidate++ {
 		if candidate == maxGroupCandidates {
-			return nil, fmt.Errorf("found no placement group for %d of %d partitions",
-				missingCount, placement.PartitionCount)
+			return nil, fmt.Errorf("found no placement group for %d of %d partitions", missingCount, placement.PartitionCount)
 		}
 		name := fmt.Sprintf("r%02d", candidate)
 		partition, err := placement.GetPartition(name + "/M")

@@ -40,8 +40,7 @@ func TestCrossPartitionShareHoldsForAnyPartitionCount(t *testing.T) {
 			operation := generator.GenerateOperation(index)
 			home, _ := table.GetPartition(generator.FormatMemberID(operation.MemberIndex))
 			decider, _ := table.GetPartition(generator.FormatProviderID(operation.ProviderIndex))
-			if home != operation.HomePartition || (home != decider) != operation.CrossPartition ||
-				operation.MemberIndex >= 200_000 {
+			if home != operation.HomePartition || (home != decider) != operation.CrossPartition || operation.MemberIndex >= 200_000 {
 				t.Fatalf("operation %+v has home %d and decider %d", operation, home, decider)
 			}
 			if operation.CrossPartition {
@@ -82,9 +81,7 @@ func TestMixFollowsTheParameters(t *testing.T) {
 			require.Equal(t, KindClaim, generator.GenerateOperation(operation.ClaimIndex).Kind)
 		}
 	}
-	expectedShares := map[Kind]float64{
-		KindClaim: 0.77, KindRetry: 0.01, KindReversal: 0.02, KindEligibilityRead: 0.15, KindLedgerRead: 0.05,
-	}
+	expectedShares := map[Kind]float64{KindClaim: 0.77, KindRetry: 0.01, KindReversal: 0.02, KindEligibilityRead: 0.15, KindLedgerRead: 0.05}
 	for kind, expected := range expectedShares {
 		require.InEpsilon(t, expected, kindShares[kind], 0.07, "kind %d", kind)
 	}
@@ -92,8 +89,7 @@ func TestMixFollowsTheParameters(t *testing.T) {
 }
 
 func TestRequestEncodesTheClaimOfItsSeed(t *testing.T) {
-	first, same, other := newTestGenerator(t, GetStandardParameters(3), 8), newTestGenerator(t,
-		GetStandardParameters(3), 8), newTestGenerator(t, GetStandardParameters(4), 8)
+	first, same, other := newTestGenerator(t, GetStandardParameters(3), 8), newTestGenerator(t, GetStandardParameters(3), 8), newTestGenerator(t, GetStandardParameters(4), 8)
 	lineCounts := map[int]bool{}
 	for index := range 500 {
 		handler, request := first.EncodeRequest(first.GenerateOperation(index))

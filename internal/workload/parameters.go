@@ -28,8 +28,7 @@ type Parameters struct {
 	// CrossPartitionShare is the share of claims whose member and provider are
 	// on different partitions. It has no effect on a cluster with one partition.
 	CrossPartitionShare float64 `json:"cross_partition_share"`
-	// HotProviderShare is the share of claims that go to provider 0 from other partitions, whatever the other
-	// parameters.
+	// HotProviderShare is the share of claims that go to provider 0 from other partitions, whatever the other parameters.
 	HotProviderShare float64 `json:"hot_provider_share"`
 	// RetryShare, ReversalShare and ReadShare are shares of all operations; the rest are new claims.
 	RetryShare    float64 `json:"retry_share"`

@@ -16,12 +16,10 @@ func (g *Generator) EncodeRequest(operation Operation) (handler string, request 
 	const headerBytes, lineBytes = 160, 56
 	switch operation.Kind {
 	case KindEligibilityRead:
-		request = g.appendEntityID(append(make([]byte, 0, headerBytes), `{"member_id":"`...), 'M',
-			operation.MemberIndex)
+		request = g.appendEntityID(append(make([]byte, 0, headerBytes), `{"member_id":"`...), 'M', operation.MemberIndex)
 		return "check_eligibility", append(appendServiceDate(request, operation), `"}`...)
 	case KindLedgerRead:
-		request = g.appendEntityID(append(make([]byte, 0, headerBytes), `{"provider_id":"`...), 'P',
-			operation.ProviderIndex)
+		request = g.appendEntityID(append(make([]byte, 0, headerBytes), `{"provider_id":"`...), 'P', operation.ProviderIndex)
 		return "get_ledger", append(request, `"}`...)
 	case KindReversal:
 		return "reverse_claim", append(g.appendClaimIDs(make([]byte, 0, headerBytes), operation), `"}`...)

@@ -83,20 +83,14 @@ func (r *Run) SetUp(ctx context.Context) error {
 	providerCount := r.generator.parameters.ProviderCount
 	buildRequest := func(index int) Request {
 		if index >= providerCount {
-			return Request{
-				r.backend.NewCommandID(), "enroll_member",
-				encodeJSON(r.generator.GenerateEnrollment(index - providerCount)),
-			}
+			return Request{r.backend.NewCommandID(), "enroll_member", encodeJSON(r.generator.GenerateEnrollment(index - providerCount))}
 		}
-		provider := map[string]string{
-			"provider_id": r.generator.FormatProviderID(index), "bank_account": formatBankAccount(index),
-		}
+		provider := map[string]string{"provider_id": r.generator.FormatProviderID(index), "bank_account": formatBankAccount(index)}
 		return Request{r.backend.NewCommandID(), "register_provider", encodeJSON(provider)}
 	}
-	return r.sendAll(ctx, providerCount+r.generator.parameters.MemberCount, buildRequest,
-		func(_ int, answer Answer, err error) error {
-			return decodeResult(answer, err, nil)
-		})
+	return r.sendAll(ctx, providerCount+r.generator.parameters.MemberCount, buildRequest, func(_ int, answer Answer, err error) error {
+		return decodeResult(answer, err, nil)
+	})
 }
 
 // encodeJSON encodes a value that cannot fail to encode.
@@ -119,17 +113,13 @@ func (r *Run) SendNext(ctx context.Context, intendedTime time.Time, observe func
 	r.sendUntilFinal(ctx, request, func(answer Answer, answerTime time.Time, err error) {
 		defer r.inFlight.Done()
 		r.recordAnswer(index, operation, answer, err)
-		observe(Completion{
-			Operation: operation, CommandID: request.ID, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err,
-		})
+		observe(Completion{Operation: operation, CommandID: request.ID, IntendedTime: intendedTime, AnswerTime: answerTime, Err: err})
 	})
 }
 
 // SendClosedLoop keeps concurrency operations in flight while shouldContinue
 // returns true for the number sent so far, and returns once all are answered.
-func (r *Run) SendClosedLoop(
-	ctx context.Context, concurrency int, shouldContinue func(sentCount int) bool, observe func(Completion),
-) error {
+func (r *Run) SendClosedLoop(ctx context.Context, concurrency int, shouldContinue func(sentCount int) bool, observe func(Completion)) error {
 	semaphore := make(chan struct{}, concurrency)
 	for sentCount := 0; ctx.Err() == nil; sentCount++ {
 		if semaphore <- struct{}{}; !shouldContinue(sentCount) {
@@ -187,7 +177,7 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 		decoded, err = decodeOutcome(operation.Kind, answer)
 	}
 	if err != nil && !isTooOld {
-		r.violations.addViolation("operation %d: %v", index, err)
+		r.violations.addf("operation %d: %v", index, err)
 		return
 	}
 	receiptDigest := computeDigest(answer.Receipt)
@@ -206,8 +196,7 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 		record.leafIndex, record.receiptDigest = answer.Receipt.LeafIndex, receiptDigest
 		r.recordReceipt(index, operation, answer.Receipt)
 	case record.receiptDigest != receiptDigest || record.outcome != decoded:
-		r.violations.addViolation(
-			"operation %d: a retry returned another receipt or result: leaf %d, then leaf %d; %+v, then %+v",
+		r.violations.addf("operation %d: a retry returned another receipt or result: leaf %d, then leaf %d; %+v, then %+v",
 			index, record.leafIndex, answer.Receipt.LeafIndex, record.outcome, decoded)
 	default:
 		r.identicalRetryCount.Add(1)
@@ -217,10 +206,8 @@ func (r *Run) recordAnswer(index int, operation Operation, answer Answer, err er
 // recordReceipt checks and notes a command's first receipt. The caller holds the record's mutex.
 func (r *Run) recordReceipt(index int, operation Operation, receipt client.Receipt) {
 	commandID := r.records.getRecord(index).commandID
-	if receipt.CommandID != commandID || receipt.Partition != operation.HomePartition ||
-		receipt.LeafIndex >= receipt.TreeSize {
-		r.violations.addViolation(
-			"operation %d: its receipt is %+v, expected command ID %s, partition %d and a leaf inside the tree",
+	if receipt.CommandID != commandID || receipt.Partition != operation.HomePartition || receipt.LeafIndex >= receipt.TreeSize {
+		r.violations.addf("operation %d: its receipt is %+v, expected command ID %s, partition %d and a leaf inside the tree",
 			index, receipt, commandID, operation.HomePartition)
 		return
 	}
@@ -259,7 +246,7 @@ type violationList struct {
 	found ViolationError
 }
 
-func (l *violationList) addViolation(format string, arguments ...any) {
+func (l *violationList) addf(format string, arguments ...any) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.found.Count++; l.found.Count <= maxReportedViolations {

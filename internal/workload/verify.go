@@ -20,8 +20,7 @@ type VerifyOptions struct {
 	CallLogPath string
 	// PayoutsPaused states that delivery was paused for the whole run, so no payout may have been sent.
 	PayoutsPaused bool
-	// HasNoAuditTree states that the backend has no proofs or roots, and that a leaf index orders only one
-	// member's commands.
+	// HasNoAuditTree states that the backend has no proofs or roots, and that a leaf index orders only one member's commands.
 	HasNoAuditTree bool
 	// DeliveryTimeout bounds the time in which no payout of the run gets a result. The default is two minutes.
 	DeliveryTimeout time.Duration
@@ -88,11 +87,9 @@ type providerState struct {
 // operation may be in flight. Wrong answers are reported as a *ViolationError.
 func (r *Run) Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 	v := &verifier{
-		Run:     r,
-		options: options,
-		report: Report{
-			IdenticalRetryCount: int(r.identicalRetryCount.Load()), ExpiredRetryCount: int(r.expiredRetryCount.Load()),
-		},
+		Run:              r,
+		options:          options,
+		report:           Report{IdenticalRetryCount: int(r.identicalRetryCount.Load()), ExpiredRetryCount: int(r.expiredRetryCount.Load())},
 		model:            model.New(r.generator.fees),
 		providers:        make([]providerState, r.generator.parameters.ProviderCount),
 		modelPayoutCents: make([]uint32, r.records.getCount()),
@@ -119,9 +116,7 @@ func (r *Run) Verify(ctx context.Context, options VerifyOptions) (Report, error)
 func (v *verifier) checkMemberTotals(ctx context.Context) error {
 	operations := make([]Operation, 0, len(v.memberYears))
 	for key, serviceDate := range v.memberYears {
-		operations = append(operations, Operation{
-			Kind: KindEligibilityRead, MemberIndex: key.memberIndex, ServiceDate: serviceDate,
-		})
+		operations = append(operations, Operation{Kind: KindEligibilityRead, MemberIndex: key.memberIndex, ServiceDate: serviceDate})
 	}
 	v.report.MemberYearCount = len(operations)
 	return v.queryAll(ctx, operations, func(operation Operation, answer Answer) error {
@@ -130,14 +125,12 @@ func (v *verifier) checkMemberTotals(ctx context.Context) error {
 		expected := v.model.GetTotals(enrollment.MemberID, operation.ServiceDate)
 		switch {
 		case err != nil:
-			v.violations.addViolation("member %d: %v", operation.MemberIndex, err)
+			v.violations.addf("member %d: %v", operation.MemberIndex, err)
 		case observed.getTotals() != expected:
-			v.violations.addViolation("member %d: its totals for %s are %+v, expected %+v",
+			v.violations.addf("member %d: its totals for %s are %+v, expected %+v",
 				operation.MemberIndex, operation.ServiceDate, observed.getTotals(), expected)
-		case expected.DeductibleMetCents > enrollment.DeductibleCents ||
-			expected.OutOfPocketCents > enrollment.OutOfPocketMaxCents:
-			v.violations.addViolation("member %d: its totals %+v exceed the limits of its plan",
-				operation.MemberIndex, expected)
+		case expected.DeductibleMetCents > enrollment.DeductibleCents || expected.OutOfPocketCents > enrollment.OutOfPocketMaxCents:
+			v.violations.addf("member %d: its totals %+v exceed the limits of its plan", operation.MemberIndex, expected)
 		}
 		return nil
 	})
@@ -170,8 +163,7 @@ func (v *verifier) checkProofs(ctx context.Context) error {
 		v.report.ProofCount++
 		tasks.Go(func() error {
 			if err := v.backend.VerifyProof(ctx, receipt); err != nil && ctx.Err() == nil {
-				v.violations.addViolation("the proof of leaf %d on partition %d: %v",
-					receipt.LeafIndex, receipt.Partition, err)
+				v.violations.addf("the proof of leaf %d on partition %d: %v", receipt.LeafIndex, receipt.Partition, err)
 			}
 			return ctx.Err()
 		})
@@ -191,8 +183,7 @@ func (v *verifier) checkRoots(ctx context.Context) error {
 		}
 		v.report.ReplicaCount += len(roots)
 		if countDistinctRoots(roots) != 1 {
-			v.violations.addViolation("partition %d: its replicas' latest roots are %v, expected one root",
-				partition, roots)
+			v.violations.addf("partition %d: its replicas' latest roots are %v, expected one root", partition, roots)
 		}
 		if receipt.TreeSize == 0 {
 			continue
@@ -201,8 +192,7 @@ func (v *verifier) checkRoots(ctx context.Context) error {
 			return err
 		}
 		if roots["receipt"] = receipt.AuditRoot; countDistinctRoots(roots) != 1 {
-			v.violations.addViolation("partition %d: the roots at tree size %d are %v, expected one root",
-				partition, receipt.TreeSize, roots)
+			v.violations.addf("partition %d: the roots at tree size %d are %v, expected one root", partition, receipt.TreeSize, roots)
 		}
 	}
 	return nil

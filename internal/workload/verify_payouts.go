@@ -78,8 +78,7 @@ func (v *verifier) readLedgers(ctx context.Context) error {
 		case undeliveredCents != previousCents:
 			previousCents, progressTime = undeliveredCents, time.Now()
 		case time.Since(progressTime) > deliveryTimeout:
-			v.violations.addViolation("payouts of %d cents to %d providers got no result for %s",
-				undeliveredCents, len(operations), deliveryTimeout)
+			v.violations.addf("payouts of %d cents to %d providers got no result for %s", undeliveredCents, len(operations), deliveryTimeout)
 			return nil
 		}
 	}
@@ -93,7 +92,7 @@ func (v *verifier) checkCallLog(ctx context.Context) error {
 			err = v.checkCall(call, payouts)
 		}
 		if err != nil {
-			v.violations.addViolation("gateway call with key %s: %v", call.Key, err)
+			v.violations.addf("gateway call with key %s: %v", call.Key, err)
 		}
 	})
 	if err == nil {
@@ -116,11 +115,9 @@ func (v *verifier) checkCall(call *gatewayCall, payouts []payoutState) error {
 	}
 	planPaidCents := record.outcome.getAmounts().PlanPaidCents
 	if call.Body.AmountCents <= 0 || call.Body.AmountCents > planPaidCents {
-		return fmt.Errorf("the payout of operation %d is %d cents, expected 1 to %d",
-			index, call.Body.AmountCents, planPaidCents)
+		return fmt.Errorf("the payout of operation %d is %d cents, expected 1 to %d", index, call.Body.AmountCents, planPaidCents)
 	}
-	if call.Body.MemberID != v.generator.FormatMemberID(operation.MemberIndex) ||
-		call.Body.BankAccount != formatBankAccount(operation.ProviderIndex) ||
+	if call.Body.MemberID != v.generator.FormatMemberID(operation.MemberIndex) || call.Body.BankAccount != formatBankAccount(operation.ProviderIndex) ||
 		call.Body.ProviderID != v.generator.FormatProviderID(operation.ProviderIndex) {
 		return fmt.Errorf("the payout of operation %d names another member, provider or bank account", index)
 	}
@@ -159,10 +156,8 @@ func (v *verifier) checkPayoutAmounts(payouts []payoutState) {
 		return
 	}
 	for index, payout := range payouts {
-		if payout.amountCents != v.modelPayoutCents[index] &&
-			v.providers[v.generator.GenerateOperation(index).ProviderIndex].hasExactPayouts() {
-			v.violations.addViolation("the payout of operation %d is %d cents, expected %d",
-				index, payout.amountCents, v.modelPayoutCents[index])
+		if payout.amountCents != v.modelPayoutCents[index] && v.providers[v.generator.GenerateOperation(index).ProviderIndex].hasExactPayouts() {
+			v.violations.addf("the payout of operation %d is %d cents, expected %d", index, payout.amountCents, v.modelPayoutCents[index])
 		}
 	}
 }
@@ -181,9 +176,9 @@ func (v *verifier) checkLedgers(context.Context) error {
 			expected.PayoutIssuedCents = expected.PayableCents + expected.OverpaymentCents
 		}
 		if provider.ledger != expected {
-			v.violations.addViolation("provider %d: its ledger is %+v, expected %+v", index, provider.ledger, expected)
+			v.violations.addf("provider %d: its ledger is %+v, expected %+v", index, provider.ledger, expected)
 		} else if err := checkLedgerInvariant(provider.ledger); err != nil {
-			v.violations.addViolation("provider %d: %v", index, err)
+			v.violations.addf("provider %d: %v", index, err)
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ func (v *verifier) resolveTooOldCommands(ctx context.Context) error {
 		case record.state == stateTooOld || record.state == stateRanWithoutReceipt:
 			indexes = append(indexes, index)
 		case record.state == stateUnanswered && operation.Kind != KindRetry:
-			v.violations.addViolation("operation %d has no final answer", index)
+			v.violations.addf("operation %d has no final answer", index)
 		case operation.Kind == KindReversal && record.outcome.getRejection() == "":
 			reversedClaims[operation.ClaimIndex] = true
 		}
@@ -41,10 +41,7 @@ func (v *verifier) resolveTooOldCommands(ctx context.Context) error {
 	results := make([]claimResult, len(indexes))
 	buildRequest := func(position int) Request {
 		claim := v.generator.GenerateClaim(v.generator.GenerateOperation(indexes[position]))
-		return Request{
-			Handler: "get_claim",
-			Body:    encodeJSON(map[string]string{"claim_id": claim.ClaimID, "member_id": claim.MemberID}),
-		}
+		return Request{Handler: "get_claim", Body: encodeJSON(map[string]string{"claim_id": claim.ClaimID, "member_id": claim.MemberID})}
 	}
 	err := v.sendAll(ctx, len(indexes), buildRequest, func(position int, answer Answer, err error) error {
 		if err == nil && model.Rejection(answer.Rejection) == model.UnknownClaim {
@@ -74,7 +71,7 @@ func (v *verifier) resolveTooOldCommand(index int, result *claimResult, reversed
 	}
 	var err error
 	if record.outcome, err = result.packOutcome(); err != nil {
-		v.violations.addViolation("operation %d: get_claim: %v", index, err)
+		v.violations.addf("operation %d: get_claim: %v", index, err)
 	}
 	record.state = stateRanWithoutReceipt
 	v.unorderedMembers[operation.MemberIndex] = true
@@ -96,8 +93,7 @@ func (v *verifier) replayCommands(ctx context.Context) error {
 		slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(getLeafIndex(a), getLeafIndex(b)) })
 		for position, index := range indexes {
 			if position > 0 && getLeafIndex(index) == getLeafIndex(indexes[position-1]) {
-				v.violations.addViolation("operations %d and %d have the same leaf %d on partition %d",
-					indexes[position-1], index, getLeafIndex(index), partition)
+				v.violations.addf("operations %d and %d have the same leaf %d on partition %d", indexes[position-1], index, getLeafIndex(index), partition)
 			}
 			v.replayCommand(index)
 		}
@@ -139,8 +135,7 @@ func (v *verifier) groupOperations() (partitionCommands [][]int, unorderedComman
 		if record.state == stateTooOld {
 			continue
 		}
-		provider.isOrderUnknown = provider.isOrderUnknown || operation.CrossPartition || isUnordered ||
-			v.options.HasNoAuditTree
+		provider.isOrderUnknown = provider.isOrderUnknown || operation.CrossPartition || isUnordered || v.options.HasNoAuditTree
 		if operation.Kind == KindReversal {
 			v.reversalTargets[operation.ClaimIndex] = true
 		}
@@ -173,10 +168,8 @@ func (v *verifier) replayCommand(index int) {
 		v.report.RejectionCount++
 	}
 	if record.outcome.getRejection() != expectedRejection || record.outcome.getAmounts() != expected {
-		v.violations.addViolation(
-			"operation %d (member %d, leaf %d): its result is %+v with rejection %q, expected %+v with rejection %q",
-			index, operation.MemberIndex, record.leafIndex, record.outcome.getAmounts(), record.outcome.getRejection(),
-			expected, expectedRejection)
+		v.violations.addf("operation %d (member %d, leaf %d): its result is %+v with rejection %q, expected %+v with rejection %q",
+			index, operation.MemberIndex, record.leafIndex, record.outcome.getAmounts(), record.outcome.getRejection(), expected, expectedRejection)
 	}
 }
 
@@ -203,9 +196,7 @@ func (v *verifier) replayClaim(index int, operation Operation, claim *model.Clai
 	return amounts, ""
 }
 
-func (v *verifier) replayReversal(
-	observed model.Rejection, operation Operation, claim *model.Claim,
-) (model.Amounts, model.Rejection) {
+func (v *verifier) replayReversal(observed model.Rejection, operation Operation, claim *model.Claim) (model.Amounts, model.Rejection) {
 	dependsOnOrder := observed == model.UnknownClaim || observed == model.AlreadyReversed
 	if dependsOnOrder && v.unorderedMembers[operation.MemberIndex] {
 		return model.Amounts{}, observed
@@ -227,8 +218,7 @@ func (v *verifier) checkEligibilityRead(index int) {
 		return
 	}
 	if v.readStateEnds[memberState{getMemberYear(operation), observed}] <= record.leafIndex {
-		v.violations.addViolation(
-			"operation %d: a strong read of member %d returned %+v, which is stale or never existed",
+		v.violations.addf("operation %d: a strong read of member %d returned %+v, which is stale or never existed",
 			index, operation.MemberIndex, observed)
 	}
 }

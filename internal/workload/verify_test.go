@@ -41,23 +41,16 @@ func (s verifyScenario) runAndVerify(t *testing.T) (Report, error) {
 	if s.configure != nil {
 		s.configure(backend)
 	}
-	require.NoError(t, run.SendClosedLoop(t.Context(), 1, func(sentCount int) bool {
-		return sentCount < testOperationCount
-	}, func(Completion) {}))
+	require.NoError(t, run.SendClosedLoop(t.Context(), 1, func(sentCount int) bool { return sentCount < testOperationCount }, func(Completion) {}))
 
 	if s.editCalls != nil {
 		backend.calls = s.editCalls(backend.calls)
 	}
 	var callLog bytes.Buffer
 	for _, call := range backend.calls {
-		require.NoError(t, json.NewEncoder(&callLog).Encode(map[string]any{
-			"key": call.Key, "body": call.Body, "outcome": call.Outcome,
-		}))
+		require.NoError(t, json.NewEncoder(&callLog).Encode(map[string]any{"key": call.Key, "body": call.Body, "outcome": call.Outcome}))
 	}
-	options := VerifyOptions{
-		CallLogPath: filepath.Join(t.TempDir(), "calls.jsonl"), PayoutsPaused: s.payoutsPaused,
-		DeliveryTimeout: time.Millisecond,
-	}
+	options := VerifyOptions{CallLogPath: filepath.Join(t.TempDir(), "calls.jsonl"), PayoutsPaused: s.payoutsPaused, DeliveryTimeout: time.Millisecond}
 	require.NoError(t, os.WriteFile(options.CallLogPath, callLog.Bytes(), 0o600))
 	return run.Verify(t.Context(), options)
 }
@@ -135,8 +128,7 @@ func TestVerifyAcceptsCorrectRuns(t *testing.T) {
 	t.Run("no fault", func(t *testing.T) {
 		report, err := verifyScenario{}.runAndVerify(t)
 		require.NoError(t, err)
-		require.Equal(t, testOperationCount,
-			report.ClaimCount+report.ReversalCount+report.RejectionCount+report.ReadCount+report.IdenticalRetryCount)
+		require.Equal(t, testOperationCount, report.ClaimCount+report.ReversalCount+report.RejectionCount+report.ReadCount+report.IdenticalRetryCount)
 		require.Equal(t, fakePartitionCount*fakeReplicaCount, report.ReplicaCount)
 		for _, count := range []int{
 			report.CrossPartitionClaimCount, report.ReversalCount, report.RejectionCount, report.ReadCount,
@@ -153,10 +145,8 @@ func TestVerifyAcceptsCorrectRuns(t *testing.T) {
 	})
 	for name, scenario := range map[string]verifyScenario{
 		"declined payouts": {configure: func(backend *fakeBackend) { backend.declineInterval = 7 }},
-		"paused payouts": {
-			configure: func(backend *fakeBackend) { backend.isDeliveryPaused = true }, payoutsPaused: true,
-		},
-		"replayed call": repeatFirstCall(func(call *gatewayCall) { call.Outcome = gatewaystub.OutcomeReplayed }),
+		"paused payouts":   {configure: func(backend *fakeBackend) { backend.isDeliveryPaused = true }, payoutsPaused: true},
+		"replayed call":    repeatFirstCall(func(call *gatewayCall) { call.Outcome = gatewaystub.OutcomeReplayed }),
 		"unknown outcome": interceptNth("submit_claim", 901, func(execute func() fakeAnswer) fakeAnswer {
 			execute()
 			return fakeAnswer{errorCode: client.CodeOutcomeUnknown}
@@ -174,38 +164,17 @@ func TestVerifyFailsOnEachKindOfWrongAnswer(t *testing.T) {
 		scenario        verifyScenario
 		expectedMessage string
 	}{
-		"wrong amount": {
-			editNthClaim(func(_ *fakeAnswer, result *claimResult) { result.PlanPaidCents++ }), "its result is",
-		},
-		"negative amount": {
-			editNthClaim(func(_ *fakeAnswer, result *claimResult) { result.PlanPaidCents = -1 }),
-			"an amount is -1 cents",
-		},
-		"wrong adjustment": {
-			editNthClaim(func(_ *fakeAnswer, result *claimResult) { result.DeductibleCents++ }),
-			"adjustments do not match",
-		},
-		"wrong rejection": {
-			editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.rejection = model.DuplicateClaim }),
-			`rejection "duplicate_claim"`,
-		},
-		"other rejection": {
-			editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.rejection = "handler_panic" }),
-			"rejected with handler_panic",
-		},
-		"final error": {
-			editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.errorCode = client.CodeIDConflict }),
-			"id_conflict",
-		},
-		"wrong partition": {
-			editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.receipt.Partition ^= 1 }), "its receipt is",
-		},
-		"leaf used twice": {
-			editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.receipt.LeafIndex-- }), "have the same leaf",
-		},
-		"changed retry": {verifyScenario{configure: changeReceiptsOfRetries}, "a retry returned another receipt"},
-		"stale read":    {verifyScenario{configure: answerReadsFromInitialState}, "which is stale or never existed"},
-		"lost claim":    {verifyScenario{configure: loseClaimsBeforeVerification}, "its totals for"},
+		"wrong amount":     {editNthClaim(func(_ *fakeAnswer, result *claimResult) { result.PlanPaidCents++ }), "its result is"},
+		"negative amount":  {editNthClaim(func(_ *fakeAnswer, result *claimResult) { result.PlanPaidCents = -1 }), "an amount is -1 cents"},
+		"wrong adjustment": {editNthClaim(func(_ *fakeAnswer, result *claimResult) { result.DeductibleCents++ }), "adjustments do not match"},
+		"wrong rejection":  {editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.rejection = model.DuplicateClaim }), `rejection "duplicate_claim"`},
+		"other rejection":  {editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.rejection = "handler_panic" }), "rejected with handler_panic"},
+		"final error":      {editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.errorCode = client.CodeIDConflict }), "id_conflict"},
+		"wrong partition":  {editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.receipt.Partition ^= 1 }), "its receipt is"},
+		"leaf used twice":  {editNthClaim(func(answer *fakeAnswer, _ *claimResult) { answer.receipt.LeafIndex-- }), "have the same leaf"},
+		"changed retry":    {verifyScenario{configure: changeReceiptsOfRetries}, "a retry returned another receipt"},
+		"stale read":       {verifyScenario{configure: answerReadsFromInitialState}, "which is stale or never existed"},
+		"lost claim":       {verifyScenario{configure: loseClaimsBeforeVerification}, "its totals for"},
 		"hidden too-old claim": {verifyScenario{configure: func(backend *fakeBackend) {
 			endCommandsAsTooOld(backend)
 			intercept := backend.intercept
@@ -217,22 +186,12 @@ func TestVerifyFailsOnEachKindOfWrongAnswer(t *testing.T) {
 			}
 		}}, "its result is"},
 
-		"wrong claim count": {editResults(func(ledger *model.Ledger) { ledger.ClaimCount++ }), "its ledger is"},
-		"broken invariant": {
-			editResults(func(ledger *model.Ledger) { ledger.OverpaymentCents++ }), "breaks its invariant",
-		},
-		"ledger off by cent": {
-			editResults(func(ledger *model.Ledger) { ledger.PayableCents--; ledger.OverpaymentCents++ }),
-			"its ledger is",
-		},
-		"not eligible": {
-			editResults(func(result *eligibilityResult) { result.Eligible = false }), "not eligible",
-		},
+		"wrong claim count":  {editResults(func(ledger *model.Ledger) { ledger.ClaimCount++ }), "its ledger is"},
+		"broken invariant":   {editResults(func(ledger *model.Ledger) { ledger.OverpaymentCents++ }), "breaks its invariant"},
+		"ledger off by cent": {editResults(func(ledger *model.Ledger) { ledger.PayableCents--; ledger.OverpaymentCents++ }), "its ledger is"},
+		"not eligible":       {editResults(func(result *eligibilityResult) { result.Eligible = false }), "not eligible"},
 
-		"invalid proof": {
-			verifyScenario{configure: func(backend *fakeBackend) { backend.proofErr = errors.New("wrong path") }},
-			"wrong path",
-		},
+		"invalid proof": {verifyScenario{configure: func(backend *fakeBackend) { backend.proofErr = errors.New("wrong path") }}, "wrong path"},
 		"diverged replica": {verifyScenario{configure: func(backend *fakeBackend) {
 			backend.editRoots = func(roots map[string]client.Hash, _ uint64) { roots["n2"] = client.Hash{1} }
 		}}, "latest roots"},
@@ -244,32 +203,16 @@ func TestVerifyFailsOnEachKindOfWrongAnswer(t *testing.T) {
 			}
 		}}, "the roots at tree size"},
 
-		"paid twice": {repeatFirstCall(func(*gatewayCall) {}), "applied or declined twice"},
-		"paid under a new key": {
-			repeatFirstCall(func(call *gatewayCall) { call.Key = "other" }), "two different keys",
-		},
-		"paid without a claim": {
-			repeatFirstCall(func(call *gatewayCall) { call.Body.ClaimID = "C999999" }), "no committed claim",
-		},
-		"paid too much": {
-			editFirstCall(func(call *gatewayCall) { call.Body.AmountCents += 1_000_000_000 }), "expected 1 to",
-		},
-		"paid too little": {editFirstCall(func(call *gatewayCall) { call.Body.AmountCents-- }), "its ledger is"},
-		"paid another account": {
-			editFirstCall(func(call *gatewayCall) { call.Body.BankAccount = "other" }),
-			"another member, provider or bank account",
-		},
-		"settled but declined": {
-			editFirstCall(func(call *gatewayCall) { call.Outcome = gatewaystub.OutcomeDeclined }), "its ledger is",
-		},
-		"settled without a call": {
-			verifyScenario{editCalls: func(calls []gatewayCall) []gatewayCall { return slices.Delete(calls, 0, 1) }},
-			"its ledger is",
-		},
-		"paid while paused": {verifyScenario{payoutsPaused: true}, "while delivery was paused"},
-		"never delivered": {
-			verifyScenario{configure: func(backend *fakeBackend) { backend.isDeliveryPaused = true }}, "got no result",
-		},
+		"paid twice":             {repeatFirstCall(func(*gatewayCall) {}), "applied or declined twice"},
+		"paid under a new key":   {repeatFirstCall(func(call *gatewayCall) { call.Key = "other" }), "two different keys"},
+		"paid without a claim":   {repeatFirstCall(func(call *gatewayCall) { call.Body.ClaimID = "C999999" }), "no committed claim"},
+		"paid too much":          {editFirstCall(func(call *gatewayCall) { call.Body.AmountCents += 1_000_000_000 }), "expected 1 to"},
+		"paid too little":        {editFirstCall(func(call *gatewayCall) { call.Body.AmountCents-- }), "its ledger is"},
+		"paid another account":   {editFirstCall(func(call *gatewayCall) { call.Body.BankAccount = "other" }), "another member, provider or bank account"},
+		"settled but declined":   {editFirstCall(func(call *gatewayCall) { call.Outcome = gatewaystub.OutcomeDeclined }), "its ledger is"},
+		"settled without a call": {verifyScenario{editCalls: func(calls []gatewayCall) []gatewayCall { return slices.Delete(calls, 0, 1) }}, "its ledger is"},
+		"paid while paused":      {verifyScenario{payoutsPaused: true}, "while delivery was paused"},
+		"never delivered":        {verifyScenario{configure: func(backend *fakeBackend) { backend.isDeliveryPaused = true }}, "got no result"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,8 +18,7 @@ func TestByteLimitsCountRowAddresses(t *testing.T) {
 	pages, entityID := sdk.NewTable[cursorPage](entity, "pages"), strings.Repeat("r", limits.MaxEntityIDBytes)
 	echo := func(_ *sdk.Context, page cursorPage) (cursorPage, error) { return page, nil }
 	harness := sdktest.New(t, &sdk.Module{
-		Name: "m", EntityTypes: []*sdk.EntityType{entity},
-		Handlers: []sdk.Handler{sdk.Query("echo", echo, entity.Declare("{id}"))},
+		Name: "m", EntityTypes: []*sdk.EntityType{entity}, Handlers: []sdk.Handler{sdk.Query("echo", echo, entity.Declare("{id}"))},
 	})
 	for expected, access := range map[string]func(*sdk.Context, string){
 		"reads more than":  func(ctx *sdk.Context, key string) { pages.Get(ctx, entityID, key) },

@@ -38,9 +38,7 @@ func newHarness(t *testing.T, function func(*sdk.Context) error) *Harness {
 		sdk.Command("command", handler, home, ownerEntity.Declare("last")),
 		sdk.Query("query", handler, home),
 		mail.Callback("callback", func(ctx *sdk.Context, result sdk.EffectResult[document]) error {
-			documents.Put(ctx, result.EntityID, "result", document{
-				Text: fmt.Sprintln(result.Payload.Text, result.Applied, result.Detail),
-			})
+			documents.Put(ctx, result.EntityID, "result", document{Text: fmt.Sprintln(result.Payload.Text, result.Applied, result.Detail)})
 			documents.Put(ctx, result.EntityID, "body", document{Text: string(result.Body)})
 			return function(ctx)
 		}),
@@ -61,15 +59,9 @@ func TestLimitsAreExact(t *testing.T) {
 		"more than 16 entities":     {16, func(ctx *sdk.Context, key string) { documents.Delete(ctx, key, "") }},
 		"more than 64 reads":        {64, func(ctx *sdk.Context, key string) { documents.Get(ctx, "home", key) }},
 		"that are neither declared": {64, func(ctx *sdk.Context, _ string) { documents.Get(ctx, "home", "repeated") }},
-		"more than 64 intents": {
-			64, func(ctx *sdk.Context, key string) { mail.Emit(ctx, "home", key, document{}) },
-		},
-		"already emitted": {
-			1, func(ctx *sdk.Context, _ string) { mail.Emit(ctx, "home", "key", document{}) },
-		},
-		"writes more than": {
-			16, func(ctx *sdk.Context, key string) { documents.Put(ctx, "home", key, largeDocument) },
-		},
+		"more than 64 intents":      {64, func(ctx *sdk.Context, key string) { mail.Emit(ctx, "home", key, document{}) }},
+		"already emitted":           {1, func(ctx *sdk.Context, _ string) { mail.Emit(ctx, "home", "key", document{}) }},
+		"writes more than":          {16, func(ctx *sdk.Context, key string) { documents.Put(ctx, "home", key, largeDocument) }},
 	} {
 		stepCount := test.allowedCount + 1
 		harness := newHarness(t, func(ctx *sdk.Context) error {

@@ -28,9 +28,7 @@ func TestValuesAreNeverChangedSilently(t *testing.T) {
 			notices.Emit(ctx, "r", "key", payload)
 			return result, rejection
 		}, entity.Declare("{id}"))
-		harness := sdktest.New(t, &sdk.Module{
-			Name: "m", EntityTypes: []*sdk.EntityType{entity}, Handlers: []sdk.Handler{handler},
-		})
+		harness := sdktest.New(t, &sdk.Module{Name: "m", EntityTypes: []*sdk.EntityType{entity}, Handlers: []sdk.Handler{handler}})
 		actual, err := sdktest.Call[cursorPage](harness, "run", request)
 		require.Equal(t, err == nil, len(harness.DumpRows()) == 1)
 		return actual, err

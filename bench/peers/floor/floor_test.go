@@ -25,15 +25,12 @@ func TestEachCommandGetsOneReceiptAfterItsWork(t *testing.T) {
 		command := &nodeCommand{layout: shared, Index: index, DataDir: t.TempDir(), Work: work, Window: 2}
 		nodes.Go(func() error { return command.serve(ctx, listener) })
 	}
-	load := &loadCommand{
-		layout: shared, Rate: 150, Duration: time.Second, ProviderSkew: 0.99, CrossPartition: 0.5, Reads: 0.3,
-	}
-	measured, err := load.measureLatencies(ctx)
+	load := &loadCommand{layout: shared, Rate: 100, Duration: time.Second, ProviderSkew: 0.99, CrossPartition: 0.5}
+	single, cross, err := load.measureLatencies(ctx)
 	cancel()
 	require.NoError(t, nodes.Wait())
 	require.NoError(t, err)
-	byEntryCount := map[time.Duration][]time.Duration{0: measured.reads, 1: measured.single, 3: measured.cross}
-	for entryCount, latencies := range byEntryCount {
+	for entryCount, latencies := range map[time.Duration][]time.Duration{1: single, 3: cross} {
 		require.NotEmpty(t, latencies)
 		for _, latency := range latencies {
 			require.GreaterOrEqual(t, latency, entryCount*work)

@@ -73,8 +73,7 @@ func (l *link) sendFrame(f frame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.unsent = binary.LittleEndian.AppendUint16(append(l.unsent, byte(f.kind)), uint16(f.group))
-	l.unsent = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(l.unsent, f.number),
-		uint32(len(f.payload)))
+	l.unsent = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(l.unsent, f.number), uint32(len(f.payload)))
 	l.unsent = append(l.unsent, f.payload...)
 }
 
@@ -113,10 +112,7 @@ func (l *link) readFrames(frames []frame) ([]frame, error) {
 		if _, err := io.ReadFull(l.reader, header[:]); err != nil {
 			return nil, err
 		}
-		f := frame{
-			frameKind(header[0]), int(binary.LittleEndian.Uint16(header[1:])),
-			binary.LittleEndian.Uint64(header[3:]), nil,
-		}
+		f := frame{frameKind(header[0]), int(binary.LittleEndian.Uint16(header[1:])), binary.LittleEndian.Uint64(header[3:]), nil}
 		f.payload = make([]byte, binary.LittleEndian.Uint32(header[11:]))
 		if _, err := io.ReadFull(l.reader, f.payload); err != nil {
 			return nil, err

@@ -25,13 +25,6 @@ type loadCommand struct {
 	Warmup         time.Duration `default:"3s" help:"Unmeasured time before it."`
 	ProviderSkew   float64       `default:"0.99" help:"Zipf exponent of the providers."`
 	CrossPartition float64       `default:"0.08" help:"Share of commands that cross groups."`
-	HotProvider    float64       `help:"Share of claims that go to one provider from other groups."`
-	Reads          float64       `help:"Share of operations that are strong reads."`
-}
-
-// latencies holds the measured operations by kind.
-type latencies struct {
-	single, cross, reads []time.Duration
 }
 
 // sample is one command. Its latency runs from its intended send time.
@@ -42,19 +35,18 @@ type sample struct {
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
-	measured, err := c.measureLatencies(ctx)
+	single, cross, err := c.measureLatencies(ctx)
 	if err == nil {
-		fmt.Printf("%d/s offered: single %s; cross %s; reads %s\n", c.Rate,
-			formatLatencies(measured.single), formatLatencies(measured.cross), formatLatencies(measured.reads))
+		fmt.Printf("%d/s offered: single %s; cross %s\n", c.Rate, formatLatencies(single), formatLatencies(cross))
 	}
 	return err
 }
 
-func formatLatencies(values []time.Duration) string {
-	if slices.Sort(values); len(values) == 0 {
+func formatLatencies(latencies []time.Duration) string {
+	if slices.Sort(latencies); len(latencies) == 0 {
 		return "none"
 	}
-	getMillis := func(percent int) float64 { return values[len(values)*percent/100].Seconds() * 1000 }
+	getMillis := func(percent int) float64 { return latencies[len(latencies)*percent/100].Seconds() * 1000 }
 	return fmt.Sprintf("p50 %.1f ms, p99 %.1f ms", getMillis(50), getMillis(99))
 }
 
@@ -62,7 +54,6 @@ func formatLatencies(values []time.Duration) string {
 func (c *loadCommand) planSamples() ([]sample, error) {
 	parameters := workload.GetStandardParameters(rand.Uint64())
 	parameters.ProviderSkew, parameters.CrossPartitionShare = c.ProviderSkew, c.CrossPartition
-	parameters.HotProviderShare, parameters.ReadShare = c.HotProvider, c.Reads
 	fees, err := workload.LoadFeeSchedule()
 	if err != nil {
 		return nil, err
@@ -72,48 +63,32 @@ func (c *loadCommand) planSamples() ([]sample, error) {
 		_, err = fmt.Sscanf(entityID, "r%d", &number)
 		return number % c.Groups, err
 	}
-	generator, err := workload.NewGenerator(parameters, "floor", workload.Placement{
-		PartitionCount: c.Groups, GetPartition: getGroup,
-	}, fees)
+	generator, err := workload.NewGenerator(parameters, "floor", workload.Placement{PartitionCount: c.Groups, GetPartition: getGroup}, fees)
 	if err != nil {
 		return nil, err
 	}
 	var samples []sample
 	meanInterval := float64(time.Second) / float64(c.Rate)
-	for offset := time.Duration(0); offset < c.Warmup+c.Duration; offset += time.Duration(
-		rand.ExpFloat64() * meanInterval) {
+	for offset := time.Duration(0); offset < c.Warmup+c.Duration; offset += time.Duration(rand.ExpFloat64() * meanInterval) {
 		operation := generator.GenerateOperation(len(samples))
-		home, decider := c.getGroups(operation)
-		samples = append(samples, sample{home: home, decider: decider, intendedTime: offset})
+		samples = append(samples, sample{home: operation.HomePartition, decider: operation.ProviderIndex % c.Groups, intendedTime: offset})
 	}
 	return samples, nil
 }
 
-func (c *loadCommand) getGroups(operation workload.Operation) (home, decider int) {
-	home, decider = operation.HomePartition, operation.ProviderIndex%c.Groups
-	switch operation.Kind {
-	case workload.KindEligibilityRead:
-		return c.getReadGroup(home), c.getReadGroup(home)
-	case workload.KindLedgerRead:
-		return c.getReadGroup(decider), c.getReadGroup(decider)
-	default:
-		return home, decider
-	}
-}
-
 // measureLatencies fails unless each command gets exactly one receipt.
-func (c *loadCommand) measureLatencies(ctx context.Context) (measured latencies, err error) {
+func (c *loadCommand) measureLatencies(ctx context.Context) (single, cross []time.Duration, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	samples, err := c.planSamples()
 	if err != nil {
-		return latencies{}, err
+		return nil, nil, err
 	}
 	links := map[int]*link{}
 	for group := range c.Groups {
 		if leader := c.getReplica(group, 0); links[leader] == nil {
 			if links[leader], err = dialLink(ctx, c.Nodes[leader], clientNumber); err != nil {
-				return latencies{}, err
+				return nil, nil, err
 			}
 		}
 	}
@@ -126,8 +101,7 @@ func (c *loadCommand) measureLatencies(ctx context.Context) (measured latencies,
 				expectedCount++
 			}
 		}
-		// Fails only after Close.
-		_ = l.connection.SetReadDeadline(startTime.Add(c.Warmup + c.Duration + receiptTimeout))
+		_ = l.connection.SetReadDeadline(startTime.Add(c.Warmup + c.Duration + receiptTimeout)) // Fails only after Close.
 		receivers.Go(func() { receiveReceipts(l, samples, expectedCount, startTime) })
 	}
 	c.sendCommands(links, samples, startTime)
@@ -135,17 +109,15 @@ func (c *loadCommand) measureLatencies(ctx context.Context) (measured latencies,
 	for id, s := range samples {
 		switch {
 		case s.receiptCount != 1:
-			return latencies{}, fmt.Errorf("command %d has %d receipts, expected 1", id, s.receiptCount)
+			return nil, nil, fmt.Errorf("command %d has %d receipts, expected 1", id, s.receiptCount)
 		case s.intendedTime < c.Warmup:
-		case c.isReadGroup(s.home):
-			measured.reads = append(measured.reads, s.latency)
 		case s.home == s.decider:
-			measured.single = append(measured.single, s.latency)
+			single = append(single, s.latency)
 		default:
-			measured.cross = append(measured.cross, s.latency)
+			cross = append(cross, s.latency)
 		}
 	}
-	return measured, nil
+	return single, cross, nil
 }
 
 func (c *loadCommand) sendCommands(links map[int]*link, samples []sample, startTime time.Time) {

@@ -25,14 +25,8 @@ func (l *layout) getReplicaCount() int { return min(len(l.Nodes), maxReplicaCoun
 // getReplica returns the node with a group's replica of the given rank. Rank 0 leads.
 func (l *layout) getReplica(group, rank int) int {
 	stride := max(min(len(l.Nodes)/l.Groups, maxReplicaCount), 1)
-	return (group%l.Groups*stride + rank) % len(l.Nodes)
+	return (group*stride + rank) % len(l.Nodes)
 }
-
-// getReadGroup returns the number under which the strong reads of group have quorum rounds of their own,
-// on the same replicas. Such a round has no payload, sync or work.
-func (l *layout) getReadGroup(group int) int { return l.Groups + group }
-
-func (l *layout) isReadGroup(group int) bool { return group >= l.Groups }
 
 func main() {
 	var commands struct {

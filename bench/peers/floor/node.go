@@ -81,10 +81,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 }
 
 func (c *nodeCommand) serve(ctx context.Context, listener net.Listener) error {
-	n := &node{
-		nodeCommand: c, wakeLog: make(chan struct{}, 1),
-		peers: make([]*link, len(c.Nodes)), leaders: make([]leaderState, 2*c.Groups),
-	}
+	n := &node{nodeCommand: c, wakeLog: make(chan struct{}, 1), peers: make([]*link, len(c.Nodes)), leaders: make([]leaderState, c.Groups)}
 	tasks, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	tasks.Go(func() error { return n.writeLog(ctx) })
@@ -109,8 +106,7 @@ func (n *node) isNeighbor(other int) bool {
 		leader := n.getReplica(group, 0)
 		leaderCount[leader]++
 		for rank := range n.getReplicaCount() {
-			follower := n.getReplica(group, rank)
-			if leader == n.Index && follower == other || leader == other && follower == n.Index {
+			if follower := n.getReplica(group, rank); leader == n.Index && follower == other || leader == other && follower == n.Index {
 				return true
 			}
 		}
@@ -212,11 +208,6 @@ func (n *node) handleFrame(source *link, f frame) {
 }
 
 func (n *node) appendEntry(e *entry) {
-	if n.isReadGroup(e.group) {
-		e.remainingSteps, e.acknowledgementCount, e.isExecuted = 1, 1, true
-		n.finishStep(e)
-		return
-	}
 	e.remainingSteps = 2
 	n.unsynced, n.unexecuted = append(n.unsynced, e), append(n.unexecuted, e)
 }
@@ -230,12 +221,8 @@ func (n *node) proposeEntries() {
 		l.lastIndex++
 		e := &entry{group: group, index: l.lastIndex, commands: l.waiting}
 		l.waiting, l.inFlight = nil, append(l.inFlight, e)
-		message := frame{kindAppend, group, e.index, e.commands}
-		if n.isReadGroup(group) {
-			message.payload = nil
-		}
 		for rank := 1; rank < n.getReplicaCount(); rank++ {
-			n.sendFrame(n.peers[n.getReplica(group, rank)], message)
+			n.sendFrame(n.peers[n.getReplica(group, rank)], frame{kindAppend, group, e.index, e.commands})
 		}
 		n.appendEntry(e)
 	}
@@ -262,8 +249,7 @@ func (n *node) releaseEntries(group int) {
 }
 
 func (n *node) releaseCommand(command []byte) {
-	home, decider := int(binary.LittleEndian.Uint16(command[homeOffset:])), int(
-		binary.LittleEndian.Uint16(command[deciderOffset:]))
+	home, decider := int(binary.LittleEndian.Uint16(command[homeOffset:])), int(binary.LittleEndian.Uint16(command[deciderOffset:]))
 	stage := command[stageOffset]
 	if home == decider || stage == lastStage {
 		client := n.clients[binary.LittleEndian.Uint16(command[clientOffset:])]

@@ -76,21 +76,6 @@ test("the client renews its own ID only while every attempt was refused", async 
   }));
 });
 
-test("the timeout interrupts no retry of a refused command", async (context) => {
-  const refuseSlowly: Reply = (response, request) => setTimeout(refuseWith(503, "unavailable"), 1000, response, request);
-  const { client } = await startNodes(context, [refuseSlowly], { timeoutMs: 8000 });
-  // The backoff is random, so that one command may be between two attempts at its timeout.
-  await Promise.all(Array.from({ length: 16 }, () =>
-    assert.rejects(client.submit("m", "c", {}), { code: "unavailable", message: /timed out/ })));
-});
-
-test("a command whose outcome is unknown is retried until its timeout", async (context) => {
-  const { client } = await startNodes(context, [dropConnection], { timeoutMs: 4000 });
-  const startMs = performance.now();
-  await assert.rejects(client.submit("m", "c", {}), { code: "outcome_unknown" });
-  assert.ok(performance.now() - startMs > 3500);
-});
-
 test("retries are bounded while every node refuses, and then resume", async (context) => {
   const commandCount = 1000;
   const replies = [refuseWith(503, "unavailable")];

@@ -13,9 +13,6 @@ import (
 // MaxLineCount bounds the lines of a claim.
 const MaxLineCount = 999
 
-// A claim of up to maxStackLineCount lines is priced without an allocation.
-const maxStackLineCount = 10
-
 // maxCodeBytes bounds a procedure code with its modifiers.
 const maxCodeBytes = 64
 
@@ -66,24 +63,13 @@ func PriceLines(ctx *sdk.Context, lines []Line) (amounts Amounts, err error) {
 	if len(lines) == 0 || len(lines) > MaxLineCount {
 		return amounts, sdk.Reject("invalid_claim", "lines has "+strconv.Itoa(len(lines))+" elements, expected 1 to 999")
 	}
-	var stackFees [maxStackLineCount]sdk.Lookup[Fee]
-	fees := stackFees[:min(len(lines), maxStackLineCount)]
-	if len(lines) > maxStackLineCount {
-		fees = make([]sdk.Lookup[Fee], len(lines))
-	}
-	for index := range lines {
-		fees[index].Key = trimModifiers(lines[index].ProcedureCode)
-	}
-	Fees.GetMany(ctx, fees)
 	for index, line := range lines {
 		if len(line.ProcedureCode) > maxCodeBytes {
 			return amounts, rejectLine("invalid_claim", index, "procedure_code has more than 64 bytes")
 		}
-		feeCents, found := selectFee(&fees[index])
-		// Only a valid code has a fee.
-		isListed := found && len(fees[index].Key) == len(line.ProcedureCode)
+		feeCents, found := findFee(ctx, trimModifiers(line.ProcedureCode))
 		switch {
-		case !isListed && !identifier.IsValid(line.ProcedureCode):
+		case !identifier.IsValid(line.ProcedureCode):
 			return amounts, rejectLine("invalid_claim", index, "procedure_code must be printable ASCII without spaces")
 		case line.BilledCents < 0:
 			return amounts, rejectLine("invalid_claim", index, "billed_cents is negative")

@@ -69,22 +69,19 @@ type GetFeeRequest struct {
 // GetFee returns the base code and the fee by which a line would be priced.
 func GetFee(ctx *sdk.Context, request GetFeeRequest) (ProcedureFee, error) {
 	baseCode := trimModifiers(request.ProcedureCode)
-	fee := sdk.Lookup[Fee]{Key: baseCode}
-	fee.Row, fee.Found = Fees.Get(ctx, baseCode)
-	feeCents, found := selectFee(&fee)
+	feeCents, found := findFee(ctx, baseCode)
 	if !found {
 		return ProcedureFee{}, sdk.Reject("unknown_procedure", "procedure_code has no fee")
 	}
 	return ProcedureFee{baseCode, feeCents}, nil
 }
 
-// selectFee returns the fee that a look-up in Fees has found, or else the sample fee of its key.
-func selectFee(fee *sdk.Lookup[Fee]) (feeCents int64, found bool) {
-	if fee.Found {
-		return fee.Row.FeeCents, true
+func findFee(ctx *sdk.Context, baseCode string) (feeCents int64, found bool) {
+	if fee, isSet := Fees.Get(ctx, baseCode); isSet {
+		return fee.FeeCents, true
 	}
-	for _, sample := range sampleFees[hashCode(fee.Key)] {
-		if sample.ProcedureCode == fee.Key {
+	for _, sample := range sampleFees[hashCode(baseCode)] {
+		if sample.ProcedureCode == baseCode {
 			return sample.FeeCents, true
 		}
 	}

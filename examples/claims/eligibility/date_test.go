@@ -11,8 +11,7 @@ func FuzzParseYear(f *testing.F) {
 	f.Fuzz(func(t *testing.T, date string) {
 		expected, expectedErr := time.Parse(time.DateOnly, date)
 		year, err := ParseYear("date", date)
-		if isValid := expectedErr == nil && expected.Year() >= 1; isValid != (err == nil) ||
-			isValid && year != expected.Year() {
+		if isValid := expectedErr == nil && expected.Year() >= 1; isValid != (err == nil) || isValid && year != expected.Year() {
 			t.Fatalf("ParseYear(%q) = %d, %v; time.Parse gives %v, %v", date, year, err, expected, expectedErr)
 		}
 	})

@@ -68,9 +68,7 @@ func (r *Recorder) ObserveEntry(entry group.Entry) {
 	position, err := r.describePosition(storage.Position{Index: entry.Index, Term: entry.Term})
 	recorded := &backuppb.Entry{Position: position, Data: bytes.Clone(entry.Data)}
 	if epoch := entry.Epoch; epoch != nil {
-		recorded.Epoch = &backuppb.Epoch{
-			Id: epoch.ID, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced,
-		}
+		recorded.Epoch = &backuppb.Epoch{Id: epoch.ID, UnixNanos: epoch.UnixNanos, Genesis: epoch.Genesis, Forced: epoch.Forced}
 	}
 	for _, active := range slices.Clone(r.recordings) {
 		active.entries = append(active.entries, recorded)
@@ -90,7 +88,7 @@ func (r *Recorder) ObserveEntry(entry group.Entry) {
 func (r *Recorder) describePosition(applied storage.Position) (*backuppb.Position, error) {
 	position := &backuppb.Position{Index: applied.Index, Term: applied.Term}
 	if !r.config.Replica.GetStatus().CaughtUp {
-		return nil, fmt.Errorf("the replica has not caught up; its applied index is %d", applied.Index)
+		return nil, errors.New("the replica has not caught up")
 	}
 	if r.config.GetPartitionStatus == nil {
 		return position, nil
@@ -144,8 +142,7 @@ func (r *Recorder) finishSeal(active *recording) {
 		return
 	}
 	if active.end.Index < active.start.Index {
-		r.endRecording(active,
-			fmt.Errorf("position has index %d, expected at least %d", active.end.Index, active.start.Index))
+		r.endRecording(active, fmt.Errorf("position has index %d, expected at least %d", active.end.Index, active.start.Index))
 		return
 	}
 	entryCount := active.end.Index - active.start.Index

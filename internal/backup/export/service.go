@@ -81,9 +81,7 @@ func NewService(config Config) *Service {
 // Handle is safe for concurrent use. It calls respond once, from any goroutine, unless the process stops.
 func (s *Service) Handle(request *backuppb.ExportRequest, respond func(*backuppb.ExportResponse)) {
 	if s.config.Loop.GetQueueLength() > maxQueuedSteps {
-		respond(&backuppb.ExportResponse{
-			Error: fmt.Sprintf("more than %d export requests are waiting", maxQueuedSteps),
-		})
+		respond(&backuppb.ExportResponse{Error: fmt.Sprintf("more than %d export requests are waiting", maxQueuedSteps)})
 		return
 	}
 	respondOnce := func(response *backuppb.ExportResponse, err error) {
@@ -99,9 +97,7 @@ func (s *Service) Handle(request *backuppb.ExportRequest, respond func(*backuppb
 		if err := s.runStep(request, respondOnce); err != nil {
 			respondOnce(nil, err)
 		} else if respond != nil {
-			s.config.Loop.PostAfter(stepTimeout, func() {
-				respondOnce(nil, fmt.Errorf("the replica did not answer within %s", stepTimeout))
-			})
+			s.config.Loop.PostAfter(stepTimeout, func() { respondOnce(nil, fmt.Errorf("the replica did not answer within %s", stepTimeout)) })
 		}
 	})
 }
@@ -133,20 +129,17 @@ func (s *Service) runStep(request *backuppb.ExportRequest, respond responder) er
 			return fmt.Errorf("the node has no replica of group %d", id)
 		}
 		if request.Step == backuppb.ExportRequest_STEP_OPEN {
-			return s.openExport(request.ExportId,
-				&export{group: id, recorder: recorder, recording: &recording{}}, respond)
+			return s.openExport(request.ExportId, &export{group: id, recorder: recorder, recording: &recording{}}, respond)
 		}
 		recorder.config.Loop.Post(func() {
 			recorder.getCommitPosition(func(position *backuppb.Position, err error) {
 				s.config.Loop.Post(func() { respond(&backuppb.ExportResponse{Position: position}, err) })
 			})
 		})
-	case backuppb.ExportRequest_STEP_SEAL, backuppb.ExportRequest_STEP_READ,
-		backuppb.ExportRequest_STEP_GET_STATE_DIGEST:
+	case backuppb.ExportRequest_STEP_SEAL, backuppb.ExportRequest_STEP_READ, backuppb.ExportRequest_STEP_GET_STATE_DIGEST:
 		found := held.findExport(id)
 		if found == nil || !found.isOpen {
-			return fmt.Errorf("export_id %x of group %d is not open; it has expired, or the node has restarted",
-				request.ExportId, id)
+			return fmt.Errorf("export_id %x of group %d is not open; it has expired, or the node has restarted", request.ExportId, id)
 		}
 		return s.continueExport(found, request, respond)
 	default:
@@ -291,8 +284,7 @@ func (e *export) readBlock(sequence uint64, maxBytes int) (*backuppb.Block, erro
 			e.closeSnapshot()
 		}
 	}
-	for byteCount := len(block.StateChunk); e.snapshot == nil && len(e.entries) > 0 &&
-		byteCount < maxBytes; e.entries = e.entries[1:] {
+	for byteCount := len(block.StateChunk); e.snapshot == nil && len(e.entries) > 0 && byteCount < maxBytes; e.entries = e.entries[1:] {
 		block.Entries = append(block.Entries, e.entries[0])
 		byteCount += e.entries[0].SizeVT()
 	}

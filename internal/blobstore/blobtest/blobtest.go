@@ -66,17 +66,14 @@ func NewS3(t testing.TB) blobstore.Config {
 	configuration.URL = "s3://" + bucketName + "/test?endpoint=" + endpoint
 	client := s3.New(s3.Options{
 		Region: "us-east-1", BaseEndpoint: &endpoint, UsePathStyle: true, RetryMaxAttempts: 1,
-		Credentials: credentials.NewStaticCredentialsProvider(configuration.AccessKeyID,
-			configuration.SecretAccessKey, ""),
+		Credentials: credentials.NewStaticCredentialsProvider(configuration.AccessKeyID, configuration.SecretAccessKey, ""),
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), startupTimeout)
 	defer cancel()
 	for {
 		_, _ = client.CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(bucketName)}) // Fails once the bucket exists.
 		// The first write succeeds only after the volume server has joined.
-		_, err := client.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: new(bucketName), Key: new("ready"), Body: strings.NewReader("1"),
-		})
+		_, err := client.PutObject(ctx, &s3.PutObjectInput{Bucket: new(bucketName), Key: new("ready"), Body: strings.NewReader("1")})
 		if err == nil {
 			return configuration
 		}
@@ -91,18 +88,14 @@ func NewS3(t testing.TB) blobstore.Config {
 func startServer(t testing.TB, executable string, configuration blobstore.Config) (endpoint, logPath string) {
 	directory := t.TempDir()
 	identitiesPath, logPath := filepath.Join(directory, "identities.json"), filepath.Join(directory, "server.log")
-	identities := fmt.Sprintf(
-		`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`,
+	identities := fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`,
 		configuration.AccessKeyID, configuration.SecretAccessKey)
 	require.NoError(t, os.WriteFile(identitiesPath, []byte(identities), 0o600))
 	arguments := []string{
 		"-logtostderr", "server", "-dir=" + directory, "-ip=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=256", "-volume.max=64", "-s3", "-s3.config=" + identitiesPath, "-s3.port.iceberg=0",
 	}
-	portFlags := []string{
-		"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc",
-		"filer.port", "filer.port.grpc",
-	}
+	portFlags := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
 	ports := findFreePorts(t, len(portFlags))
 	for index, flag := range portFlags {
 		arguments = append(arguments, fmt.Sprintf("-%s=%d", flag, ports[index]))

@@ -218,10 +218,8 @@ type Entry struct {
 	DedupRetentionNanos int64   `protobuf:"varint,4,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
 	Seed                []byte  `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	Items               []*Item `protobuf:"bytes,6,rep,name=items,proto3" json:"items,omitempty"`
-	// The leader's Raft term minus the first of its epoch, modulo session.TermCount. 0 under protocol version 1.
-	Term          uint32 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -294,13 +292,6 @@ func (x *Entry) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
-}
-
-func (x *Entry) GetTerm() uint32 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
 }
 
 type Item struct {
@@ -1879,11 +1870,8 @@ type Metadata struct {
 	References *ReferenceState `protobuf:"bytes,80,opt,name=references,proto3" json:"references,omitempty"`
 	// Other rows may have been computed from that value, and have valid checksums. Only a snapshot clears this.
 	HasReadCorruptValue bool `protobuf:"varint,62,opt,name=has_read_corrupt_value,json=hasReadCorruptValue,proto3" json:"has_read_corrupt_value,omitempty"`
-	// The greatest Entry.term of the current epoch. Unless it is 0, term_last_index is the index of the last Entry.
-	Term          uint32 `protobuf:"varint,170,opt,name=term,proto3" json:"term,omitempty"`
-	TermLastIndex uint64 `protobuf:"varint,171,opt,name=term_last_index,json=termLastIndex,proto3" json:"term_last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2047,20 +2035,6 @@ func (x *Metadata) GetHasReadCorruptValue() bool {
 		return x.HasReadCorruptValue
 	}
 	return false
-}
-
-func (x *Metadata) GetTerm() uint32 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *Metadata) GetTermLastIndex() uint64 {
-	if x != nil {
-		return x.TermLastIndex
-	}
-	return 0
 }
 
 // ReferenceState describes a partition's copy of the reference tables.
@@ -2542,67 +2516,6 @@ func (x *Epoch) GetForced() bool {
 	return false
 }
 
-// EndedTerm holds the last values of Metadata.term and Metadata.term_last_index before another term or epoch.
-type EndedTerm struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Term          uint32                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndedTerm) Reset() {
-	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndedTerm) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndedTerm) ProtoMessage() {}
-
-func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
-func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *EndedTerm) GetEpoch() uint64 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *EndedTerm) GetTerm() uint32 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *EndedTerm) GetLastIndex() uint64 {
-	if x != nil {
-		return x.LastIndex
-	}
-	return 0
-}
-
 // DedupRecord holds the answer to a command.
 type DedupRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2617,7 +2530,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2542,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2555,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2685,7 +2598,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2610,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2623,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2747,7 +2660,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2759,7 +2672,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2772,7 +2685,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2842,7 +2755,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2767,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2780,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2910,7 +2823,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2835,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +2848,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -3032,7 +2945,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3044,7 +2957,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3057,7 +2970,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3079,7 +2992,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3004,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3017,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3140,7 +3053,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3065,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3078,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -3193,7 +3106,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xee\x01\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xda\x01\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -3201,8 +3114,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x12\x12\n" +
-	"\x04term\x18\a \x01(\rR\x04term\"\xcf\x06\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xcf\x06\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -3339,7 +3251,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
-	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\xc1\a\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\x83\a\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3362,9 +3274,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"references\x18P \x01(\v2\x1f.quorate.core.v1.ReferenceStateR\n" +
 	"references\x123\n" +
-	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\x12\x13\n" +
-	"\x04term\x18\xaa\x01 \x01(\rR\x04term\x12'\n" +
-	"\x0fterm_last_index\x18\xab\x01 \x01(\x04R\rtermLastIndex\"\x89\x01\n" +
+	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\"\x89\x01\n" +
 	"\x0eReferenceState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tis_staged\x18\x02 \x01(\bR\bisStaged\x12\x1d\n" +
@@ -3400,12 +3310,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\agenesis\x18\x04 \x01(\bR\agenesis\x12%\n" +
 	"\x0earchived_index\x18\x05 \x01(\x04R\rarchivedIndex\x12,\n" +
 	"\x12archived_tree_size\x18\x06 \x01(\x04R\x10archivedTreeSize\x12\x16\n" +
-	"\x06forced\x18\x1e \x01(\bR\x06forced\"T\n" +
-	"\tEndedTerm\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\rR\x04term\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xac\x01\n" +
+	"\x06forced\x18\x1e \x01(\bR\x06forced\"\xac\x01\n" +
 	"\vDedupRecord\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -3487,7 +3392,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -3516,40 +3421,39 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*FullScrubStep)(nil),        // 24: quorate.core.v1.FullScrubStep
 	(*FullScrub)(nil),            // 25: quorate.core.v1.FullScrub
 	(*Epoch)(nil),                // 26: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),            // 27: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),          // 28: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 29: quorate.core.v1.Hold
-	(*Channel)(nil),              // 30: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 31: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 32: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 33: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 34: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 35: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 36: quorate.v1.Command
-	(*wire.Query)(nil),           // 37: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 38: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 39: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 40: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 41: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 42: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 43: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 44: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 45: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 46: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 47: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 48: quorate.v1.Receipt
+	(*DedupRecord)(nil),          // 27: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 28: quorate.core.v1.Hold
+	(*Channel)(nil),              // 29: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 30: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 31: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 32: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 33: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 34: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 35: quorate.v1.Command
+	(*wire.Query)(nil),           // 36: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 37: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 38: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 39: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 40: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 41: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 42: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 43: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 44: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 45: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 46: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 47: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	36, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	37, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	35, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	36, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	38, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	39, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	40, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	41, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	37, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	38, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	39, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	40, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	42, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	41, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	24, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -3562,11 +3466,11 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	11, // 19: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,  // 20: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	16, // 21: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	36, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	43, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	35, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	42, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 24: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 25: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	36, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	35, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	15, // 27: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	15, // 28: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	14, // 29: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -3574,27 +3478,27 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	16, // 31: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 32: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	15, // 33: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	44, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	43, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	16, // 35: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	45, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	44, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	14, // 37: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 38: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	46, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	47, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	45, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	46, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	20, // 41: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	21, // 42: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	19, // 43: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	48, // 44: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	44, // 45: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	47, // 44: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	43, // 45: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 46: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	8,  // 47: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 48: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 49: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 50: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 51: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	35, // 52: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	33, // 53: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	34, // 54: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	34, // 52: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	32, // 53: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	33, // 54: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
 	55, // [55:55] is the sub-list for method output_type
 	55, // [55:55] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
@@ -3635,7 +3539,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

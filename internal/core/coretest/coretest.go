@@ -51,15 +51,12 @@ func NewPlacement(partitionCount int, partitions ...group.ID) placement.Table {
 }
 
 func newHandler(name string, kind wire.HandlerKind, idCount int) *wire.Handler {
-	handler := &wire.Handler{
-		Name: name, Kind: kind, Request: []*wire.Field{schematest.NewString(scriptField, "script")},
-	}
+	handler := &wire.Handler{Name: name, Kind: kind, Request: []*wire.Field{schematest.NewString(scriptField, "script")}}
 	for index := range idCount {
 		field := "id" + strconv.Itoa(index)
 		handler.Request = append(handler.Request, schematest.NewString(uint32(scriptField+1+index), field))
 		handler.Entities = append(handler.Entities, &wire.EntityDeclaration{
-			EntityType: entityType, IdTemplate: "{" + field + "}",
-			Rows: []*wire.RowDeclaration{{Table: string(table), KeyTemplate: "a"}},
+			EntityType: entityType, IdTemplate: "{" + field + "}", Rows: []*wire.RowDeclaration{{Table: string(table), KeyTemplate: "a"}},
 		})
 	}
 	return handler
@@ -70,9 +67,7 @@ func NewArtifact(version string) *wire.Artifact {
 	wide := newHandler("wide", wire.HandlerKind_HANDLER_KIND_COMMAND, 2)
 	wide.Entities[0].Rows = nil
 	for index := range WideRowCount {
-		wide.Entities[0].Rows = append(wide.Entities[0].Rows, &wire.RowDeclaration{
-			Table: string(table), KeyTemplate: strconv.Itoa(index),
-		})
+		wide.Entities[0].Rows = append(wide.Entities[0].Rows, &wire.RowDeclaration{Table: string(table), KeyTemplate: strconv.Itoa(index)})
 	}
 	manifest := &wire.Manifest{
 		Module:      moduleName,
@@ -98,16 +93,14 @@ func NewDeployment(version string, controlIndex uint64) (*wire.StageModule, *wir
 
 // MakeID returns a UUIDv7 that is stamped unixNanos.
 func MakeID(unixNanos int64, serial uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(unixNanos/1e6)<<16|0x7000),
-		1<<63|serial)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(unixNanos/1e6)<<16|0x7000), 1<<63|serial)
 }
 
 // NewCommand returns a command that runs script and declares the entities with entityIDs.
 func NewCommand(id []byte, script string, entityIDs ...string) *wire.Command {
 	var payload []byte
 	for index, value := range append([]string{script}, entityIDs...) {
-		payload = protowire.AppendString(
-			protowire.AppendTag(payload, protowire.Number(scriptField+index), protowire.BytesType), value)
+		payload = protowire.AppendString(protowire.AppendTag(payload, protowire.Number(scriptField+index), protowire.BytesType), value)
 	}
 	return &wire.Command{
 		Id: id, Module: moduleName, Handler: "run" + strconv.Itoa(len(entityIDs)), Payload: payload,
@@ -118,10 +111,7 @@ func NewCommand(id []byte, script string, entityIDs ...string) *wire.Command {
 // NewQuery is NewCommand for a query.
 func NewQuery(script string, entityIDs ...string) *wire.Query {
 	command := NewCommand(nil, script, entityIDs...)
-	return &wire.Query{
-		Module: moduleName, Handler: "read" + strconv.Itoa(len(entityIDs)),
-		Payload: command.Payload, Home: command.Home,
-	}
+	return &wire.Query{Module: moduleName, Handler: "read" + strconv.Itoa(len(entityIDs)), Payload: command.Payload, Home: command.Home}
 }
 
 // Loader implements execution.Loader for the artifacts of NewArtifact.
@@ -162,8 +152,7 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 	case rejectionHandlerIndex:
 		script = makeRejectionScript(invocation.Request)
 	}
-	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time",
-		strconv.FormatInt(invocation.UnixNanos, 10)).Replace(script)
+	script = strings.NewReplacer("$seed", fmt.Sprintf("%x", invocation.Seed), "$time", strconv.FormatInt(invocation.UnixNanos, 10)).Replace(script)
 	var outputs []string
 	var outcome execution.Outcome
 	for text := range strings.FieldsSeq(script) {
@@ -178,9 +167,7 @@ func (p program) Invoke(invocation *execution.Invocation, host execution.Host) (
 			outputs = append(outputs, output...)
 		}
 		if invocation.FuelLimit > 0 && outcome.ConsumedFuel >= invocation.FuelLimit {
-			outcome.Rejection, outcome.ConsumedFuel = &wire.Rejection{
-				Code: execution.RejectionFuelExhausted,
-			}, invocation.FuelLimit
+			outcome.Rejection, outcome.ConsumedFuel = &wire.Rejection{Code: execution.RejectionFuelExhausted}, invocation.FuelLimit
 		}
 		if outcome.Rejection != nil {
 			return outcome, nil
@@ -219,9 +206,6 @@ func (p program) runStep(host execution.Host, step []string) ([]string, error) {
 			outputs = append(outputs, row.Key+"="+string(row.Value))
 		}
 		return outputs, err
-	}
-	if prefetcher, canPrefetch := host.(execution.ReferencePrefetcher); canPrefetch {
-		prefetcher.PrefetchReferenceRows(entity, [][]byte{key})
 	}
 	value, found, err := host.Get(entity, table, key)
 	switch {

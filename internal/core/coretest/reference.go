@@ -15,15 +15,11 @@ const publishHandler = "publish"
 func AddReferenceTables(manifest *wire.Manifest) {
 	for _, name := range []string{"fees", "rates"} {
 		manifest.EntityTypes = append(manifest.EntityTypes, &wire.EntityType{
-			Name: name, Tables: []*wire.Table{
-				{Name: schema.ReferenceTableName, Kind: wire.TableKind_TABLE_KIND_REFERENCE},
-			},
+			Name: name, Tables: []*wire.Table{{Name: schema.ReferenceTableName, Kind: wire.TableKind_TABLE_KIND_REFERENCE}},
 		})
 	}
 	manifest.Handlers[1].Name = publishHandler
-	manifest.Handlers[1].Entities = []*wire.EntityDeclaration{
-		{EntityType: "fees", IdTemplate: schema.ReferenceEntityID},
-	}
+	manifest.Handlers[1].Entities = []*wire.EntityDeclaration{{EntityType: "fees", IdTemplate: schema.ReferenceEntityID}}
 }
 
 // NewPublishCommand returns a command that runs script, and whose home is the reference table "fees".

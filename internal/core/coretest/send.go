@@ -22,9 +22,7 @@ import (
 func AddTargets(manifest *wire.Manifest, receiver string) {
 	for idCount := 1; idCount <= 2; idCount++ {
 		handler := newHandler("run"+strconv.Itoa(idCount), wire.HandlerKind_HANDLER_KIND_COMMAND, idCount)
-		manifest.Targets = append(manifest.Targets, &wire.Target{
-			Module: receiver, Handler: handler.Name, Request: handler.Request,
-		})
+		manifest.Targets = append(manifest.Targets, &wire.Target{Module: receiver, Handler: handler.Name, Request: handler.Request})
 	}
 }
 
@@ -99,8 +97,7 @@ func runSendStep(host execution.SendHost, step []string) ([]string, error) {
 		return nil, host.Send([]byte(step[2]+"/"+command.Handler), command.Payload)
 	case "timer":
 		delayMillis, _ := strconv.ParseInt(step[3], 10, 64)
-		return nil, host.SetTimer(entity, key, []byte(moduleName+"/run1"), newCommand(step[4]).Payload,
-			delayMillis*int64(time.Millisecond))
+		return nil, host.SetTimer(entity, key, []byte(moduleName+"/run1"), newCommand(step[4]).Payload, delayMillis*int64(time.Millisecond))
 	}
 	wasPending, err := host.CancelTimer(entity, key)
 	return []string{strconv.FormatBool(wasPending)}, err

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"strings"
 	"sync"
 	"time"
 
@@ -121,9 +120,6 @@ func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {
 }
 
 func (c *Client) assignJob(next job) error {
-	if strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }) {
-		return errors.New("idempotency key has a character outside visible ASCII")
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.ctx.Err(); err != nil {

@@ -33,12 +33,10 @@ type endpoint struct {
 	commonHeaders string
 
 	// Client.mutex guards the remaining fields. idle is a stack, so that surplus connections time out.
-	// Each of its workers has a connection.
 	idle []*worker
-	// waiting is oldest first. It is empty unless idle is empty and dialCount is maxDialCount.
-	waiting []job
-	// dialCount counts the workers that have not yet returned from openConnection.
-	dialCount int
+	// waiting is oldest first. It is empty unless idle is empty and newWorkerCount is maxNewWorkers.
+	waiting        []job
+	newWorkerCount int
 }
 
 // parseEndpoint takes headers as lines that each end in CRLF.
@@ -94,11 +92,13 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 	return append(request, call.Body...)
 }
 
-// worker dials once, for its first job, and ends with that connection.
+// worker owns at most one connection.
 type worker struct {
 	client   *Client
 	endpoint *endpoint
 	jobs     chan job
+	// isNew means that the worker counts in endpoint.newWorkerCount.
+	isNew bool
 
 	connection net.Conn
 	// stopAbort unregisters the function that closes connection when the client closes.
@@ -111,7 +111,10 @@ type worker struct {
 
 // prepareCall leaves w with a connection, unless next must not be sent.
 func (w *worker) prepareCall(ctx context.Context, next *job) error {
+	defer w.finishFirstDial()
 	switch {
+	case strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }):
+		return errors.New("idempotency key has a character outside visible ASCII")
 	case w.connection == nil:
 		return w.openConnection(ctx, next.deadline)
 	case time.Now().After(next.deadline):
@@ -141,9 +144,7 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 	return reply
 }
 
-// openConnection makes the dial that dispatchJobs has counted for w.
 func (w *worker) openConnection(ctx context.Context, deadline time.Time) error {
-	defer w.finishDial()
 	dialer := &net.Dialer{Deadline: deadline}
 	dial := dialer.DialContext
 	if w.endpoint.tlsConfig != nil {

@@ -10,10 +10,9 @@ import (
 // common servers, because a call on a closed connection has an unknown outcome.
 const idleTimeout = 4 * time.Second
 
-// maxDialCount bounds an endpoint's concurrent dials. A burst of calls thus reuses connections
-// as they become free. With one dial for each call, bursts of look-ups exhausted a node's ports
-// (journal/large-state.md).
-const maxDialCount = 32
+// maxNewWorkers bounds an endpoint's workers that are in their first dial. A burst of calls thus reuses connections
+// as they become free. With one dial for each call, bursts of look-ups exhausted a node's ports (journal/large-state.md).
+const maxNewWorkers = 32
 
 // dispatchJobs gives the waiting jobs of target to idle or new workers. The caller holds c.mutex.
 func (c *Client) dispatchJobs(target *endpoint) {
@@ -22,9 +21,9 @@ func (c *Client) dispatchJobs(target *endpoint) {
 		switch lastIndex := len(target.idle) - 1; {
 		case lastIndex >= 0:
 			w, target.idle = target.idle[lastIndex], target.idle[:lastIndex]
-		case target.dialCount < maxDialCount:
-			target.dialCount++
-			w = &worker{client: c, endpoint: target, jobs: make(chan job, 1)}
+		case target.newWorkerCount < maxNewWorkers:
+			target.newWorkerCount++
+			w = &worker{client: c, endpoint: target, jobs: make(chan job, 1), isNew: true}
 			c.running.Go(w.runJobs)
 		default:
 			return
@@ -35,15 +34,19 @@ func (c *Client) dispatchJobs(target *endpoint) {
 	}
 }
 
-// finishDial lets another worker start.
-func (w *worker) finishDial() {
+// finishFirstDial lets another worker start, if w is new.
+func (w *worker) finishFirstDial() {
+	if !w.isNew {
+		return
+	}
+	w.isNew = false
 	w.client.mutex.Lock()
 	defer w.client.mutex.Unlock()
-	w.endpoint.dialCount--
+	w.endpoint.newWorkerCount--
 	w.client.dispatchJobs(w.endpoint)
 }
 
-// runJobs serves calls until the worker has no connection, has been idle for idleTimeout, or the client closes.
+// runJobs serves calls until the worker has been idle for idleTimeout or the client closes.
 func (w *worker) runJobs() {
 	defer w.closeConnection()
 	// A context of its own keeps the workers from contending for one channel's lock.
@@ -55,10 +58,6 @@ func (w *worker) runJobs() {
 		select {
 		case next := <-w.jobs:
 			reply := w.makeCall(ctx, &next)
-			if w.connection == nil {
-				next.done(reply)
-				return
-			}
 			w.client.mutex.Lock()
 			w.endpoint.idle = append(w.endpoint.idle, w)
 			w.client.dispatchJobs(w.endpoint)

@@ -23,34 +23,13 @@ func startBurst(client *httpgateway.Client, url string) <-chan executor.Reply {
 	return replies
 }
 
-// listenWithoutHandshake returns a listener that answers no TLS handshake, so a dial lasts until it is closed.
-func listenWithoutHandshake(t *testing.T) (listener *net.TCPListener, url string) {
+func TestBurstOpensABoundedNumberOfConnectionsAtOnce(t *testing.T) {
+	const expectedDialCount = 32
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener, "https://" + listener.Addr().String()
-}
-
-func TestBurstOpensABoundedNumberOfConnectionsAtOnce(t *testing.T) {
-	listener, url := listenWithoutHandshake(t)
-	requireBoundedDials(t, newClient(t, url), listener, url)
-}
-
-func TestDialsAfterFailedConnectionsAreBounded(t *testing.T) {
-	listener, url := listenWithoutHandshake(t)
+	defer listener.Close()
+	url := "https://" + listener.Addr().String() // No handshake is answered, so no dial ends.
 	client := newClient(t, url)
-	replies := startBurst(client, url)
-	for range burstCallCount {
-		connection, err := listener.Accept()
-		require.NoError(t, err)
-		require.NoError(t, connection.Close())
-		require.True(t, (<-replies).NotSent)
-	}
-	requireBoundedDials(t, client, listener, url)
-}
-
-func requireBoundedDials(t *testing.T, client *httpgateway.Client, listener *net.TCPListener, url string) {
-	const expectedDialCount = 32
 	replies := startBurst(client, url)
 	for range expectedDialCount {
 		connection, err := listener.Accept()
@@ -58,7 +37,7 @@ func requireBoundedDials(t *testing.T, client *httpgateway.Client, listener *net
 		t.Cleanup(func() { _ = connection.Close() })
 	}
 	require.NoError(t, listener.SetDeadline(time.Now().Add(200*time.Millisecond)))
-	_, err := listener.Accept()
+	_, err = listener.Accept()
 	require.Error(t, err)
 
 	client.Close()

@@ -24,7 +24,7 @@ const (
 	// maxQueueDelay is the wait after which a loop gets another worker. It is checked
 	// whenever a loop becomes ready or begins a turn, and at least every delayCheckInterval.
 	maxQueueDelay      = 400 * time.Microsecond
-	delayCheckInterval = loop.WakePeriod
+	delayCheckInterval = 10 * time.Millisecond
 )
 
 type pool struct {
@@ -95,25 +95,16 @@ func (p *pool) wakeWorkerIfDue(now time.Duration) {
 	case list == nil || p.isWaking:
 	case p.activeWorkerCount == 0 || now-min(p.progressTime, list.first.readyTime) >= maxQueueDelay:
 		p.wakeWorker()
-	case p != p.runtime.shared: // The only loop of this pool is about to get the active worker.
-	case !p.isTimerArmed && !p.runtime.timers.expiresBy(now+delayCheckInterval):
+	case !p.isTimerArmed:
 		p.isTimerArmed = true
-		time.AfterFunc(delayCheckInterval, p.handleTimer)
+		time.AfterFunc(delayCheckInterval, p.checkDelay)
 	}
 }
 
-func (p *pool) handleTimer() {
-	p.mutex.Lock()
-	p.isTimerArmed = false
-	p.mutex.Unlock()
-	p.checkDelay()
-}
-
-// checkDelay also runs at each expiry of the runtime's timers, which saves the wake-ups for a timer of its own.
 func (p *pool) checkDelay() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.runtime.ctx.Err() == nil {
+	if p.isTimerArmed = false; p.runtime.ctx.Err() == nil {
 		p.wakeWorkerIfDue(p.runtime.GetElapsed())
 	}
 }

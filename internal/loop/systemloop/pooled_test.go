@@ -91,33 +91,3 @@ func TestDelayedTasksRunWhenTheyAreDue(t *testing.T) {
 		require.Equal(t, dueTimes, runTimes)
 	})
 }
-
-func TestDelayIsCheckedAtTheExpiryOfAnotherLoopsTimer(t *testing.T) {
-	for timerDelay, expectedDelay := range map[time.Duration]time.Duration{
-		maxQueueDelay / 2:      maxQueueDelay/2 + delayCheckInterval,
-		2 * maxQueueDelay:      2 * maxQueueDelay,
-		2 * delayCheckInterval: delayCheckInterval,
-	} {
-		runOnFakeClock(t, func(t *testing.T, runtime *Runtime) {
-			runtime.NewPooledLoop("").Post(func() { time.Sleep(time.Second) })
-			synctest.Wait()
-			runtime.NewLoop("").PostAfter(timerDelay, func() {})
-			require.Equal(t, expectedDelay, measureDelay(runtime.NewPooledLoop("")))
-		})
-	}
-}
-
-func TestAlignedRuntimesRunPeriodicTasksTogether(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const period = 100 * time.Millisecond
-		runTimes := make(chan int64, 2)
-		for range cap(runTimes) {
-			time.Sleep(period / 3)
-			runtime := NewAligned(period)
-			t.Cleanup(runtime.Stop)
-			loop.PostEvery(runtime.NewLoop(""), period, func() { runTimes <- runtime.GetUnixNanos() })
-		}
-		firstRunTime := <-runTimes
-		require.Equal(t, firstRunTime, <-runTimes)
-	})
-}

@@ -31,15 +31,6 @@ func New() *Runtime {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &Runtime{start: time.Now(), ctx: ctx, cancel: cancel}
 	r.shared, r.timers.clock = &pool{runtime: r, name: "shared"}, r
-	r.timers.afterExpiry = r.shared.checkDelay
-	return r
-}
-
-// NewAligned is New, with GetElapsed counting from the wall clock's last multiple of period. The nodes of a cluster
-// then run their periodic tasks together, and each wakes once for the messages of all. Only speed depends on that.
-func NewAligned(period time.Duration) *Runtime {
-	r := New()
-	r.start = r.start.Add(-time.Duration(r.start.UnixNano()) % period)
 	return r
 }
 

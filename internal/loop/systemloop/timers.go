@@ -2,7 +2,6 @@ package systemloop
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/loop"
@@ -12,10 +11,6 @@ import (
 // a node align their timers, and time.AfterFunc would start a goroutine for each of them.
 type timerQueue struct {
 	clock loop.Clock
-	// afterExpiry runs without mutex each time that the system timer has fired, after firstDueTime is updated.
-	afterExpiry func()
-	// firstDueTime is that of heap[0], or 0 if heap is empty.
-	firstDueTime atomic.Int64
 
 	mutex sync.Mutex
 	// heap is a binary min-heap by dueTime. container/heap would allocate for each element.
@@ -39,35 +34,24 @@ func (q *timerQueue) addTask(delay time.Duration, l *pooledLoop, task func()) {
 	for q.heap = append(q.heap, added); index > 0 && added.dueTime < q.heap[(index-1)/2].dueTime; {
 		q.heap[index], index = q.heap[(index-1)/2], (index-1)/2
 	}
-	q.heap[index] = added
-	q.firstDueTime.Store(int64(q.heap[0].dueTime))
-	if q.timer == nil {
+	if q.heap[index] = added; q.timer == nil {
 		q.timer = time.AfterFunc(delay, q.postDueTasks)
 	} else if index == 0 {
 		q.timer.Reset(delay)
 	}
 }
 
-// expiresBy reports whether afterExpiry is due by deadline. It does not take mutex.
-func (q *timerQueue) expiresBy(deadline time.Duration) bool {
-	dueTime := time.Duration(q.firstDueTime.Load())
-	return dueTime != 0 && dueTime <= deadline
-}
-
 func (q *timerQueue) postDueTasks() {
-	defer q.afterExpiry()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for len(q.heap) > 0 {
 		if delay := q.heap[0].dueTime - q.clock.GetElapsed(); delay > 0 {
-			q.firstDueTime.Store(int64(q.heap[0].dueTime))
 			q.timer.Reset(delay)
 			return
 		}
 		q.heap[0].loop.Post(q.heap[0].task)
 		q.removeFirst()
 	}
-	q.firstDueTime.Store(0)
 }
 
 func (q *timerQueue) removeFirst() {

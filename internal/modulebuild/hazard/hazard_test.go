@@ -25,18 +25,16 @@ func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
 	positions := token.NewFileSet()
 	config := types.Config{Importer: importer.ForCompiler(positions, "gc", nil)}
 	for source, expected := range map[string][]string{
-		`var n int; func run() { step() }; func step() { n++ }`:                      {"p.n"},
-		`var n atomic.Int64; func run() { n.Add(1) }`:                                {"p.n"},
-		`var cache = map[int]int{}; func run() { alias := cache; alias[1] = 1 }`:     {"p.cache"},
-		`var cache sync.Map; func run() { cache.LoadOrStore(1, 1) }`:                 {"p.cache"},
-		`var seeded *rand.Rand; func run() { seeded.Int() }`:                         {"p.seeded"},
-		`var ids = &node{}; func run() { ids.next() }`:                               {"p.ids"},
-		`var ids node; func run() { ids.next() }`:                                    {"p.ids"},
-		`var ids interface{ next() }; func run() { ids.next() }`:                     {"p.ids"},
-		`var run = create(); func create() func() { n := 0; return func() { n++ } }`: {"p.n"},
-		`var name = os.Getenv("A"); func run() { time.Now(); time.LoadLocation(name) }`: {
-			"os.Getenv", "time.Now", "time.LoadLocation",
-		},
+		`var n int; func run() { step() }; func step() { n++ }`:                         {"p.n"},
+		`var n atomic.Int64; func run() { n.Add(1) }`:                                   {"p.n"},
+		`var cache = map[int]int{}; func run() { alias := cache; alias[1] = 1 }`:        {"p.cache"},
+		`var cache sync.Map; func run() { cache.LoadOrStore(1, 1) }`:                    {"p.cache"},
+		`var seeded *rand.Rand; func run() { seeded.Int() }`:                            {"p.seeded"},
+		`var ids = &node{}; func run() { ids.next() }`:                                  {"p.ids"},
+		`var ids node; func run() { ids.next() }`:                                       {"p.ids"},
+		`var ids interface{ next() }; func run() { ids.next() }`:                        {"p.ids"},
+		`var run = create(); func create() func() { n := 0; return func() { n++ } }`:    {"p.n"},
+		`var name = os.Getenv("A"); func run() { time.Now(); time.LoadLocation(name) }`: {"os.Getenv", "time.Now", "time.LoadLocation"},
 
 		`var n int; func init() { step() }; func step() { n++ }; func run() { _ = n }`:      nil,
 		`var n int; func init() { add := func() { n++ }; add() }; func run() {}`:            nil,
@@ -49,8 +47,7 @@ func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
 		file, err := parser.ParseFile(positions, "p.go", preamble+source, 0)
 		require.NoError(t, err)
 		checked := &Package{Files: []*ast.File{file}, Info: &types.Info{
-			Types: map[ast.Expr]types.TypeAndValue{}, Defs: map[*ast.Ident]types.Object{},
-			Uses: map[*ast.Ident]types.Object{},
+			Types: map[ast.Expr]types.TypeAndValue{}, Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{},
 		}}
 		checked.Types, err = config.Check("p", positions, checked.Files, checked.Info)
 		require.NoError(t, err)

@@ -89,8 +89,7 @@ func (f *writeFinder) addCall(call *ast.CallExpr) bool {
 	if callee == nil {
 		return true
 	}
-	selector, isSelector := ast.Unparen(call.Fun).(*ast.SelectorExpr)
-	if isSelector && callee.Signature().Recv() != nil {
+	if selector, isSelector := ast.Unparen(call.Fun).(*ast.SelectorExpr); isSelector && callee.Signature().Recv() != nil {
 		arguments = append([]ast.Expr{selector.X}, arguments...)
 	}
 	if len(arguments) > 0 && mutatorPattern.MatchString(callee.FullName()) {

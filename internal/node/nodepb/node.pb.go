@@ -283,10 +283,8 @@ type Heartbeat struct {
 	// The sender's timers have recently been punctual.
 	StallFree bool `protobuf:"varint,11,opt,name=stall_free,json=stallFree,proto3" json:"stall_free,omitempty"`
 	// The members that the sender counts as up, itself included, and the gossip intervals since its contact with each.
-	ContactNodes []uint32 `protobuf:"varint,20,rep,packed,name=contact_nodes,json=contactNodes,proto3" json:"contact_nodes,omitempty"`
-	ContactAges  []uint32 `protobuf:"varint,21,rep,packed,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty"`
-	// The sender has started recently, and has yet to dial some of its standby connections.
-	Connecting    bool `protobuf:"varint,140,opt,name=connecting,proto3" json:"connecting,omitempty"`
+	ContactNodes  []uint32 `protobuf:"varint,20,rep,packed,name=contact_nodes,json=contactNodes,proto3" json:"contact_nodes,omitempty"`
+	ContactAges   []uint32 `protobuf:"varint,21,rep,packed,name=contact_ages,json=contactAges,proto3" json:"contact_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,13 +380,6 @@ func (x *Heartbeat) GetContactAges() []uint32 {
 		return x.ContactAges
 	}
 	return nil
-}
-
-func (x *Heartbeat) GetConnecting() bool {
-	if x != nil {
-		return x.Connecting
-	}
-	return false
 }
 
 // LeaderChanges relays the claims of new leaders at once, and has no reply.
@@ -1022,7 +1013,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	" \x01(\v2\x1b.quorate.node.v1.NodeReportH\x00R\n" +
 	"nodeReport\x12G\n" +
 	"\x0eleader_changes\x18n \x01(\v2\x1e.quorate.node.v1.LeaderChangesH\x00R\rleaderChangesB\t\n" +
-	"\acontent\"\xb1\x03\n" +
+	"\acontent\"\x90\x03\n" +
 	"\tHeartbeat\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12!\n" +
@@ -1035,10 +1026,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"stall_free\x18\v \x01(\bR\tstallFree\x12#\n" +
 	"\rcontact_nodes\x18\x14 \x03(\rR\fcontactNodes\x12!\n" +
-	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\x12\x1f\n" +
-	"\n" +
-	"connecting\x18\x8c\x01 \x01(\bR\n" +
-	"connecting\"E\n" +
+	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\"E\n" +
 	"\rLeaderChanges\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"_\n" +
 	"\vLeaderClaim\x12\x14\n" +

@@ -162,8 +162,7 @@ func (t *Table) sendChangedChannels() {
 }
 
 func (t *Table) getPeerNode(channel *peerChannel) group.NodeID {
-	return cmp.Or(channel.path.relayNode, channel.path.returnNode, t.router.GetLeader(channel.peer),
-		channel.lastHeardNode)
+	return cmp.Or(channel.path.relayNode, channel.path.returnNode, t.router.GetLeader(channel.peer), channel.lastHeardNode)
 }
 
 // getSendLimit returns the last sequence that may be sent now.
@@ -180,8 +179,7 @@ func (t *Table) sendNewMessages(channel *peerChannel) {
 	if channel.node == 0 && !channel.verified {
 		t.sendBatch(channel, t.getPeerNode(channel), true)
 	}
-	for !t.isStopped && channel.sentSequence < t.getSendLimit(channel) &&
-		t.sendBatch(channel, t.getPeerNode(channel), false) {
+	for !t.isStopped && channel.sentSequence < t.getSendLimit(channel) && t.sendBatch(channel, t.getPeerNode(channel), false) {
 		t.config.ArmTick()
 	}
 }
@@ -308,8 +306,7 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 			channel.progressTime = t.config.Loop.GetElapsed()
 		}
 		channel.acknowledgement = &corepb.ChannelBatch{
-			Sender: batch.Sender, SenderEpoch: batch.SenderEpoch, Received: batch.Received.CloneVT(),
-			Mismatch: batch.Mismatch,
+			Sender: batch.Sender, SenderEpoch: batch.SenderEpoch, Received: batch.Received.CloneVT(), Mismatch: batch.Mismatch,
 		}
 	}
 }

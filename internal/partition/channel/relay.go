@@ -54,15 +54,13 @@ func (t *Table) updatePath(channel *peerChannel, isWaiting bool) {
 	default:
 		*path = channelPath{relayNode: t.getNextRelay(path.relayNode), expiryTime: now + RelayLifetime}
 	}
-	path.isWaiting, path.waitTime, path.peerNode, path.acknowledgedSequence =
-		isWaiting, now, peerNode, channel.getAcknowledgedSequence()
+	path.isWaiting, path.waitTime, path.peerNode, path.acknowledgedSequence = isWaiting, now, peerNode, channel.getAcknowledgedSequence()
 }
 
 // getNextRelay returns the current follower after previous, or 0 after the last.
 func (t *Table) getNextRelay(previous group.NodeID) group.NodeID {
 	nodes := t.router.GetStatus().CurrentNodes
-	index := slices.IndexFunc(nodes, func(node group.NodeID) bool { return node > previous && node != t.router.NodeID })
-	if index >= 0 {
+	if index := slices.IndexFunc(nodes, func(node group.NodeID) bool { return node > previous && node != t.router.NodeID }); index >= 0 {
 		return nodes[index]
 	}
 	return 0

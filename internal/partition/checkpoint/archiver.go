@@ -60,8 +60,7 @@ type ArchiverConfig struct {
 	Logger  *slog.Logger
 }
 
-// Archiver is a leader's progress with one segment at a time: read, confirmed by a majority, written, marked
-// in the log.
+// Archiver is a leader's progress with one segment at a time: read, confirmed by a majority, written, marked in the log.
 type Archiver struct {
 	config    ArchiverConfig
 	isStopped bool
@@ -84,13 +83,11 @@ func (a *Archiver) Stop() { a.isStopped = true }
 // Advance takes the next step that is due. It writes only entries up to releasedIndex.
 func (a *Archiver) Advance(releasedIndex uint64) {
 	state, now := a.config.Machine.GetLedger().GetArchiveState(), a.config.Loop.GetElapsed()
-	if a.config.Archive == nil || a.isWriting || !state.HasBacklog() ||
-		state.ArchivedIndex < a.markedIndex || now < a.retryTime {
+	if a.config.Archive == nil || a.isWriting || !state.HasBacklog() || state.ArchivedIndex < a.markedIndex || now < a.retryTime {
 		return
 	}
 	if a.segment == nil {
-		if state.BacklogBytes < min(segmentBytes, a.config.Archive.MaxBacklogBytes/2) &&
-			now-a.lastReadTime < segmentInterval {
+		if state.BacklogBytes < min(segmentBytes, a.config.Archive.MaxBacklogBytes/2) && now-a.lastReadTime < segmentInterval {
 			return
 		}
 		segment, err := a.config.Machine.GetLedger().ReadSegment()

@@ -100,14 +100,11 @@ func (c *Collector) PrepareVoters(nextVoters []group.NodeID) {
 }
 
 // beginRound stores the round in slot until it finishes.
-func (c *Collector) beginRound(
-	slot **signatureRound, text string, signers *certifiedMembership, finish func(signedNote string),
-) {
-	round := &signatureRound{text: text, signers: signers, lines: make([]string, len(signers.Members)),
-		finish: func(signedNote string) {
-			*slot = nil
-			finish(signedNote)
-		}}
+func (c *Collector) beginRound(slot **signatureRound, text string, signers *certifiedMembership, finish func(signedNote string)) {
+	round := &signatureRound{text: text, signers: signers, lines: make([]string, len(signers.Members)), finish: func(signedNote string) {
+		*slot = nil
+		finish(signedNote)
+	}}
 	*slot, round.beginTime = round, c.config.Loop.GetElapsed()
 	c.config.OnRound()
 	c.requestSignatures(round)
@@ -136,8 +133,7 @@ func (r *signatureRound) addSignature(node group.NodeID, line string) {
 // ReceiveSignature takes a reply to a request.
 func (c *Collector) ReceiveSignature(from group.NodeID, reply *corepb.SignatureReply) {
 	for _, round := range []*signatureRound{c.checkpointRound, c.membershipRound} {
-		if round != nil && round.text == reply.Text &&
-			round.signers.IsValidSignature(from, round.text, reply.SignatureLine) {
+		if round != nil && round.text == reply.Text && round.signers.IsValidSignature(from, round.text, reply.SignatureLine) {
 			round.addSignature(from, reply.SignatureLine)
 		}
 	}
@@ -228,8 +224,7 @@ func (c *Collector) SignIfRequested() {
 	})
 }
 
-// certifyVoters has the current membership sign its successor, if the voters or their keys have changed or
-// are about to.
+// certifyVoters has the current membership sign its successor, if the voters or their keys have changed or are about to.
 func (c *Collector) certifyVoters() {
 	nodes := c.verifier.config.GetVoters()
 	parent, difference := c.verifier.findClosestMembership(nodes)
@@ -252,8 +247,7 @@ func (c *Collector) certifyVoters() {
 		}
 		membership.Members = append(membership.Members, audit.Member{Node: node, VerifierKey: key})
 	}
-	text := membership.Format()
-	if text != c.loggedMembership && (c.membershipRound == nil || c.membershipRound.text != text) {
+	if text := membership.Format(); text != c.loggedMembership && (c.membershipRound == nil || c.membershipRound.text != text) {
 		c.beginRound(&c.membershipRound, text, parent, func(signedNote string) {
 			c.loggedMembership = text
 			c.config.Propose(makeNoteItem(&corepb.SignedNote{Note: signedNote, IsMembership: true}))

@@ -42,8 +42,7 @@ func (s Signed) ListMemberships() []string { return s.membership.listChain() }
 // Config holds the dependencies of a Verifier.
 type Config struct {
 	NodeID group.NodeID
-	// Signer is the node's key, and FoundingMembership the partition's first signed note.
-	// Without either, nothing is signed.
+	// Signer is the node's key, and FoundingMembership the partition's first signed note. Without either, nothing is signed.
 	Signer             *audit.Signer
 	FoundingMembership string
 	Machine            *core.Machine
@@ -102,9 +101,7 @@ func (v *Verifier) loadMemberships() []*certifiedMembership {
 func (v *Verifier) addMembership(signedNote string) {
 	if membership, err := audit.ParseMembership(audit.GetNoteText(signedNote)); err == nil {
 		if parent := v.findMembership(membership.Parent[:]); parent != nil || len(v.memberships) == 0 {
-			v.memberships = append(v.memberships, &certifiedMembership{
-				membership, membership.ComputeHash(), signedNote, parent,
-			})
+			v.memberships = append(v.memberships, &certifiedMembership{membership, membership.ComputeHash(), signedNote, parent})
 		}
 	}
 }
@@ -124,8 +121,7 @@ func (v *Verifier) findClosestMembership(nodes []group.NodeID) (closest *certifi
 	for _, membership := range v.loadMemberships() {
 		difference := len(nodes) + len(membership.Members)
 		for _, member := range membership.Members {
-			key, isHeard := v.heardKeys[member.Node]
-			if slices.Contains(nodes, member.Node) && (!isHeard || key == member.VerifierKey) {
+			if key, isHeard := v.heardKeys[member.Node]; slices.Contains(nodes, member.Node) && (!isHeard || key == member.VerifierKey) {
 				difference -= 2
 			}
 		}
@@ -226,6 +222,5 @@ func (v *Verifier) IsAcceptableMembership(text string) bool {
 			areKeysConfirmed = false
 		}
 	}
-	return areKeysConfirmed && len(v.config.GetVoters()) > 0 &&
-		voterCount+1 >= max(len(membership.Members), len(v.config.GetVoters()))
+	return areKeysConfirmed && len(v.config.GetVoters()) > 0 && voterCount+1 >= max(len(membership.Members), len(v.config.GetVoters()))
 }

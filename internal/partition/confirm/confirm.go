@@ -50,7 +50,7 @@ type Difference struct {
 // NewTracker begins with the digest at the committed index.
 func NewTracker(self group.NodeID, voters []group.NodeID, index, digest uint64) *Tracker {
 	t := &Tracker{self: self, voters: voters}
-	t.committed.appendDigests(retainedDigestCount, index, digest)
+	t.committed.extend(retainedDigestCount, index, digest)
 	return t
 }
 
@@ -68,7 +68,7 @@ func (t *Tracker) RecordExecution(digest uint64) { t.uncommitted = append(t.unco
 
 // RecordCommit commits the oldest uncommitted entry.
 func (t *Tracker) RecordCommit() {
-	t.committed.appendDigests(retainedDigestCount, t.committed.getEndIndex(), t.uncommitted[0])
+	t.committed.extend(retainedDigestCount, t.committed.getEndIndex(), t.uncommitted[0])
 	t.uncommitted = slices.Delete(t.uncommitted, 0, 1)
 }
 
@@ -109,7 +109,7 @@ func (t *Tracker) RecordReport(node group.NodeID, firstIndex uint64, digests []u
 	p, lastOffset := t.findPeer(node), len(digests)-1
 	lastIndex := firstIndex + uint64(lastOffset)
 	if digest, found := p.reported.getDigest(lastIndex); !found || digest != digests[lastOffset] {
-		p.reported.appendDigests(maxReportedDigests, firstIndex, digests...)
+		p.reported.extend(maxReportedDigests, firstIndex, digests...)
 	}
 	if lastIndex >= p.suspectIndex {
 		p.suspectIndex = 0
@@ -147,7 +147,7 @@ func (t *Tracker) Compare() (releasedIndex uint64, found []Difference) {
 
 // compareReport reports whether the peer has begun to differ.
 func (p *peer) compareReport(own *digestWindow) bool {
-	index, isEqual := own.compareDigests(&p.reported)
+	index, isEqual := own.compare(&p.reported)
 	switch {
 	case isEqual:
 		p.agreedIndex = max(p.agreedIndex, index)
@@ -193,16 +193,14 @@ func (t *Tracker) listPeers(isListed func(*peer) bool) (nodes []group.NodeID) {
 	return nodes
 }
 
-// FindOutvotingMajority returns the voters that agree on a digest other than this replica's, or nil if they are
-// no majority.
+// FindOutvotingMajority returns the voters that agree on a digest other than this replica's, or nil if they are no majority.
 func (t *Tracker) FindOutvotingMajority() []group.NodeID {
 	for _, candidate := range t.peers {
 		index := candidate.reported.getEndIndex() - 1
 		expected, _ := candidate.reported.getDigest(index)
 		nodes := t.listPeers(func(p *peer) bool {
 			digest, found := p.reported.getDigest(index)
-			return found && digest == expected && p.differingIndex != 0 && p.differingIndex <= index &&
-				slices.Contains(t.voters, p.node)
+			return found && digest == expected && p.differingIndex != 0 && p.differingIndex <= index && slices.Contains(t.voters, p.node)
 		})
 		if len(nodes) > len(t.voters)/2 {
 			return nodes

@@ -16,9 +16,8 @@ func (w *digestWindow) getDigest(index uint64) (digest uint64, found bool) {
 	return w.digests[index-w.firstIndex], true
 }
 
-// appendDigests makes digests, which begin at firstIndex, the end of the window.
-// It keeps at least the last retainedCount.
-func (w *digestWindow) appendDigests(retainedCount int, firstIndex uint64, digests ...uint64) {
+// extend makes digests, which begin at firstIndex, the end of the window. It keeps at least the last retainedCount.
+func (w *digestWindow) extend(retainedCount int, firstIndex uint64, digests ...uint64) {
 	if firstIndex < w.firstIndex || firstIndex > w.getEndIndex() {
 		w.firstIndex = firstIndex
 	}
@@ -28,16 +27,14 @@ func (w *digestWindow) appendDigests(retainedCount int, firstIndex uint64, diges
 	}
 }
 
-// compareDigests returns the last index at which both windows have a digest if they agree
+// compare returns the last index at which both windows have a digest if they agree
 // there, and otherwise the first at which they differ. It returns 0 if they do not overlap.
-func (w *digestWindow) compareDigests(other *digestWindow) (index uint64, isEqual bool) {
+func (w *digestWindow) compare(other *digestWindow) (index uint64, isEqual bool) {
 	firstIndex, endIndex := max(w.firstIndex, other.firstIndex), min(w.getEndIndex(), other.getEndIndex())
 	if firstIndex >= endIndex {
 		return 0, false
 	}
-	isEqualAt := func(index uint64) bool {
-		return w.digests[index-w.firstIndex] == other.digests[index-other.firstIndex]
-	}
+	isEqualAt := func(index uint64) bool { return w.digests[index-w.firstIndex] == other.digests[index-other.firstIndex] }
 	if index = endIndex - 1; isEqualAt(index) {
 		return index, true
 	}

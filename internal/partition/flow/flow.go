@@ -10,15 +10,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 )
 
 const (
 	// MaxEntryItems is the number of requests in a full entry.
 	MaxEntryItems = 128
-	// MaxPartialEntries may be in flight whatever their size, and group.MaxEntriesInFlight if the later ones are full.
+	// MaxPartialEntries may be in flight whatever their size.
 	MaxPartialEntries = 2
+	// maxEntries may be in flight if the later ones are full.
+	maxEntries = 4
 	// MaxUnansweredCount and maxUnansweredBytes bound the requests that have been admitted and not answered.
 	MaxUnansweredCount = 16_384
 	maxUnansweredBytes = 64 << 20
@@ -93,8 +94,7 @@ func (c *Controller[R]) Admit(request R, priority Priority, byteCount int, now t
 	if len(c.arrived) == 0 {
 		c.arrivalTime = now
 	}
-	c.arrived, c.unansweredCount, c.unansweredBytes = append(c.arrived,
-		request), c.unansweredCount+1, c.unansweredBytes+byteCount
+	c.arrived, c.unansweredCount, c.unansweredBytes = append(c.arrived, request), c.unansweredCount+1, c.unansweredBytes+byteCount
 	return Verdict{IsAdmitted: true, IsFirst: len(c.arrived) == 1}
 }
 
@@ -112,12 +112,11 @@ func (c *Controller[R]) estimateWait(priority Priority, now time.Duration) (wait
 	if addQueue(c.normal); priority == PriorityBatch {
 		addQueue(c.batch)
 	}
-	return max(wait, c.entryLatency*time.Duration(waitingCount)/(group.MaxEntriesInFlight*MaxEntryItems)), waitingCount
+	return max(wait, c.entryLatency*time.Duration(waitingCount)/(maxEntries*MaxEntryItems)), waitingCount
 }
 
 // getReservedCount returns how many requests may wait however long: a full entry, so that a stall refuses
-// nobody. It shrinks while entries take longer than budget, since one from each of many partitions can exceed
-// any timeout.
+// nobody. It shrinks while entries take longer than budget, since one from each of many partitions can exceed any timeout.
 func (c *Controller[R]) getReservedCount(budget time.Duration) int {
 	return int(MaxEntryItems * budget / max(c.entryLatency, budget))
 }
@@ -205,5 +204,5 @@ func (c *Controller[R]) RecordRelease(latency time.Duration) {
 
 // HasWindow reports whether an entry of itemCount items may join inFlightCount others.
 func HasWindow(inFlightCount, itemCount int) bool {
-	return inFlightCount < MaxPartialEntries || inFlightCount < group.MaxEntriesInFlight && itemCount >= MaxEntryItems
+	return inFlightCount < MaxPartialEntries || inFlightCount < maxEntries && itemCount >= MaxEntryItems
 }

@@ -62,8 +62,7 @@ func (t *Timer) answerHeldPreVotes() {
 // answerPreVote leaves one campaign running, since two would split the votes.
 func (t *Timer) answerPreVote(request PreVote) {
 	own, voters := t.host.GetLastPosition(), t.host.GetVoters()
-	order := cmp.Or(cmp.Compare(request.LastPosition.Term, own.Term),
-		cmp.Compare(request.LastPosition.Index, own.Index))
+	order := cmp.Or(cmp.Compare(request.LastPosition.Term, own.Term), cmp.Compare(request.LastPosition.Index, own.Index))
 	// The candidate has yet to receive this member's request, if the two have crossed.
 	mayHaveCrossed := t.isCampaigning && t.loop.GetElapsed()-t.campaignTime < campaignStagger
 	switch {

@@ -1,14 +1,10 @@
 package health
 
-import (
-	"time"
-
-	"github.com/nivara-health/quorate/internal/loop"
-)
+import "time"
 
 const (
 	// ProcessProbePeriod is the period of the timer with which a node observes its whole process.
-	ProcessProbePeriod = loop.WakePeriod
+	ProcessProbePeriod = 25 * time.Millisecond
 	// DistrustPeriod is how long stalls count against a process after they have ended.
 	DistrustPeriod = 5 * time.Second
 	// One stall counts for at most maxCountedStall, so that only repeated ones reach maxExcessStallTime.

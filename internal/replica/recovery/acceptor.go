@@ -82,7 +82,7 @@ func (r *Recovery) handlePrepare(envelope *replicapb.Envelope) {
 		getRound(ballot) <= getRound(r.getHighestBallot()) ||
 		!membership.HasSameMachines(envelope.Prepare.Known, r.metadata.Configuration) {
 		refusal := &replicapb.Report{Ballot: ballot, Known: r.metadata.Configuration}
-		r.sendEnvelope(envelope.From, &replicapb.Envelope{Report: refusal})
+		r.send(envelope.From, &replicapb.Envelope{Report: refusal})
 		return
 	}
 	stepFreeze.Record()
@@ -99,13 +99,13 @@ func (r *Recovery) handlePrepare(envelope *replicapb.Envelope) {
 func (r *Recovery) sendReport(p *promise) {
 	if r.promise == p && p.isDurable {
 		report := &replicapb.Report{Ballot: p.ballot, Inventory: r.buildInventory()}
-		r.sendEnvelope(p.proposerID, &replicapb.Envelope{Report: report})
+		r.send(p.proposerID, &replicapb.Envelope{Report: report})
 	}
 }
 
 func (r *Recovery) broadcastBegin(begin *replicapb.Begin) {
 	for _, voter := range membership.ListVoters(begin.Configuration) {
-		r.sendEnvelope(voter, &replicapb.Envelope{Begin: begin})
+		r.send(voter, &replicapb.Envelope{Begin: begin})
 	}
 }
 

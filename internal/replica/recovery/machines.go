@@ -57,9 +57,9 @@ func (r *Recovery) updateNodes() {
 	known := r.metadata.Configuration
 	nodes := r.SortByTarget(membership.ListMachines(known.GetVoters(), known.GetOutgoingVoters()))
 	isChanged := !slices.Equal(nodes, r.nodes)
-	p := r.proposer.proposal
+	p := r.proposal
 	if p != nil && p.begin == nil && (isChanged || !membership.HasSameMachines(p.configuration, known)) {
-		r.proposer.abortProposal(p)
+		r.abortProposal(p)
 	}
 	if isChanged {
 		r.nodes = nodes

@@ -35,7 +35,7 @@ func (r *Recovery) InspectData() {
 		r.metadata.Incomplete = true
 		r.host.WriteLog(storage.Update{Reset: &storage.Position{}, Metadata: r.EncodeMetadata()}, nil)
 	}
-	r.resumer.beginResumption()
+	r.beginResumption()
 }
 
 // MarkNew notes that the replica is a founder that has never been in an epoch.

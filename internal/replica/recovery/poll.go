@@ -85,7 +85,7 @@ func hasLeader(reply *replicapb.Envelope) bool { return reply.GetPollReply().Get
 
 // handlePoll asks the sender for a later configuration instead of adopting it, because a poll can be of any age.
 func (r *Recovery) handlePoll(from uint64, poll *replicapb.Poll) {
-	r.sendEnvelope(from, &replicapb.Envelope{PollReply: r.buildPollReply(poll.Nonce)})
+	r.send(from, &replicapb.Envelope{PollReply: r.buildPollReply(poll.Nonce)})
 	if !r.host.GetStatus().HasLeader && membership.IsLater(poll.Known, r.metadata.Configuration) {
 		r.sendPoll(membership.GetNodeID(from))
 	}
@@ -117,7 +117,7 @@ func (r *Recovery) handlePollReply(envelope *replicapb.Envelope) {
 		waitTicks += stragglerTicks
 	}
 	isWaitOver := p.readyTicks >= waitTicks && r.host.GetStatus().TickCount >= p.backoffUntilTick
-	if rank >= 0 && isWaitOver && r.proposer.proposal == nil && r.isColdStartDue() {
+	if rank >= 0 && isWaitOver && r.proposal == nil && r.isColdStartDue() {
 		r.BeginProposal()
 	}
 }

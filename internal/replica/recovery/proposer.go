@@ -25,7 +25,7 @@ import (
 // in the 53 bits of a JSON number.
 const (
 	roundShift = 32
-	epochShift = group.EpochShift
+	epochShift = 11
 	randomBits = 20
 	// roundOriginSeconds is 2020-01-01 UTC.
 	roundOriginSeconds = 1_577_836_800
@@ -71,13 +71,6 @@ type proposal struct {
 	ticks int
 }
 
-// proposer runs this replica's attempts at a cold start, one at a time.
-type proposer struct {
-	recovery *Recovery
-	// proposal is nil between attempts.
-	proposal *proposal
-}
-
 // BeginProposal attempts a cold start with the machines that have answered the poll. It is safe at any time.
 func (r *Recovery) BeginProposal() {
 	count := len(r.nodes)
@@ -94,13 +87,12 @@ func (r *Recovery) BeginProposal() {
 	}
 	p.raftIDs = slices.Clone(p.polledIDs)
 	p.ballot = round<<roundShift | r.config.Loop.GetRandom().Uint64N(1<<randomBits)<<epochShift
-	r.proposer.proposal = p
-	r.proposer.sendProposal(p)
+	r.proposal = p
+	r.sendProposal(p)
 }
 
 // sendProposal sends the current phase's message. Repeating it also keeps the acceptors frozen.
-func (o *proposer) sendProposal(p *proposal) {
-	r := o.recovery
+func (r *Recovery) sendProposal(p *proposal) {
 	if p.begin != nil {
 		r.broadcastBegin(p.begin)
 		return
@@ -110,48 +102,46 @@ func (o *proposer) sendProposal(p *proposal) {
 		case raftID == 0:
 		case p.isConfirmed == nil:
 			prepare := &replicapb.Prepare{Ballot: p.ballot, Known: p.configuration}
-			r.sendEnvelope(p.polledIDs[index], &replicapb.Envelope{Prepare: prepare})
+			r.send(p.polledIDs[index], &replicapb.Envelope{Prepare: prepare})
 		default:
-			r.sendEnvelope(raftID, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
+			r.send(raftID, &replicapb.Envelope{Confirm: &replicapb.Confirm{Ballot: p.ballot}})
 		}
 	}
 }
 
-func (o *proposer) tickProposal() {
-	p := o.proposal
+func (r *Recovery) tickProposal() {
+	p := r.proposal
 	if p == nil {
 		return
 	}
 	p.ticks++
 	switch {
 	case p.begin != nil && p.ticks > beginResendTicks:
-		o.proposal = nil
+		r.proposal = nil
 	case p.ticks > proposalTicks || p.isConfirmed != nil && p.ticks > 2*freezeTicks:
-		o.abortProposal(p)
+		r.abortProposal(p)
 	default:
-		o.sendProposal(p)
-		o.finishPhaseOne(p)
+		r.sendProposal(p)
+		r.finishPhaseOne(p)
 	}
 }
 
-func (o *proposer) abortProposal(p *proposal) {
-	r := o.recovery
+func (r *Recovery) abortProposal(p *proposal) {
 	stepAbortColdStart.Record()
-	o.proposal = nil
+	r.proposal = nil
 	r.poll.backoffUntilTick = r.host.GetStatus().TickCount + 1 + r.config.Loop.GetRandom().IntN(maxProposalBackoffTicks)
 	for _, raftID := range p.polledIDs {
 		if raftID != 0 {
-			r.sendEnvelope(raftID, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
+			r.send(raftID, &replicapb.Envelope{Abort: &replicapb.Abort{Ballot: p.ballot}})
 		}
 	}
 }
 
-func (o *proposer) handleReport(from uint64, report *replicapb.Report) {
-	r := o.recovery
-	if o.proposal != nil && o.proposal.ballot == report.Ballot {
+func (r *Recovery) handleReport(from uint64, report *replicapb.Report) {
+	if r.proposal != nil && r.proposal.ballot == report.Ballot {
 		r.learnFromPeer(report.Known)
 	}
-	p, index := o.proposal, slices.Index(r.nodes, membership.GetNodeID(from))
+	p, index := r.proposal, slices.Index(r.nodes, membership.GetNodeID(from))
 	if p == nil || p.ballot != report.Ballot || p.isConfirmed != nil || index < 0 {
 		return
 	}
@@ -159,12 +149,11 @@ func (o *proposer) handleReport(from uint64, report *replicapb.Report) {
 	if report.Inventory == nil {
 		p.raftIDs[index] = 0
 	}
-	o.finishPhaseOne(p)
+	r.finishPhaseOne(p)
 }
 
 // finishPhaseOne begins phase 2 once a quorum has reported and the others have refused or are late.
-func (o *proposer) finishPhaseOne(p *proposal) {
-	r := o.recovery
+func (r *Recovery) finishPhaseOne(p *proposal) {
 	if p.isConfirmed != nil {
 		return
 	}
@@ -175,7 +164,7 @@ func (o *proposer) finishPhaseOne(p *proposal) {
 	hasQuorum := r.hasQuorum(p.inventories) && hasClock(p.inventories)
 	switch {
 	case !hasQuorum && !isWaiting:
-		o.abortProposal(p)
+		r.abortProposal(p)
 	case hasQuorum && (!isWaiting || p.ticks >= stragglerTicks):
 		p.isConfirmed, p.ticks = make([]bool, len(p.raftIDs)), 0
 		for index, inventory := range p.inventories {
@@ -183,13 +172,12 @@ func (o *proposer) finishPhaseOne(p *proposal) {
 				p.raftIDs[index], p.isConfirmed[index] = 0, true
 			}
 		}
-		o.sendProposal(p)
+		r.sendProposal(p)
 	}
 }
 
-func (o *proposer) handleConfirmation(from, ballot uint64) {
-	r := o.recovery
-	p := o.proposal
+func (r *Recovery) handleConfirmation(from, ballot uint64) {
+	p := r.proposal
 	if p == nil || p.ballot != ballot || p.isConfirmed == nil || p.begin != nil || !slices.Contains(p.raftIDs, from) {
 		return
 	}
@@ -198,7 +186,7 @@ func (o *proposer) handleConfirmation(from, ballot uint64) {
 		p.begin, p.ticks = p.decideEpoch(r.nodes), 0
 		p.begin.Epoch.Forced = r.IsForced()
 		r.poll.forcedUntilTick = 0
-		o.sendProposal(p)
+		r.sendProposal(p)
 	}
 }
 

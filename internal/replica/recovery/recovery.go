@@ -86,27 +86,26 @@ type Recovery struct {
 	leaderlessTicks int
 
 	// promise is set while the replica is frozen, and then it is no member.
-	promise  *promise
-	resumer  resumer
-	clock    recordClock
-	poll     poll
-	proposer proposer
+	promise *promise
+	// resumable is the previous process's record, until the replica has resumed or erased it.
+	resumable *replicapb.RestartRecord
+	clock     recordClock
+	poll      poll
+	proposal  *proposal
 }
 
 // New returns a Recovery that has no Raft ID until Open.
 func New(config Config, host Host) *Recovery {
-	r := &Recovery{
+	return &Recovery{
 		config: config, host: host, metadata: &replicapb.Metadata{}, target: config.Target,
 		clock: recordClock{loop: config.Loop, readTrustedClock: config.ReadTrustedClock},
 	}
-	r.resumer.recovery, r.proposer.recovery = r, r
-	return r
 }
 
 // Stop ends the protocol after a fault.
 func (r *Recovery) Stop() {
 	r.discardIdentity()
-	r.isStopped, r.proposer.proposal = true, nil
+	r.isStopped, r.proposal = true, nil
 }
 
 // GetRaftID returns the current Raft ID, which changes whenever a membership ends.
@@ -122,7 +121,7 @@ func (r *Recovery) isRecovering() bool {
 // discardIdentity ends the current Raft ID for good, with every promise made under it.
 func (r *Recovery) discardIdentity() {
 	r.host.EndMembership()
-	r.resumer.cancelResumption()
+	r.cancelResumption()
 	r.promise, r.raftID = nil, membership.GenerateRaftID(r.config.NodeID, r.config.Loop.GetRandom())
 	r.resetPoll()
 }
@@ -156,10 +155,10 @@ func (r *Recovery) Tick() {
 		}
 		r.leaderlessTicks = 0
 	}
-	r.proposer.tickProposal()
+	r.tickProposal()
 	switch {
-	case r.resumer.record != nil:
-		r.resumer.tickResumption()
+	case r.resumable != nil:
+		r.tickResumption()
 	case r.host.GetStatus().IsReplacingState || r.isStopped || r.IsRetired() && r.contact == 0:
 	case r.IsFrozen():
 		if r.promise.silentTicks++; r.promise.silentTicks > freezeTicks {
@@ -211,8 +210,8 @@ func (r *Recovery) HandleMessage(envelope *replicapb.Envelope) {
 		if !r.host.GetStatus().IsMember {
 			r.contact = membership.GetNodeID(envelope.From)
 		}
-	case r.resumer.record != nil:
-		r.resumer.handleMessage(envelope)
+	case r.resumable != nil:
+		r.handleMessageBeforeResumption(envelope)
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:
 		r.handleJoinAnswer(envelope.Epoch, envelope.JoinAnswer)
 	case envelope.Poll != nil && !r.host.GetStatus().IsReplacingState:
@@ -222,14 +221,12 @@ func (r *Recovery) HandleMessage(envelope *replicapb.Envelope) {
 	case envelope.Prepare != nil:
 		r.handlePrepare(envelope)
 	case envelope.Report != nil:
-		r.proposer.handleReport(envelope.From, envelope.Report)
+		r.handleReport(envelope.From, envelope.Report)
 	case envelope.Confirmation != nil:
-		r.proposer.handleConfirmation(envelope.From, envelope.Confirmation.Ballot)
+		r.handleConfirmation(envelope.From, envelope.Confirmation.Ballot)
 	case envelope.Confirm != nil && r.isFrozenUnder(envelope.Confirm.Ballot) && envelope.To == r.raftID:
 		r.promise.silentTicks = 0
-		r.sendEnvelope(envelope.From, &replicapb.Envelope{
-			Confirmation: &replicapb.Confirmation{Ballot: r.promise.ballot},
-		})
+		r.send(envelope.From, &replicapb.Envelope{Confirmation: &replicapb.Confirmation{Ballot: r.promise.ballot}})
 	case envelope.Begin != nil && r.isFrozenUnder(envelope.Begin.Ballot):
 		r.handleBegin(envelope.Begin)
 	case envelope.Abort != nil && r.isFrozenUnder(envelope.Abort.Ballot):
@@ -237,8 +234,8 @@ func (r *Recovery) HandleMessage(envelope *replicapb.Envelope) {
 	}
 }
 
-// sendEnvelope sends envelope to the Raft ID to.
-func (r *Recovery) sendEnvelope(to uint64, envelope *replicapb.Envelope) {
+// send sends envelope to the Raft ID to.
+func (r *Recovery) send(to uint64, envelope *replicapb.Envelope) {
 	envelope.To = to
 	r.host.Send(membership.GetNodeID(to), envelope)
 }

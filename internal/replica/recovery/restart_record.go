@@ -71,8 +71,7 @@ func (w *Recorder) UpdateRecord(m MemberState, mayRefresh bool) {
 	if pendingIndex <= settledIndex {
 		pendingIndex = 0
 	}
-	old := w.stored
-	if old != nil && old.Term == m.Term && old.Vote == m.Vote && old.Configuration == m.Configuration &&
+	if old := w.stored; old != nil && old.Term == m.Term && old.Vote == m.Vote && old.Configuration == m.Configuration &&
 		old.PendingConfigurationIndex == pendingIndex && (!mayRefresh || !w.clock.isOutdated(old.UnixNanos)) {
 		return
 	}

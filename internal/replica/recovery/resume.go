@@ -24,42 +24,32 @@ const (
 
 var stepResume = probe.NewStep("replica.resume")
 
-// resumer decides whether the replica continues as the member of the previous process.
-type resumer struct {
-	recovery *Recovery
-	// record is the previous process's, until the replica has resumed or erased it.
-	record *replicapb.RestartRecord
-}
-
 // beginResumption erases the previous process's record unless the replica may use it.
-func (s *resumer) beginResumption() {
-	r := s.recovery
+func (r *Recovery) beginResumption() {
 	record := &replicapb.RestartRecord{}
 	isUsable := r.config.MayResume && record.UnmarshalVT(r.config.Log.LoadRestartRecord()) == nil &&
 		record.Configuration != nil && r.host.GetStatus().DispatchedIndex > 0 && !r.metadata.DiscardPending
 	// A state that has passed the pending entry is ahead of the recorded configuration.
 	pendingIndex := record.PendingConfigurationIndex
 	if isUsable && (pendingIndex == 0 || pendingIndex > r.host.GetStatus().DispatchedIndex) {
-		s.record = record
+		r.resumable = record
 		return
 	}
 	r.config.Log.StoreRestartRecord(nil)
 }
 
-func (s *resumer) cancelResumption() {
-	r := s.recovery
-	if s.record != nil {
-		s.record = nil
+func (r *Recovery) cancelResumption() {
+	if r.resumable != nil {
+		r.resumable = nil
 		r.config.Log.StoreRestartRecord(nil)
 	}
 }
 
 // tickResumption polls only for the peers' clocks. A cold start needs a trusted clock too, so the wait delays none.
-func (s *resumer) tickResumption() {
-	r := s.recovery
+func (r *Recovery) tickResumption() {
 	switch unixNanos, isTrusted := r.config.ReadTrustedClock(); {
 	case isTrusted:
-		s.finishResumption(unixNanos)
+		r.finishResumption(unixNanos)
 	case r.host.GetStatus().TickCount > int(RecordLifetime/r.config.TickPeriod):
 		r.config.Logger.Warn("no trusted clock shows that the restart marker is recent; the replica will rejoin")
 		r.Restart()
@@ -68,18 +58,16 @@ func (s *resumer) tickResumption() {
 	}
 }
 
-func (s *resumer) handleMessage(envelope *replicapb.Envelope) {
-	r := s.recovery
+func (r *Recovery) handleMessageBeforeResumption(envelope *replicapb.Envelope) {
 	reply := envelope.PollReply
 	if reply.GetNonce() == r.poll.nonce && reply.GetInventory().GetUnixNanos() != 0 {
-		s.finishResumption(reply.Inventory.UnixNanos)
+		r.finishResumption(reply.Inventory.UnixNanos)
 	}
 }
 
 // finishResumption resumes the member if its record was recent at the start of this process.
-func (s *resumer) finishResumption(trustedUnixNanos int64) {
-	r := s.recovery
-	record := s.record
+func (r *Recovery) finishResumption(trustedUnixNanos int64) {
+	record := r.resumable
 	age := time.Duration(trustedUnixNanos-record.UnixNanos) - r.config.Loop.GetElapsed()
 	if age > RecordLifetime || record.UnixNanos-trustedUnixNanos > int64(RecordLifetime) {
 		r.config.Logger.Debug("the restart marker has expired", "age", age, "limit", RecordLifetime)
@@ -90,7 +78,7 @@ func (s *resumer) finishResumption(trustedUnixNanos int64) {
 	r.clock.observeTrustedTime(trustedUnixNanos)
 	r.config.Logger.Debug("resuming", "epoch", record.Epoch, "term", record.Term)
 	catchUp := &CatchUp{nonce: binary.LittleEndian.AppendUint64([]byte("restart:"), r.poll.nonce)}
-	r.raftID, s.record, r.isNew, r.leaderlessTicks = record.RaftId, nil, false, 0
+	r.raftID, r.resumable, r.isNew, r.leaderlessTicks = record.RaftId, nil, false, 0
 	r.LearnConfiguration(record.Configuration)
 	r.resetPoll()
 	r.host.ResumeMembership(record, catchUp)

@@ -340,14 +340,8 @@ type RaftMessage struct {
 	Entries []*RaftEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The sender would accept a transfer of leadership.
 	AcceptsLeadership bool `protobuf:"varint,10,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
-	// In a heartbeat: the index after which the receiver of a snapshot needs the log, or 0.
-	RetainedIndex uint64 `protobuf:"varint,130,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
-	// From a follower: the position of the snapshot that a former leader is sending it, or 0.
-	DownloadIndex uint64 `protobuf:"varint,131,opt,name=download_index,json=downloadIndex,proto3" json:"download_index,omitempty"`
-	// With either index: the bytes of the snapshot that its receiver has.
-	DownloadBytes uint64 `protobuf:"varint,132,opt,name=download_bytes,json=downloadBytes,proto3" json:"download_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -448,27 +442,6 @@ func (x *RaftMessage) GetAcceptsLeadership() bool {
 		return x.AcceptsLeadership
 	}
 	return false
-}
-
-func (x *RaftMessage) GetRetainedIndex() uint64 {
-	if x != nil {
-		return x.RetainedIndex
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetDownloadIndex() uint64 {
-	if x != nil {
-		return x.DownloadIndex
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetDownloadBytes() uint64 {
-	if x != nil {
-		return x.DownloadBytes
-	}
-	return 0
 }
 
 type RaftEntry struct {
@@ -1963,7 +1936,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rExecutedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb1\x03\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb9\x02\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -1976,10 +1949,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x127\n" +
 	"\aentries\x18\t \x03(\v2\x1d.quorate.replica.v1.RaftEntryR\aentries\x12-\n" +
 	"\x12accepts_leadership\x18\n" +
-	" \x01(\bR\x11acceptsLeadership\x12&\n" +
-	"\x0eretained_index\x18\x82\x01 \x01(\x04R\rretainedIndex\x12&\n" +
-	"\x0edownload_index\x18\x83\x01 \x01(\x04R\rdownloadIndex\x12&\n" +
-	"\x0edownload_bytes\x18\x84\x01 \x01(\x04R\rdownloadBytes\"G\n" +
+	" \x01(\bR\x11acceptsLeadership\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +

@@ -87,9 +87,6 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.AcceptsLeadership = m.AcceptsLeadership
-	r.RetainedIndex = m.RetainedIndex
-	r.DownloadIndex = m.DownloadIndex
-	r.DownloadBytes = m.DownloadBytes
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -850,27 +847,6 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DownloadBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownloadBytes))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.DownloadIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownloadIndex))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.RetainedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedIndex))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.AcceptsLeadership {
 		i--
@@ -2380,15 +2356,6 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.AcceptsLeadership {
 		n += 2
 	}
-	if m.RetainedIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedIndex))
-	}
-	if m.DownloadIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownloadIndex))
-	}
-	if m.DownloadBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownloadBytes))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3849,63 +3816,6 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsLeadership = bool(v != 0)
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetainedIndex", wireType)
-			}
-			m.RetainedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetainedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DownloadIndex", wireType)
-			}
-			m.DownloadIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DownloadIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 132:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DownloadBytes", wireType)
-			}
-			m.DownloadBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DownloadBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7716,63 +7626,6 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsLeadership = bool(v != 0)
-		case 130:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetainedIndex", wireType)
-			}
-			m.RetainedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetainedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 131:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DownloadIndex", wireType)
-			}
-			m.DownloadIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DownloadIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 132:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DownloadBytes", wireType)
-			}
-			m.DownloadBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DownloadBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

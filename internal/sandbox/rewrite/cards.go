@@ -13,8 +13,7 @@ const (
 	CardPrefixBytes = 32
 	CardSuffixBytes = markStrideBytes + maxStoreBytes
 
-	// markStrideBytes is the distance between the marks of a range, and the unit to which a mark rounds its
-	// offset down.
+	// markStrideBytes is the distance between the marks of a range, and the unit to which a mark rounds its offset down.
 	markStrideBytes = 256
 	maxStoreBytes   = 8
 	// maxTrackedMarks bounds the search in needsMark.
@@ -55,11 +54,11 @@ func (t *markTracker) newSymbol() symbol {
 	return symbol{base: t.baseCount}
 }
 
-func (t *markTracker) pushSymbol(value symbol) {
+func (t *markTracker) push(value symbol) {
 	t.stack = append(t.stack, value)
 }
 
-func (t *markTracker) popSymbol() symbol {
+func (t *markTracker) pop() symbol {
 	if len(t.stack) == 0 {
 		return t.newSymbol()
 	}
@@ -73,17 +72,15 @@ func (t *markTracker) popSymbol() symbol {
 // The store that made a mark was in bounds, so its address is below 2^31 and
 // a nearby address that wraps around traps.
 func (t *markTracker) needsMark(offset int64) bool {
-	t.popSymbol()
-	address := t.popSymbol()
-	if address.base == t.frame.base && address.offset >= 0 &&
-		int64(address.offset)+offset+maxStoreBytes <= t.pinnedBytes {
+	t.pop()
+	address := t.pop()
+	if address.base == t.frame.base && address.offset >= 0 && int64(address.offset)+offset+maxStoreBytes <= t.pinnedBytes {
 		return false
 	}
 	for _, earlier := range t.marks {
 		delta := int64(address.offset - earlier.address.offset)
 		distance := delta + offset - earlier.cardOffset
-		if earlier.address.base == address.base && distance >= -CardPrefixBytes &&
-			distance+maxStoreBytes <= CardSuffixBytes {
+		if earlier.address.base == address.base && distance >= -CardPrefixBytes && distance+maxStoreBytes <= CardSuffixBytes {
 			return false
 		}
 	}
@@ -94,33 +91,33 @@ func (t *markTracker) needsMark(offset int64) bool {
 	return true
 }
 
-// trackInstruction follows any instruction except a store.
-func (t *markTracker) trackInstruction(current instruction) {
+// track follows any instruction except a store.
+func (t *markTracker) track(current instruction) {
 	switch op := current.opcode; {
 	case op == opLocalGet && t.pinnedBytes > 0 && current.immediate == t.frameLocal:
-		t.pushSymbol(t.frame)
+		t.push(t.frame)
 	case op == opLocalGet:
 		value, isKnown := t.locals[current.immediate]
 		if !isKnown {
 			value = t.newSymbol()
 			t.locals[current.immediate] = value
 		}
-		t.pushSymbol(value)
+		t.push(value)
 	case op == opLocalSet:
-		t.locals[current.immediate] = t.popSymbol()
+		t.locals[current.immediate] = t.pop()
 	case op == opLocalTee:
-		t.locals[current.immediate] = t.popSymbol()
-		t.pushSymbol(t.locals[current.immediate])
+		t.locals[current.immediate] = t.pop()
+		t.push(t.locals[current.immediate])
 	case op == opI32Const, op == opI64Const:
-		t.pushSymbol(symbol{offset: int32(current.immediate)})
+		t.push(symbol{offset: int32(current.immediate)})
 	case op == opI32WrapI64, op == opI64ExtendI32U, op == opNop:
 	case op.isNumeric() && op.isBinary():
 		t.trackBinary(op)
 	case op.isNumeric(), op.isLoad():
-		t.popSymbol()
-		t.pushSymbol(t.newSymbol())
+		t.pop()
+		t.push(t.newSymbol())
 	case op == opGlobalGet, op == opF32Const, op == opF64Const:
-		t.pushSymbol(t.newSymbol())
+		t.push(t.newSymbol())
 	case op == opLoop, op == opElse, op == opEnd:
 		// Other paths join here.
 		t.stack, t.marks = t.stack[:0], t.marks[:0]
@@ -131,13 +128,13 @@ func (t *markTracker) trackInstruction(current instruction) {
 }
 
 func (t *markTracker) trackBinary(op opcode) {
-	right, left := t.popSymbol(), t.popSymbol()
+	right, left := t.pop(), t.pop()
 	switch {
 	case right.base == 0 && (op == opI32Add || op == opI64Add):
-		t.pushSymbol(symbol{left.base, left.offset + right.offset})
+		t.push(symbol{left.base, left.offset + right.offset})
 	case right.base == 0 && (op == opI32Sub || op == opI64Sub):
-		t.pushSymbol(symbol{left.base, left.offset - right.offset})
+		t.push(symbol{left.base, left.offset - right.offset})
 	default:
-		t.pushSymbol(t.newSymbol())
+		t.push(t.newSymbol())
 	}
 }

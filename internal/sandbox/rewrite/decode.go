@@ -128,9 +128,7 @@ func (m *module) decodeSection(id byte, r *reader) {
 		r.readVector(1, "memory", func() { m.initialPages = r.readMinimum(MaxMemoryPages, "memory size") })
 	case sectionGlobal:
 		r.readVector(maxGlobals, "global", func() {
-			m.globals = append(m.globals, global{
-				r.readValueType(), r.readIndex(2, "mutability") == 1, r.readExpression(),
-			})
+			m.globals = append(m.globals, global{r.readValueType(), r.readIndex(2, "mutability") == 1, r.readExpression()})
 		})
 	case sectionExport:
 		r.readVector(maxExports, "export", func() { m.decodeExport(r) })

@@ -86,8 +86,7 @@ func hasPrefix(code, prefix []instruction) bool {
 const adjustmentLength = 5
 
 func matchAdjustment(code []instruction) (delta int64, ok bool) {
-	if len(code) < adjustmentLength || code[0] != getStackPointer || code[1].opcode != opI32Const ||
-		!hasPrefix(code[3:], storeStackPointer) {
+	if len(code) < adjustmentLength || code[0] != getStackPointer || code[1].opcode != opI32Const || !hasPrefix(code[3:], storeStackPointer) {
 		return 0, false
 	}
 	if code[2].opcode == opI32Sub {
@@ -138,8 +137,7 @@ func (p *framePinner) rewriteSegments() bool {
 	start := 0
 	for index, end := range ends {
 		p.segments[index].instructions, start = p.code[start:end], end
-		p.segments[index].usesFrame = slices.Contains(p.segments[index].instructions,
-			instruction{opLocalGet, p.frameLocal})
+		p.segments[index].usesFrame = slices.Contains(p.segments[index].instructions, instruction{opLocalGet, p.frameLocal})
 	}
 	return true
 }
@@ -149,8 +147,7 @@ func (p *framePinner) canContinueAt(offset int64) bool {
 }
 
 func (p *framePinner) appendStackPointer() {
-	p.code = append(p.code, instruction{opLocalGet, p.frameLocal}, instruction{opI32Const, p.offset},
-		instruction{opI32Add, 0})
+	p.code = append(p.code, instruction{opLocalGet, p.frameLocal}, instruction{opI32Const, p.offset}, instruction{opI32Add, 0})
 }
 
 // rewriteNext returns the number of instructions consumed, or 0 if it loses track of the stack pointer.
@@ -171,8 +168,7 @@ func (p *framePinner) rewriteNext(code []instruction, segmentDepth int64) int {
 		return p.rewriteAddress(code)
 	case op == opCall, op == opCallIndirect:
 		return p.rewriteCall(code, depth+segmentDepth)
-	case current == storeStackPointer[0], current == storeStackPointer[1],
-		current == reloadStackPointer[1], op == opElse:
+	case current == storeStackPointer[0], current == storeStackPointer[1], current == reloadStackPointer[1], op == opElse:
 		return 0
 	case op.opensBlock():
 		p.blockOffsets = append(p.blockOffsets, p.offset)
@@ -186,8 +182,7 @@ func (p *framePinner) rewriteNext(code []instruction, segmentDepth int64) int {
 			return 0
 		}
 	}
-	p.isDeadCode = p.isDeadCode || current.opcode == opBr || current.opcode == opReturn ||
-		current.opcode == opUnreachable
+	p.isDeadCode = p.isDeadCode || current.opcode == opBr || current.opcode == opReturn || current.opcode == opUnreachable
 	p.appendInstruction(current)
 	return 1
 }

@@ -36,7 +36,7 @@ func (l *layout) buildCopyHelper() []byte {
 	l.emitAddress(a, destinationLocal)
 	l.emitAddress(a, operandLocal)
 	a.emitLocals(lengthLocal)
-	a.emitOpcodes(opMemoryCopy)
+	a.emit(opMemoryCopy)
 	return endBulkHelper(a)
 }
 
@@ -48,10 +48,10 @@ func (l *layout) buildFillHelper() []byte {
 	a.emitI32Operation(opI32LeU, maxInlineFillBytes-maxStoreBytes)
 	a.emitWith(opIf, typeVoid)
 	l.emitInlineFill(a)
-	a.emitOpcodes(opElse)
+	a.emit(opElse)
 	l.emitAddress(a, destinationLocal)
 	a.emitLocals(operandLocal, lengthLocal)
-	a.emitOpcodes(opMemoryFill, opEnd)
+	a.emit(opMemoryFill, opEnd)
 	return endBulkHelper(a)
 }
 
@@ -60,13 +60,13 @@ func (l *layout) buildFillHelper() []byte {
 func (l *layout) emitInlineFill(a *assembler) {
 	a.emitLocals(operandLocal)
 	a.emitI32Operation(opI32And, 0xff)
-	a.emitOpcodes(opI64ExtendI32U)
+	a.emit(opI64ExtendI32U)
 	a.emitWith(opI64Const, 0x0101010101010101)
-	a.emitOpcodes(opI64Mul)
+	a.emit(opI64Mul)
 	a.emitWith(opLocalSet, patternLocal)
 	a.emitWith(opLoop, typeVoid)
 	a.emitLocals(destinationLocal, cursorLocal)
-	a.emitOpcodes(opI32Add)
+	a.emit(opI32Add)
 	a.emitLocals(patternLocal)
 	a.emitWith(opI64Store, l.reservedBytes)
 	a.emitLocals(cursorLocal)
@@ -74,7 +74,7 @@ func (l *layout) emitInlineFill(a *assembler) {
 	a.emitWith(opLocalTee, cursorLocal)
 	a.emitI32Operation(opI32LtU, maxInlineFillBytes)
 	a.emitWith(opBrIf, 0)
-	a.emitOpcodes(opEnd)
+	a.emit(opEnd)
 	a.emitLocals(destinationLocal, patternLocal)
 	a.emitWith(opI64Store, l.reservedBytes)
 }
@@ -86,15 +86,15 @@ func (l *layout) beginBulkHelper(addressLocals ...int64) *assembler {
 	a.emitLocals(lengthLocal)
 	for _, local := range addressLocals {
 		a.emitLocals(local)
-		a.emitOpcodes(opI32Or)
+		a.emit(opI32Or)
 	}
 	a.emitI32Operation(opI32LtS, 0)
 	a.emitWith(opIf, typeVoid)
-	a.emitOpcodes(opUnreachable, opEnd)
+	a.emit(opUnreachable, opEnd)
 	a.emitLocals(lengthLocal)
 	a.emitI32Operation(opI32ShrU, bulkBytesPerFuelShift)
 	a.emitI32Operation(opI32Add, bulkBaseFuel)
-	a.emitOpcodes(opI64ExtendI32U)
+	a.emit(opI64ExtendI32U)
 	l.emitCharge(a, patternLocal)
 	return a
 }
@@ -102,7 +102,7 @@ func (l *layout) beginBulkHelper(addressLocals ...int64) *assembler {
 // endBulkHelper marks the card of every markStrideBytes-th byte written; its suffix covers the bytes between.
 func endBulkHelper(a *assembler) []byte {
 	a.emitLocals(destinationLocal, lengthLocal)
-	a.emitOpcodes(opI32Add)
+	a.emit(opI32Add)
 	a.emitWith(opLocalSet, cursorLocal)
 	a.emitLocals(lengthLocal)
 	a.emitWith(opIf, typeVoid)
@@ -112,9 +112,9 @@ func endBulkHelper(a *assembler) []byte {
 	a.emitI32Operation(opI32Add, markStrideBytes)
 	a.emitWith(opLocalTee, destinationLocal)
 	a.emitLocals(cursorLocal)
-	a.emitOpcodes(opI32LtU)
+	a.emit(opI32LtU)
 	a.emitWith(opBrIf, 0)
-	a.emitOpcodes(opEnd, opEnd, opEnd)
+	a.emit(opEnd, opEnd, opEnd)
 	return a.output
 }
 
@@ -131,13 +131,13 @@ func (l *layout) buildGrowHelper() []byte {
 	a.emitWith(opI64Const, growFuel)
 	l.emitCharge(a, scratchLocal)
 	a.emitLocals(pagesLocal)
-	a.emitOpcodes(opMemoryGrow)
+	a.emit(opMemoryGrow)
 	a.emitWith(opLocalTee, pagesLocal)
 	a.emitLocals(pagesLocal)
 	a.emitI32Operation(opI32Sub, l.reservedBytes/PageBytes)
 	a.emitLocals(pagesLocal)
 	a.emitI32Operation(opI32LtS, 0)
-	a.emitOpcodes(opSelect, opEnd)
+	a.emit(opSelect, opEnd)
 	return a.output
 }
 
@@ -150,7 +150,7 @@ func (l *layout) buildExportWrapper(definedIndex uint32, s signature) []byte {
 	}
 	a.emitWith(opI64Const, MaxCallDepth)
 	a.emitWith(opCall, l.firstDefined+int64(definedIndex))
-	a.emitOpcodes(opEnd)
+	a.emit(opEnd)
 	return a.output
 }
 
@@ -170,6 +170,6 @@ func (l *layout) buildRandomFunction() []byte {
 	a.emitLocals(addressLocal)
 	a.emitWith(opGlobalSet, stackPointerGlobal)
 	a.emitWith(opI32Const, 0)
-	a.emitOpcodes(opEnd)
+	a.emit(opEnd)
 	return a.output
 }

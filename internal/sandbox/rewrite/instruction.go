@@ -259,8 +259,8 @@ type assembler struct {
 	output []byte
 }
 
-// emitOpcodes appends instructions that have no immediate.
-func (a *assembler) emitOpcodes(opcodes ...opcode) {
+// emit appends instructions that have no immediate.
+func (a *assembler) emit(opcodes ...opcode) {
 	for _, op := range opcodes {
 		a.emitWith(op, 0)
 	}
@@ -304,7 +304,7 @@ func (a *assembler) emitLocals(locals ...int64) {
 // emitI32Operation applies op to the top of the stack and operand.
 func (a *assembler) emitI32Operation(op opcode, operand int64) {
 	a.emitWith(opI32Const, operand)
-	a.emitOpcodes(op)
+	a.emit(op)
 }
 
 // emitLocalDeclarations begins a function body.

@@ -50,7 +50,7 @@ func (l *layout) instrumentFunction(f *function, buffer []byte) []byte {
 		if in.needsProbe && current == (instruction{opLocalGet, f.frameLocal}) {
 			in.emitInstruction(instruction{opProbeFrame, 0})
 		}
-		in.tracker.trackInstruction(current)
+		in.tracker.track(current)
 		in.emitInstruction(current)
 		if current.opcode == opLoop {
 			in.emitWith(opI64Const, loopCosts[index])
@@ -109,14 +109,14 @@ func (in *instrumenter) getScratch(valueType byte) int64 {
 func (in *instrumenter) emitEntry(cost int64) {
 	in.emitWith(opGlobalGet, in.fuelGlobal)
 	in.emitWith(opI64Const, cost)
-	in.emitOpcodes(opI64Sub)
+	in.emit(opI64Sub)
 	in.emitWith(opGlobalSet, in.fuelGlobal)
 	in.emitLocals(in.depthLocal)
 	in.emitWith(opI64Const, int64(1+len(in.function.instructions)/instructionsPerDepthUnit))
-	in.emitOpcodes(opI64Sub)
+	in.emit(opI64Sub)
 	in.emitWith(opLocalTee, in.depthLocal)
 	in.emitWith(opGlobalGet, in.fuelGlobal)
-	in.emitOpcodes(opI64Or)
+	in.emit(opI64Or)
 	in.emitCheckpoint(&in.assembler, instruction{opLocalGet, in.depthLocal})
 }
 
@@ -125,7 +125,7 @@ func (l *layout) emitCharge(a *assembler, scratchI64 int64) {
 	a.emitWith(opLocalSet, scratchI64)
 	a.emitWith(opGlobalGet, l.fuelGlobal)
 	a.emitLocals(scratchI64)
-	a.emitOpcodes(opI64Sub)
+	a.emit(opI64Sub)
 	a.emitWith(opGlobalSet, l.fuelGlobal)
 	a.emitWith(opGlobalGet, l.fuelGlobal)
 	l.emitCheckpoint(a, instruction{opI64Const, 0})
@@ -134,11 +134,11 @@ func (l *layout) emitCharge(a *assembler, scratchI64 int64) {
 // emitCheckpoint pops an i64 and calls the host if it is negative.
 func (l *layout) emitCheckpoint(a *assembler, pushDepth instruction) {
 	a.emitWith(opI64Const, 0)
-	a.emitOpcodes(opI64LtS)
+	a.emit(opI64LtS)
 	a.emitWith(opIf, typeVoid)
 	a.emitWith(pushDepth.opcode, pushDepth.immediate)
 	a.emitWith(opCall, l.checkpointFunction)
-	a.emitOpcodes(opEnd)
+	a.emit(opEnd)
 }
 
 func (in *instrumenter) emitInstruction(current instruction) {
@@ -162,7 +162,7 @@ func (in *instrumenter) emitInstruction(current instruction) {
 	case op == opMemoryGrow:
 		op, immediate = opCall, in.firstHelper+helperGrow
 	case op == opMemorySize:
-		in.emitOpcodes(opMemorySize)
+		in.emit(opMemorySize)
 		in.emitWith(opI32Const, in.reservedBytes/PageBytes)
 		op = opI32Sub
 	case op == opI32ReinterpretF32, op == opF32Copysign:
@@ -246,5 +246,5 @@ func (in *instrumenter) emitCanonicalization(valueType byte) {
 	in.emitWith(opLocalTee, scratch)
 	in.emitWith(constant.opcode, constant.immediate)
 	in.emitLocals(scratch, scratch)
-	in.emitOpcodes(equal, opSelect)
+	in.emit(equal, opSelect)
 }

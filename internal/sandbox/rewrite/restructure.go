@@ -59,9 +59,9 @@ type restructurer struct {
 	output           []instruction
 }
 
-// restructureFunction leaves a function unchanged unless it has exactly the Go compiler's form.
+// restructure leaves a function unchanged unless it has exactly the Go compiler's form.
 // deferReturnCall is the call of runtime.deferreturn, before which a function resumes after a recover.
-func restructureFunction(f *function, deferReturnCall instruction) {
+func restructure(f *function, deferReturnCall instruction) {
 	if len(f.branchTables) != 1 {
 		return
 	}
@@ -82,11 +82,8 @@ func (r *restructurer) splitSegments(code []instruction) (start, end int, ok boo
 	tableIndex := slices.IndexFunc(code, func(i instruction) bool { return i.opcode == opBrTable })
 	segmentCount := int(r.segmentByCounter[len(r.segmentByCounter)-1]) + 1
 	start = tableIndex - 1 - segmentCount
-	if start < 0 || code[tableIndex-1] != (instruction{opLocalGet, counterLocal}) ||
-		code[tableIndex+1].opcode != opEnd ||
-		slices.ContainsFunc(code[start:tableIndex-1], func(i instruction) bool {
-			return i != instruction{opBlock, typeVoid}
-		}) {
+	if start < 0 || code[tableIndex-1] != (instruction{opLocalGet, counterLocal}) || code[tableIndex+1].opcode != opEnd ||
+		slices.ContainsFunc(code[start:tableIndex-1], func(i instruction) bool { return i != instruction{opBlock, typeVoid} }) {
 		return 0, 0, false
 	}
 	if r.hasLoop = start > 0 && code[start-1] == (instruction{opLoop, typeVoid}); r.hasLoop {
@@ -105,8 +102,7 @@ func (r *restructurer) splitSegments(code []instruction) (start, end int, ok boo
 	if r.hasLoop {
 		end++
 	}
-	return start, end, r.assignCounters() && !readsCounter(code[tableIndex:]) && isPrologue(code[:start]) &&
-		isEpilogue(code[end:])
+	return start, end, r.assignCounters() && !readsCounter(code[tableIndex:]) && isPrologue(code[:start]) && isEpilogue(code[end:])
 }
 
 // isPrologue matches the optional load of the stack pointer and block that a branch leaves to unwind.
@@ -155,8 +151,7 @@ func (r *restructurer) assignCounters() bool {
 func readsCounter(code []instruction) bool {
 	for index, current := range code {
 		if current == (instruction{opLocalGet, counterLocal}) &&
-			(index < 2 || code[index-2] != instruction{opLocalSet, counterLocal} ||
-				code[index-1].opcode != opI32Const) {
+			(index < 2 || code[index-2] != instruction{opLocalSet, counterLocal} || code[index-1].opcode != opI32Const) {
 			return true
 		}
 	}
@@ -238,13 +233,13 @@ func (r *restructurer) findEntries(deferReturnCall instruction) {
 	}
 }
 
-func (r *restructurer) emitInstruction(op opcode, immediate int64) {
+func (r *restructurer) emit(op opcode, immediate int64) {
 	r.output = append(r.output, instruction{op, immediate})
 }
 
 func (r *restructurer) emitCounter(counter int64) {
-	r.emitInstruction(opI32Const, counter)
-	r.emitInstruction(opLocalSet, counterLocal)
+	r.emit(opI32Const, counter)
+	r.emit(opLocalSet, counterLocal)
 }
 
 // emitRegion emits segments [first, end): one block for each segment or nested loop, and a dispatch to them.
@@ -258,7 +253,7 @@ func (r *restructurer) emitRegion(first, end int, isLoopBody bool) {
 		children = append(children, child)
 	}
 	for _, child := range slices.Backward(children) {
-		r.emitInstruction(opBlock, typeVoid)
+		r.emit(opBlock, typeVoid)
 		r.labels = append(r.labels, child)
 	}
 	r.emitDispatch(children)
@@ -272,10 +267,10 @@ func (r *restructurer) emitRegion(first, end int, isLoopBody bool) {
 			r.emitSegment(&r.segments[child.first])
 			continue
 		}
-		r.emitInstruction(opLoop, typeVoid)
+		r.emit(opLoop, typeVoid)
 		if slices.ContainsFunc(r.segments[child.first:child.end], func(s segment) bool { return s.usesFrame }) {
 			// One probe before the dispatch serves every segment of the loop.
-			r.emitInstruction(opProbeFrame, 0)
+			r.emit(opProbeFrame, 0)
 		}
 		r.labels = append(r.labels, label{first: child.first, end: child.first + 1})
 		r.emitRegion(child.first, child.end, true)
@@ -288,7 +283,7 @@ func (r *restructurer) isNestedLoop(index, regionFirst int, isLoopBody bool) boo
 }
 
 func (r *restructurer) emitEnd() {
-	r.emitInstruction(opEnd, 0)
+	r.emit(opEnd, 0)
 	r.labels = r.labels[:len(r.labels)-1]
 }
 
@@ -296,7 +291,7 @@ func (r *restructurer) emitEnd() {
 // a goroutine resumes or a jump enters a loop past its head.
 func (r *restructurer) emitDispatch(children []label) {
 	if len(children) == 1 {
-		r.emitInstruction(opBr, 0)
+		r.emit(opBr, 0)
 		return
 	}
 	for index, child := range children {
@@ -305,20 +300,20 @@ func (r *restructurer) emitDispatch(children []label) {
 		}
 		// The first child also takes the counter zero, and the last segment every greater counter.
 		firstCounter, lastCounter := int64(0), int64(math.MaxUint32)
-		r.emitInstruction(opLocalGet, counterLocal)
+		r.emit(opLocalGet, counterLocal)
 		if index > 0 {
 			firstCounter = r.segments[child.first].firstCounter
-			r.emitInstruction(opI32Const, firstCounter)
-			r.emitInstruction(opI32Sub, 0)
+			r.emit(opI32Const, firstCounter)
+			r.emit(opI32Sub, 0)
 		}
 		if child.end < len(r.segments) {
 			lastCounter = r.segments[child.end].firstCounter - 1
 		}
-		r.emitInstruction(opI32Const, int64(int32(lastCounter-firstCounter)))
-		r.emitInstruction(opI32LeU, 0)
-		r.emitInstruction(opBrIf, int64(index))
+		r.emit(opI32Const, int64(int32(lastCounter-firstCounter)))
+		r.emit(opI32LeU, 0)
+		r.emit(opBrIf, int64(index))
 	}
-	r.emitInstruction(opUnreachable, 0)
+	r.emit(opUnreachable, 0)
 }
 
 func (r *restructurer) emitSegment(s *segment) {
@@ -353,7 +348,7 @@ func (r *restructurer) emitJump(target int, depth int64) {
 		} else if r.segments[target].loopEnd > 0 {
 			r.emitCounter(0)
 		}
-		r.emitInstruction(opBr, depth+int64(len(r.labels)-1-index))
+		r.emit(opBr, depth+int64(len(r.labels)-1-index))
 		return
 	}
 	panic("rewrite: jump target has no open label")

@@ -143,8 +143,7 @@ func (e *encoder) addType(s signature) int {
 }
 
 func (e *encoder) addImport(moduleName, name string, typeIndex int) {
-	e.addEntry(sectionImport, appendSized(nil, moduleName), appendSized(nil, name),
-		appendUnsigned([]byte{kindFunction}, typeIndex))
+	e.addEntry(sectionImport, appendSized(nil, moduleName), appendSized(nil, name), appendUnsigned([]byte{kindFunction}, typeIndex))
 }
 
 func (e *encoder) addExport(name string, kind byte, index int) {
@@ -187,8 +186,7 @@ func (e *encoder) rewriteFunctions() ([][]byte, error) {
 			var instructions []instruction
 			var body []byte
 			for index := firstIndex; index < len(bodies); index += workerCount {
-				f := m.decodeFunction(&reader{data: m.bodies[index], err: &failures[index]},
-					m.types[m.functionTypes[index]], instructions)
+				f := m.decodeFunction(&reader{data: m.bodies[index], err: &failures[index]}, m.types[m.functionTypes[index]], instructions)
 				if failures[index] != nil {
 					return
 				}
@@ -196,7 +194,7 @@ func (e *encoder) rewriteFunctions() ([][]byte, error) {
 				if index == randomIndex && len(m.globals) > 0 {
 					body, e.replacesRandom = e.buildRandomFunction(), true
 				} else {
-					restructureFunction(f, deferReturnCall)
+					restructure(f, deferReturnCall)
 					expandBulkOperations(f)
 					invertExits(f)
 					simplifyConditions(f)
@@ -260,15 +258,14 @@ func (e *encoder) addGlobals() (exportNames []string) {
 		}
 		e.addEntry(sectionGlobal, []byte{g.valueType, mutability}, encodeExpression(g.initial))
 	}
-	e.addExport(FuelExport, kindGlobal,
-		e.addEntry(sectionGlobal, []byte{typeI64, 1}, encodeExpression(instruction{opI64Const, 0})))
+	e.addExport(FuelExport, kindGlobal, e.addEntry(sectionGlobal, []byte{typeI64, 1}, encodeExpression(instruction{opI64Const, 0})))
 	return exportNames
 }
 
 func encodeExpression(constant instruction) []byte {
 	a := &assembler{}
 	a.emitWith(constant.opcode, constant.immediate)
-	a.emitOpcodes(opEnd)
+	a.emit(opEnd)
 	return a.output
 }
 

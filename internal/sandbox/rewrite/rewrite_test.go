@@ -23,8 +23,7 @@ func buildModule(code []byte) []byte {
 	e := &encoder{layout: &layout{}}
 	body := &assembler{}
 	body.emitLocalDeclarations(typeI32, typeI32)
-	e.addExport("run", kindFunction,
-		e.addFunction(e.addType(growSignature), slices.Concat(body.output, code, []byte{byte(opEnd)})))
+	e.addExport("run", kindFunction, e.addFunction(e.addType(growSignature), slices.Concat(body.output, code, []byte{byte(opEnd)})))
 	e.addEntry(sectionMemory, []byte{1, 1, testMemoryPages})
 	e.addEntry(sectionGlobal, []byte{typeI32, 1}, encodeExpression(instruction{opI32Const, 0x8000}))
 	return e.encodeModule()
@@ -125,8 +124,7 @@ func requireEquivalence(t require.TestingT, code []byte, argument uint32) {
 
 func TestUnboundedCodeIsStopped(t *testing.T) {
 	argument := instruction{opLocalGet, 0}
-	require.ErrorIs(t, runInstrumented(t,
-		assemble(instruction{opLoop, typeVoid}, instruction{opBr, 0}, instruction{opEnd, 0}, argument), 0).err, errFuel)
+	require.ErrorIs(t, runInstrumented(t, assemble(instruction{opLoop, typeVoid}, instruction{opBr, 0}, instruction{opEnd, 0}, argument), 0).err, errFuel)
 	require.ErrorIs(t, runInstrumented(t, assemble(argument, instruction{opCall, 0}), 0).err, errDepth)
 	fill := assemble(argument, argument, instruction{opI32Const, PageBytes}, instruction{opMemoryFill, 0})
 	require.NoError(t, runInstrumented(t, append(slices.Repeat(fill, 50), assemble(argument)...), 0).err)
@@ -152,16 +150,14 @@ func TestNaNIsCanonicalWhereObserved(t *testing.T) {
 
 func TestMemorySizeHidesCardTable(t *testing.T) {
 	for pageCount := range uint32(3) {
-		requireEquivalence(t, assemble(instruction{opLocalGet, 0}, instruction{opMemoryGrow, 0},
-			instruction{opMemorySize, 0}, instruction{opI32Add, 0}), pageCount)
+		requireEquivalence(t, assemble(instruction{opLocalGet, 0}, instruction{opMemoryGrow, 0}, instruction{opMemorySize, 0}, instruction{opI32Add, 0}), pageCount)
 	}
 }
 
 func TestNegatedComparisonsAreEquivalent(t *testing.T) {
 	for op := opI32Eqz + 1; op < opI64Eqz; op++ {
 		for _, argument := range []uint32{0, 1, 2, math.MaxUint32} {
-			requireEquivalence(t, assemble(instruction{opLocalGet, 0}, instruction{opI32Const, 1}, instruction{op, 0},
-				instruction{opI32Eqz, 0}), argument)
+			requireEquivalence(t, assemble(instruction{opLocalGet, 0}, instruction{opI32Const, 1}, instruction{op, 0}, instruction{opI32Eqz, 0}), argument)
 		}
 	}
 }
@@ -174,8 +170,7 @@ func TestSimplifiedConditionsAreEquivalent(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		code := slices.Concat(rapid.SliceOfN(rapid.SampledFrom(steps), 1, 6).Draw(t, "steps")...)
-		requireEquivalence(t, assemble(slices.Insert(code, 0, instruction{opLocalGet, 0})...),
-			rapid.Uint32Range(0, 2).Draw(t, "argument"))
+		requireEquivalence(t, assemble(slices.Insert(code, 0, instruction{opLocalGet, 0})...), rapid.Uint32Range(0, 2).Draw(t, "argument"))
 	})
 }
 
@@ -209,38 +204,31 @@ func TestOutputIsStable(t *testing.T) {
 	end := instruction{opEnd, 0}
 	code := slices.Concat(
 		assemble(reloadStackPointer...),
-		assemble(instruction{opLoop, typeVoid}, instruction{opBlock, typeVoid}, instruction{opBlock, typeVoid},
-			instruction{opLocalGet, counterLocal}),
+		assemble(instruction{opLoop, typeVoid}, instruction{opBlock, typeVoid}, instruction{opBlock, typeVoid}, instruction{opLocalGet, counterLocal}),
 		[]byte{byte(opBrTable), 1, 0, 1},
 		assemble(end, getStackPointer, instruction{opF64Const, 0}, instruction{opF64Store, 8}, end,
 			instruction{opLocalGet, 2}, getStackPointer, instruction{opI32Const, 20}, instruction{opMemoryCopy, 0},
-			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end,
-			instruction{opUnreachable, 0}))
+			instruction{opI32Const, 1}, instruction{opLocalSet, counterLocal}, instruction{opBr, 0}, end, instruction{opUnreachable, 0}))
 	module, err := Instrument(buildModule(code), testMemoryPages)
 	require.NoError(t, err)
-	require.Equal(t, "58c0c7301b6034d0a331c6b4371923a1124999107cc4394a3871eeed097d9d17",
-		fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
+	require.Equal(t, "58c0c7301b6034d0a331c6b4371923a1124999107cc4394a3871eeed097d9d17", fmt.Sprintf("%x", sha256.Sum256(module.Wasm)))
 }
 
 // drawWrite returns a store, copy or fill near the address in local 1.
 func drawWrite(t *rapid.T) []byte {
 	address := func() []byte {
 		return assemble(getStackPointer, instruction{opI64ExtendI32U, 0},
-			instruction{opI64Const, rapid.Int64Range(-300, 600).Draw(t, "delta")}, instruction{opI64Add, 0},
-			instruction{opI32WrapI64, 0})
+			instruction{opI64Const, rapid.Int64Range(-300, 600).Draw(t, "delta")}, instruction{opI64Add, 0}, instruction{opI32WrapI64, 0})
 	}
 	length := rapid.Int64Range(0, 600).Draw(t, "length")
 	switch rapid.IntRange(0, 2).Draw(t, "kind") {
 	case 0:
-		return slices.Concat(address(), address(),
-			assemble(instruction{opI32Const, length}, instruction{opMemoryCopy, 0}))
+		return slices.Concat(address(), address(), assemble(instruction{opI32Const, length}, instruction{opMemoryCopy, 0}))
 	case 1:
-		return slices.Concat(address(),
-			assemble(instruction{opI32Const, rapid.SampledFrom([]int64{0, 0x1ff}).Draw(t, "value")},
-				instruction{opI32Const, length}, instruction{opMemoryFill, 0}))
+		return slices.Concat(address(), assemble(instruction{opI32Const, rapid.SampledFrom([]int64{0, 0x1ff}).Draw(t, "value")},
+			instruction{opI32Const, length}, instruction{opMemoryFill, 0}))
 	default:
-		return slices.Concat(address(),
-			assemble(instruction{opLocalGet, 2}, instruction{opI64ExtendI32U, 0}, instruction{opI64Store, length}))
+		return slices.Concat(address(), assemble(instruction{opLocalGet, 2}, instruction{opI64ExtendI32U, 0}, instruction{opI64Store, length}))
 	}
 }
 
@@ -249,8 +237,7 @@ func TestWritesAreEquivalentAndMarked(t *testing.T) {
 		code := assemble(instruction{opLocalGet, 0}, instruction{opLocalSet, stackPointerLocal})
 		code = append(code, slices.Concat(rapid.SliceOfN(rapid.Custom(drawWrite), 1, 8).Draw(t, "writes")...)...)
 		base := rapid.SampledFrom([]uint32{0, 0x8000, PageBytes - 1000, math.MaxUint32 - PageBytes}).Draw(t, "base")
-		requireEquivalence(t, append(code, assemble(getStackPointer)...),
-			base+rapid.Uint32Range(0, 1000).Draw(t, "offset"))
+		requireEquivalence(t, append(code, assemble(getStackPointer)...), base+rapid.Uint32Range(0, 1000).Draw(t, "offset"))
 	})
 }
 
@@ -260,11 +247,9 @@ func TestWritesAreEquivalentAndMarked(t *testing.T) {
 func drawDispatchLoop(t *rapid.T) (code []byte, entryCounters []uint32) {
 	segmentCount := rapid.IntRange(2, 10).Draw(t, "segmentCount")
 	entryCounters = []uint32{0, 1}
-	code = assemble(append(slices.Clone(reloadStackPointer), instruction{opBlock, typeVoid},
-		instruction{opLoop, typeVoid})...)
+	code = assemble(append(slices.Clone(reloadStackPointer), instruction{opBlock, typeVoid}, instruction{opLoop, typeVoid})...)
 	code = append(code, slices.Repeat(assemble(instruction{opBlock, typeVoid}), segmentCount)...)
-	code = append(append(code, assemble(instruction{opLocalGet, counterLocal})...), byte(opBrTable),
-		byte(2*segmentCount-1))
+	code = append(append(code, assemble(instruction{opLocalGet, counterLocal})...), byte(opBrTable), byte(2*segmentCount-1))
 	for counter := range 2 * segmentCount {
 		code = append(code, byte(counter/2))
 	}
@@ -273,24 +258,19 @@ func drawDispatchLoop(t *rapid.T) (code []byte, entryCounters []uint32) {
 		code = append(code, assemble(end,
 			path, path, instruction{opI32Const, 3}, instruction{opI32ShrU, 0}, instruction{opI32Add, 0},
 			instruction{opI32Const, int64(index + 1)}, instruction{opI32Add, 0}, instruction{opLocalTee, 2},
-			instruction{opI32Const, 1 << 20}, instruction{opI32GeU, 0}, instruction{opIf, typeVoid}, path,
-			instruction{opReturn, 0}, end)...)
+			instruction{opI32Const, 1 << 20}, instruction{opI32GeU, 0}, instruction{opIf, typeVoid}, path, instruction{opReturn, 0}, end)...)
 		code = append(code, drawWrite(t)...)
 		for range rapid.IntRange(0, 2).Draw(t, "jumpCount") {
-			code = append(code, assemble(path, instruction{opI32Const, rapid.Int64Range(1, 7).Draw(t, "mask")},
-				instruction{opI32And, 0},
+			code = append(code, assemble(path, instruction{opI32Const, rapid.Int64Range(1, 7).Draw(t, "mask")}, instruction{opI32And, 0},
 				instruction{opIf, typeVoid}, instruction{opI32Const, rapid.Int64Range(0, 22).Draw(t, "counter")},
 				instruction{opLocalSet, counterLocal}, instruction{opBr, int64(segmentCount - index)}, end)...)
 		}
 		if index < segmentCount-1 && rapid.Bool().Draw(t, "endsLikeCall") {
-			code = append(code, assemble(instruction{opI32Const, 0}, instruction{
-				opBrIf, int64(segmentCount - index),
-			})...)
+			code = append(code, assemble(instruction{opI32Const, 0}, instruction{opBrIf, int64(segmentCount - index)})...)
 			entryCounters = append(entryCounters, uint32(2*index+2), uint32(2*index+3))
 		}
 	}
-	return append(code, assemble(path, instruction{opReturn, 0}, end, instruction{opUnreachable, 0}, end,
-		instruction{opI32Const, 1})...), entryCounters
+	return append(code, assemble(path, instruction{opReturn, 0}, end, instruction{opUnreachable, 0}, end, instruction{opI32Const, 1})...), entryCounters
 }
 
 func TestRestructuredFunctionsAreEquivalent(t *testing.T) {
@@ -299,7 +279,7 @@ func TestRestructuredFunctionsAreEquivalent(t *testing.T) {
 		m, err := decodeModule(buildModule(code))
 		require.NoError(t, err)
 		f := m.decodeFunction(&reader{data: m.bodies[0], err: &err}, m.types[0], nil)
-		restructureFunction(f, instruction{opCall, -1})
+		restructure(f, instruction{opCall, -1})
 		require.Positive(t, f.pinnedBytes, "the function was not restructured")
 		requireEquivalence(t, code, rapid.SampledFrom(entryCounters).Draw(t, "entryCounter"))
 		// Any other counter traps, or still runs the same code.

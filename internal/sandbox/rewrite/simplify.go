@@ -12,8 +12,7 @@ func expandBulkOperations(f *function) {
 	output := make([]instruction, 0, len(f.instructions))
 	for _, current := range f.instructions {
 		last := len(output) - 1
-		if current.opcode != opMemoryCopy && current.opcode != opMemoryFill || last < 1 ||
-			output[last].opcode != opI32Const ||
+		if current.opcode != opMemoryCopy && current.opcode != opMemoryFill || last < 1 || output[last].opcode != opI32Const ||
 			output[last].immediate < maxStoreBytes || output[last].immediate > maxExpandedBytes {
 			output = append(output, current)
 			continue
@@ -24,8 +23,7 @@ func expandBulkOperations(f *function) {
 		case output[last-1] == instruction{opI32Const, 0}:
 			output = append(output[:last-1], instruction{opLocalSet, destination})
 			for _, offset := range offsets {
-				output = append(output, instruction{opLocalGet, destination}, instruction{opI64Const, 0},
-					instruction{opI64Store, offset})
+				output = append(output, instruction{opLocalGet, destination}, instruction{opI64Const, 0}, instruction{opI64Store, offset})
 			}
 		default:
 			output = append(output, current)
@@ -48,8 +46,7 @@ func appendCopy(output []instruction, destination, source int64, offsets []int64
 	output = append(output, instruction{opLocalSet, source}, instruction{opLocalTee, destination},
 		instruction{opI64Load, offsets[0]}, instruction{opDrop, 0})
 	for _, offset := range offsets {
-		output = append(output, instruction{opLocalGet, destination}, instruction{opLocalGet, source},
-			instruction{opI64Load, offset})
+		output = append(output, instruction{opLocalGet, destination}, instruction{opLocalGet, source}, instruction{opI64Load, offset})
 	}
 	for index := range offsets {
 		output = append(output, instruction{opI64Store, offsets[len(offsets)-1-index]})

@@ -18,8 +18,7 @@ func (c *Codec) Append(output []byte, layout *Layout, address uint32) ([]byte, e
 
 func (c *Codec) appendFields(output []byte, layout *Layout, value []byte) (_ []byte, err error) {
 	var unknown []byte
-	if layout.unknownOffset != noUnknownFields &&
-		binary.LittleEndian.Uint64(value[layout.unknownOffset+wordBytes:]) != 0 {
+	if layout.unknownOffset != noUnknownFields && binary.LittleEndian.Uint64(value[layout.unknownOffset+wordBytes:]) != 0 {
 		if unknown, err = c.readString(value[layout.unknownOffset:], len(output)); err != nil {
 			return nil, err
 		}

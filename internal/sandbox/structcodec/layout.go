@@ -99,14 +99,11 @@ func ParseLayout(descriptor []byte, getLayout func(index uint32) *Layout) (*Layo
 		return word
 	}
 	layout := &Layout{size: readWord(), unknownOffset: readWord(), depth: 1}
-	if layout.size > maxStructBytes ||
-		layout.unknownOffset != noUnknownFields && !layout.containsRange(layout.unknownOffset, stringBytes) {
-		return nil, fmt.Errorf("struct size %d or unknown fields offset %d is out of range",
-			layout.size, layout.unknownOffset)
+	if layout.size > maxStructBytes || layout.unknownOffset != noUnknownFields && !layout.containsRange(layout.unknownOffset, stringBytes) {
+		return nil, fmt.Errorf("struct size %d or unknown fields offset %d is out of range", layout.size, layout.unknownOffset)
 	}
 	for previousNumber := uint32(0); len(descriptor) > 0; {
-		number, kind, offset, size, poolAddress, nestedIndex :=
-			readWord(), readWord(), readWord(), readWord(), readWord(), readWord()
+		number, kind, offset, size, poolAddress, nestedIndex := readWord(), readWord(), readWord(), readWord(), readWord(), readWord()
 		next := field{kind: uint8(min(kind, math.MaxUint8)), offset: offset, size: size, poolAddress: poolAddress}
 		if kind == kindStruct {
 			next.nested = getLayout(nestedIndex)
@@ -115,8 +112,7 @@ func ParseLayout(descriptor []byte, getLayout func(index uint32) *Layout) (*Layo
 		if poolAddress != 0 {
 			size = sliceBytes
 		}
-		if !isValid || number <= previousNumber || number > uint32(protowire.MaxValidNumber) ||
-			!layout.containsRange(offset, size) {
+		if !isValid || number <= previousNumber || number > uint32(protowire.MaxValidNumber) || !layout.containsRange(offset, size) {
 			return nil, fmt.Errorf("field %d has an invalid number, kind, offset, size or nested layout", number)
 		}
 		if next.nested != nil {
@@ -130,9 +126,6 @@ func ParseLayout(descriptor []byte, getLayout func(index uint32) *Layout) (*Layo
 	}
 	return layout, nil
 }
-
-// GetSize returns the struct's size in bytes.
-func (l *Layout) GetSize() int { return int(l.size) }
 
 func (l *Layout) containsRange(offset, length uint32) bool {
 	return uint64(offset)+uint64(length) <= uint64(l.size)

@@ -28,8 +28,7 @@ func NewOptional(field *wire.Field) *wire.Field {
 func NewManifest() *wire.Manifest {
 	newClaimFields := func() []*wire.Field {
 		return []*wire.Field{
-			NewString(1, "claim_id"), NewString(2, "member_id"), NewString(3, "provider_id"),
-			NewString(4, "service_date"),
+			NewString(1, "claim_id"), NewString(2, "member_id"), NewString(3, "provider_id"), NewString(4, "service_date"),
 			{Number: 5, Name: "lines", Kind: wire.FieldKind_FIELD_KIND_STRUCT, Repeated: true, Fields: []*wire.Field{
 				NewString(1, "procedure_code"), NewInt(2, "billed_cents"),
 			}},
@@ -39,17 +38,12 @@ func NewManifest() *wire.Manifest {
 		Module: "claims",
 		Handlers: []*wire.Handler{
 			{
-				Name: "submit", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Request: newClaimFields(),
-				Result: newClaimFields(),
+				Name: "submit", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Request: newClaimFields(), Result: newClaimFields(),
 				Entities: []*wire.EntityDeclaration{
 					{EntityType: "member", IdTemplate: "{member_id}", Rows: []*wire.RowDeclaration{
-						{Table: "totals", KeyTemplate: "y{service_date:4}"},
-						{Table: "claims", KeyTemplate: "{claim_id}"},
+						{Table: "totals", KeyTemplate: "y{service_date:4}"}, {Table: "claims", KeyTemplate: "{claim_id}"},
 					}},
-					{
-						EntityType: "provider", IdTemplate: "{provider_id}",
-						Rows: []*wire.RowDeclaration{{Table: "ledger"}},
-					},
+					{EntityType: "provider", IdTemplate: "{provider_id}", Rows: []*wire.RowDeclaration{{Table: "ledger"}}},
 				},
 			},
 			{
@@ -60,14 +54,10 @@ func NewManifest() *wire.Manifest {
 			{Name: "record", Kind: wire.HandlerKind_HANDLER_KIND_CALLBACK},
 		},
 		EntityTypes: []*wire.EntityType{
-			{Name: "member", Tables: []*wire.Table{
-				{Name: "totals", Row: []*wire.Field{NewInt(1, "paid_cents")}}, {Name: "claims"},
-			}},
+			{Name: "member", Tables: []*wire.Table{{Name: "totals", Row: []*wire.Field{NewInt(1, "paid_cents")}}, {Name: "claims"}}},
 			{Name: "provider", Tables: []*wire.Table{{Name: "ledger"}}},
 		},
-		Effects: []*wire.Effect{
-			{Name: "payout", Gateway: "bank", Callback: "record", Payload: []*wire.Field{NewInt(1, "amount_cents")}},
-		},
+		Effects: []*wire.Effect{{Name: "payout", Gateway: "bank", Callback: "record", Payload: []*wire.Field{NewInt(1, "amount_cents")}}},
 	}
 }
 

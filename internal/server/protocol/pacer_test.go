@@ -14,10 +14,7 @@ func TestPacerWaitsOnlyWhileManyRequestsAreOutstanding(t *testing.T) {
 		for _, scenario := range []struct {
 			queuedCount, outstandingCount int
 			expectedPause                 time.Duration
-		}{
-			{0, 0, 0}, {0, 7, 0}, {1, 8, maxBatchPause}, {2, 8, 0}, {4, 20, maxBatchPause},
-			{31, 9000, maxBatchPause}, {32, 9000, 0},
-		} {
+		}{{0, 0, 0}, {0, 7, 0}, {1, 8, maxBatchPause}, {2, 8, 0}, {4, 20, maxBatchPause}, {31, 9000, maxBatchPause}, {32, 9000, 0}} {
 			start := time.Now()
 			pacer.RecordCounts(scenario.queuedCount, scenario.outstandingCount)
 			pacer.WaitForBatch(t.Context())

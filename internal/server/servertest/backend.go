@@ -73,9 +73,7 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 
 // Describe implements server.Backend.
 func (n *Node) Describe() *wire.ClusterDescription {
-	description := &wire.ClusterDescription{
-		PartitionCount: PartitionCount, PlacementGroups: map[string]uint32{}, ServerUnixNanos: n.GetUnixNanos(),
-	}
+	description := &wire.ClusterDescription{PartitionCount: PartitionCount, PlacementGroups: map[string]uint32{}, ServerUnixNanos: n.GetUnixNanos()}
 	if current := n.GetCatalog(); current != nil {
 		description.Catalog = current.GetWireCatalog()
 	}
@@ -90,9 +88,7 @@ func (n *Node) Describe() *wire.ClusterDescription {
 	replicas = replicas[:len(replicas)-int(n.cluster.NonReplicaCount.Load())]
 	for partition := range uint32(PartitionCount) {
 		description.Partitions = append(description.Partitions,
-			&wire.GroupDescription{
-				Id: partition, LeaderNode: n.cluster.Leaders[partition].Load(), ReplicaNodes: replicas,
-			})
+			&wire.GroupDescription{Id: partition, LeaderNode: n.cluster.Leaders[partition].Load(), ReplicaNodes: replicas})
 	}
 	return description
 }
@@ -190,10 +186,7 @@ func (c *Cluster) Execute(request *wire.Request) *wire.Response {
 		}}
 	case *wire.Request_ListEffects:
 		response.Detail = &wire.Response_Effects{Effects: &wire.EffectList{Intents: []*wire.Intent{
-			{
-				Gateway: operation.ListEffects.Gateway, Sequence: operation.ListEffects.FirstSequence,
-				State: wire.IntentState_INTENT_STATE_NEEDS_REVIEW,
-			},
+			{Gateway: operation.ListEffects.Gateway, Sequence: operation.ListEffects.FirstSequence, State: wire.IntentState_INTENT_STATE_NEEDS_REVIEW},
 		}}}
 	case *wire.Request_Administration:
 		return &wire.Response{}
@@ -201,9 +194,7 @@ func (c *Cluster) Execute(request *wire.Request) *wire.Response {
 		return &wire.Response{CodeHash: schematest.GetCodeHash(1)}
 	}
 	response.LeaderNode = c.Leaders[partition].Load()
-	response.SessionToken = session.Vector{
-		{Partition: partition, Epoch: Epoch, Index: c.ledger.trees[partition].GetSize()},
-	}.Encode()
+	response.SessionToken = session.Vector{{Partition: partition, Epoch: Epoch, Index: c.ledger.trees[partition].GetSize()}}.Encode()
 	return response
 }
 

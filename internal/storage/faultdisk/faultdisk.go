@@ -59,11 +59,8 @@ func Wrap(wrapped disk.Disk, path string, logger *slog.Logger) *Disk {
 		content, _ := os.ReadFile(path)
 		fault := Fault(bytes.TrimSpace(content))
 		if d.fault.Swap(fault) != fault {
-			isKnown := slices.Contains([]Fault{
-				FaultNone, FaultSlow, FaultStuck, FaultStuckState, FaultFull, FaultVolatile,
-			}, fault)
-			logger.Warn("disk_fault_file is set; use it only in fault tests",
-				"path", path, "fault", fmt.Sprintf("%.32s", fault), "is_known", isKnown)
+			isKnown := slices.Contains([]Fault{FaultNone, FaultSlow, FaultStuck, FaultStuckState, FaultFull, FaultVolatile}, fault)
+			logger.Warn("disk_fault_file is set; use it only in fault tests", "path", path, "fault", fmt.Sprintf("%.32s", fault), "is_known", isKnown)
 		}
 	}
 	update()

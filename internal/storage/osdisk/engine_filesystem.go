@@ -110,8 +110,7 @@ func checkTableVersion(table vfs.File) error {
 		return err
 	}
 	var version [1]byte
-	if _, err := table.ReadAt(version[:], info.Size()-versionOffsetFromEnd); err != nil ||
-		version[0] != refusedVersion {
+	if _, err := table.ReadAt(version[:], info.Size()-versionOffsetFromEnd); err != nil || version[0] != refusedVersion {
 		return err
 	}
 	return fmt.Errorf("%w: table %s has version %d", disk.ErrCorrupt, info.Name(), refusedVersion)

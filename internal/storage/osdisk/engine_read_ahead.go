@@ -95,9 +95,7 @@ func (a *readAhead) startReader(start, end []byte) rangeReader {
 	}
 	return rangeReader{blocks, startOperation(func() error {
 		defer close(blocks)
-		err := scanReader(a.snapshot.view, start, end, func(key, value []byte) bool {
-			return !block.addRow(key, value) || sendBlock()
-		})
+		err := scanReader(a.snapshot.view, start, end, func(key, value []byte) bool { return !block.addRow(key, value) || sendBlock() })
 		sendBlock()
 		return err
 	})}

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/nivara-health/quorate/internal/storage/disk"
-	"github.com/nivara-health/quorate/internal/storage/osdisk/pointread"
 )
 
 const (
@@ -47,8 +46,7 @@ func (e *engine) newTableBatch(level int) *tableBatch {
 	if b.err = err; err == nil {
 		// Writing back as it goes keeps the final sync from delaying the log's.
 		file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
-		b.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file),
-			e.options.MakeWriterOptions(level, e.db.TableFormat()))
+		b.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(level, e.db.TableFormat()))
 	}
 	return b
 }
@@ -112,8 +110,7 @@ func (b *tableBatch) closeWriter() error {
 // ingestTables adds the tables atomically, unless writing them has failed with err.
 func (e *engine) ingestTables(err error, paths ...string) error {
 	if err == nil {
-		ingestPaths := func() error { return e.db.Ingest(context.Background(), paths) }
-		err = e.faults.runInterruptibly(func() error { return e.reader.RunWrite(pointread.KeyRange{}, ingestPaths) })
+		err = e.faults.runInterruptibly(func() error { return e.db.Ingest(context.Background(), paths) })
 	}
 	if err != nil {
 		return fmt.Errorf("ingest table: %w", classifyError(err))

@@ -20,8 +20,7 @@ func verifyBlocks(reader *sstable.Reader, table io.ReaderAt) error {
 		return err
 	}
 	handles := slices.Concat(layout.Index, layout.ValueBlock, []block.Handle{
-		layout.TopIndex, layout.RangeDel, layout.RangeKey, layout.ValueIndex, layout.Properties, layout.MetaIndex,
-		layout.BlobReferenceIndex,
+		layout.TopIndex, layout.RangeDel, layout.RangeKey, layout.ValueIndex, layout.Properties, layout.MetaIndex, layout.BlobReferenceIndex,
 	})
 	for _, data := range layout.Data {
 		handles = append(handles, data.Handle)
@@ -42,8 +41,7 @@ func verifyBlocks(reader *sstable.Reader, table io.ReaderAt) error {
 				return err
 			}
 		}
-		err := block.ValidateChecksum(reader.BlockReader().ChecksumType(), buffer[handle.Offset-bufferOffset:], handle)
-		if err != nil {
+		if err := block.ValidateChecksum(reader.BlockReader().ChecksumType(), buffer[handle.Offset-bufferOffset:], handle); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,7 @@ const (
 // Options is the argument of Open. A zero field takes its default.
 type Options struct {
 	Logger *slog.Logger
-	// BlockCacheBytes is the memory for the blocks, filters and indexes of tables.
+	// BlockCacheBytes is the size of Pebble's block cache.
 	BlockCacheBytes int64
 	// MemTableBytes is the size of each of Pebble's memtables.
 	MemTableBytes uint64
@@ -57,10 +57,7 @@ func Open(dataDirectory string, options Options) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{
-		options: options, dataDirectory: dataDirectory,
-		storeDirectory: filepath.Join(dataDirectory, storeName), lock: lock,
-	}
+	d := &Disk{options: options, dataDirectory: dataDirectory, storeDirectory: filepath.Join(dataDirectory, storeName), lock: lock}
 	switch err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); {
 	case errors.Is(err, unix.EWOULDBLOCK):
 		err = disk.ErrLocked

@@ -35,9 +35,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 		return 0, ErrFull
 	}
 	start, end, size := int(offset), int(offset)+len(data), len(f.data)
-	f.unsynced = append(f.unsynced, unsyncedWrite{
-		start, end, size, slices.Clone(f.data[min(start, size):min(end, size)]),
-	})
+	f.unsynced = append(f.unsynced, unsyncedWrite{start, end, size, slices.Clone(f.data[min(start, size):min(end, size)])})
 	if end > size {
 		f.data = append(f.data, make([]byte, end-size)...)
 	}

@@ -117,8 +117,7 @@ func (d *Disk) DamageEngine() { d.isEngineDamaged = d.durableRows != nil }
 // pickDamageTarget returns a file that is not empty, or damages the engine and returns nil.
 func (d *Disk) pickDamageTarget() *file {
 	names := d.listNames()
-	index := d.scheduler.GetRandom().IntN(len(names) + 1)
-	if index < len(names) && len(d.files[names[index]].data) > 0 {
+	if index := d.scheduler.GetRandom().IntN(len(names) + 1); index < len(names) && len(d.files[names[index]].data) > 0 {
 		return d.files[names[index]]
 	}
 	d.DamageEngine()

@@ -24,7 +24,7 @@ func (f *frame) extendDigest(previous uint64) uint64 {
 func (w *WAL) writeNextFrame(f *pendingFrame) error {
 	f.encodeHeader()
 	w.reportDigests(f.extendDigest(w.digest))
-	return f.writeFrame()
+	return f.write()
 }
 
 // advanceDigest follows the sync of f.

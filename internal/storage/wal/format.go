@@ -54,8 +54,7 @@ func parseSegmentName(name string) (sequence uint64, isSegment bool) {
 }
 
 func (s *segment) newCorruptionError(format string, arguments ...any) error {
-	return fmt.Errorf("%w: log segment %s: %s", disk.ErrCorrupt, formatSegmentName(s.sequence),
-		fmt.Sprintf(format, arguments...))
+	return fmt.Errorf("%w: log segment %s: %s", disk.ErrCorrupt, formatSegmentName(s.sequence), fmt.Sprintf(format, arguments...))
 }
 
 func (s *segment) encodeHeader() []byte {
@@ -111,7 +110,7 @@ func (f *frame) encodeHeader() {
 	binary.LittleEndian.PutUint32(f.data[28:], computeHeaderChecksum(f.data, f.offset))
 }
 
-func (f *frame) writeFrame() error {
+func (f *frame) write() error {
 	_, err := f.segment.file.WriteAt(f.data, int64(f.offset))
 	return err
 }
@@ -134,8 +133,7 @@ func (s *segment) decodeFrame(content []byte, offset uint64) (decoded frame, isV
 	}
 	data := content[offset:]
 	length := frameHeaderBytes + uint64(binary.LittleEndian.Uint32(data[16:]))
-	if length > uint64(len(data)) ||
-		ComputeChecksum(data[frameHeaderBytes:length]) != binary.LittleEndian.Uint32(data[20:]) {
+	if length > uint64(len(data)) || ComputeChecksum(data[frameHeaderBytes:length]) != binary.LittleEndian.Uint32(data[20:]) {
 		return frame{}, false
 	}
 	return frame{

@@ -18,14 +18,14 @@ type ReplayFunc func(position uint64, records []byte) error
 // damage is disk.ErrCorrupt, and so is an absent log unless mayCreate is set.
 func Open(config Config, mayCreate bool, replay ReplayFunc) (*WAL, error) {
 	w := &WAL{config: config}
-	if err := w.loadSegments(mayCreate, replay); err != nil {
+	if err := w.load(mayCreate, replay); err != nil {
 		return nil, errors.Join(err, w.closeFiles())
 	}
 	w.synced.Store(w.end)
 	return w, nil
 }
 
-func (w *WAL) loadSegments(mayCreate bool, replay ReplayFunc) error {
+func (w *WAL) load(mayCreate bool, replay ReplayFunc) error {
 	if err := w.openSegments(); err != nil {
 		return err
 	}
@@ -158,7 +158,7 @@ func (w *WAL) adoptTail(r *replayer, index int) error {
 		w.recordEnd = w.end
 	}
 	// The last frame may be only in the page cache, even as clean pages after a failed sync.
-	if err := r.last.writeFrame(); err != nil {
+	if err := r.last.write(); err != nil {
 		return err
 	}
 	return r.last.segment.file.Sync()

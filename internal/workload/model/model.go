@@ -49,9 +49,7 @@ func (f FeeSchedule) GetFee(code string) (feeCents int64, isListed bool) {
 }
 
 func isValidID(id string) bool {
-	return id != "" && !strings.ContainsFunc(id, func(character rune) bool {
-		return character < '!' || character > '~'
-	})
+	return id != "" && !strings.ContainsFunc(id, func(character rune) bool { return character < '!' || character > '~' })
 }
 
 // Enrollment is the request of enroll_member and update_member.
@@ -213,8 +211,7 @@ func (m *Model) AdjudicateClaim(claim *Claim) (Amounts, Rejection) {
 // priceClaim validates claim and applies the fee schedule.
 func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) {
 	serviceDate, err := time.Parse(time.DateOnly, claim.ServiceDate)
-	if err != nil || serviceDate.Sub(m.LogTime) > 24*time.Hour || len(claim.Lines) == 0 ||
-		len(claim.Lines) > MaxLineCount ||
+	if err != nil || serviceDate.Sub(m.LogTime) > 24*time.Hour || len(claim.Lines) == 0 || len(claim.Lines) > MaxLineCount ||
 		!isValidID(claim.ClaimID) || !isValidID(claim.MemberID) || !isValidID(claim.ProviderID) {
 		return Amounts{}, InvalidClaim
 	}
@@ -237,9 +234,7 @@ func (m *Model) priceClaim(claim *Claim) (amounts Amounts, rejection Rejection) 
 
 // CommitClaim records an accepted claim with amounts, and returns the amount of its payout; 0 if it emits none.
 func (m *Model) CommitClaim(claim *Claim, amounts Amounts) (payoutCents int64) {
-	state := claimState{
-		claimID: claim.ClaimID, providerID: claim.ProviderID, year: getYear(claim.ServiceDate), amounts: amounts,
-	}
+	state := claimState{claimID: claim.ClaimID, providerID: claim.ProviderID, year: getYear(claim.ServiceDate), amounts: amounts}
 	m.claims[newMemberClaim(claim.MemberID, claim.ClaimID)] = state
 	m.addTotals(claim.MemberID, state, 1)
 

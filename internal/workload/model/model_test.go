@@ -42,15 +42,9 @@ func TestClaimsCrossTheDeductibleAndTheMaximum(t *testing.T) {
 		claim    *model.Claim
 		expected model.Amounts
 	}{
-		{newClaim("1", "99213", 12_000), model.Amounts{
-			AllowedCents: 9_000, DeductibleCents: 9_000, ContractualCents: 3_000,
-		}},
-		{newClaim("2", "TEST", 2_004), model.Amounts{
-			AllowedCents: 2_004, DeductibleCents: 1_000, CoinsuranceCents: 200, PlanPaidCents: 804,
-		}},
-		{newClaim("3", "TEST", 100_000), model.Amounts{
-			AllowedCents: 100_000, CoinsuranceCents: 4_800, PlanPaidCents: 95_200,
-		}},
+		{newClaim("1", "99213", 12_000), model.Amounts{AllowedCents: 9_000, DeductibleCents: 9_000, ContractualCents: 3_000}},
+		{newClaim("2", "TEST", 2_004), model.Amounts{AllowedCents: 2_004, DeductibleCents: 1_000, CoinsuranceCents: 200, PlanPaidCents: 804}},
+		{newClaim("3", "TEST", 100_000), model.Amounts{AllowedCents: 100_000, CoinsuranceCents: 4_800, PlanPaidCents: 95_200}},
 		{newClaim("4", "99213", 500), model.Amounts{AllowedCents: 500, PlanPaidCents: 500}},
 		{nextYearClaim, model.Amounts{AllowedCents: 100, DeductibleCents: 100}},
 	} {
@@ -73,8 +67,7 @@ func TestReversalIsRecoveredOnlyAboveFailedPayouts(t *testing.T) {
 	_, payoutCents := submitClaim(t, m, newClaim("2", "TEST", 20_000))
 	require.EqualValues(t, 3_000, payoutCents)
 	require.Equal(t, model.Ledger{
-		ClaimCount: 1, PayableCents: 8_000, PayoutIssuedCents: 11_000, PayoutFailedCents: 3_000,
-		OverpaymentCents: 3_000,
+		ClaimCount: 1, PayableCents: 8_000, PayoutIssuedCents: 11_000, PayoutFailedCents: 3_000, OverpaymentCents: 3_000,
 	}, m.GetLedger("P"))
 }
 
@@ -87,9 +80,7 @@ func TestRejections(t *testing.T) {
 	}{
 		{model.InvalidClaim, func(claim *model.Claim) { claim.Lines = nil }},
 		{model.InvalidClaim, func(claim *model.Claim) { claim.ServiceDate = "2026-02-30" }},
-		{model.InvalidClaim, func(claim *model.Claim) {
-			claim.Lines = append(claim.Lines, model.Line{BilledCents: math.MaxInt64})
-		}},
+		{model.InvalidClaim, func(claim *model.Claim) { claim.Lines = append(claim.Lines, model.Line{BilledCents: math.MaxInt64}) }},
 		{model.UnknownMember, func(claim *model.Claim) { claim.MemberID = "other" }},
 		{model.UnknownProvider, func(claim *model.Claim) { claim.ProviderID = "other" }},
 		{model.NotCovered, func(claim *model.Claim) { claim.ServiceDate = "2028-01-01" }},

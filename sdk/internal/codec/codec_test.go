@@ -55,21 +55,15 @@ type row struct {
 var (
 	textGenerator = rapid.StringN(0, 150, -1)
 	itemGenerator = rapid.Custom(func(t *rapid.T) item {
-		return item{
-			Count: rapid.Int64().Draw(t, "count"), Name: textGenerator.Draw(t, "name"),
-			Ratio: rapid.Float64().Draw(t, "ratio"),
-		}
+		return item{Count: rapid.Int64().Draw(t, "count"), Name: textGenerator.Draw(t, "name"), Ratio: rapid.Float64().Draw(t, "ratio")}
 	})
 	rowGenerator = rapid.Custom(func(t *rapid.T) row {
 		return row{
 			Last: rapid.Int64().Draw(t, "last"), Flag: rapid.Bool().Draw(t, "flag"), Int8: rapid.Int8().Draw(t, "int8"),
-			Int16: rapid.Int16().Draw(t, "int16"), Total: rapid.Int64().Draw(t, "total"),
-			Int32:  rapid.Int32().Draw(t, "int32"),
-			Uint64: rapid.Uint64().Draw(t, "uint64"), Text: textGenerator.Draw(t, "text"),
-			Bytes: drawList(t, rapid.Byte()),
+			Int16: rapid.Int16().Draw(t, "int16"), Total: rapid.Int64().Draw(t, "total"), Int32: rapid.Int32().Draw(t, "int32"),
+			Uint64: rapid.Uint64().Draw(t, "uint64"), Text: textGenerator.Draw(t, "text"), Bytes: drawList(t, rapid.Byte()),
 			Items: drawList(t, itemGenerator), Item: itemGenerator.Draw(t, "item"), Numbers: drawList(t, rapid.Int()),
-			Texts: drawList(t, textGenerator), Floats: drawList(t, rapid.Float32()),
-			Uint16: rapid.Uint16().Draw(t, "uint16"),
+			Texts: drawList(t, textGenerator), Floats: drawList(t, rapid.Float32()), Uint16: rapid.Uint16().Draw(t, "uint16"),
 		}
 	})
 )

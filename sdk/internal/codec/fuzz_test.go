@@ -9,9 +9,7 @@ import (
 
 func FuzzDecode(f *testing.F) {
 	plan := newRowPlan[row](f)
-	f.Add(encodeRow(f, row{
-		Flag: true, Text: "text", Items: []item{{Name: "name", Ratio: 1}}, Numbers: []int{1}, Floats: []float32{2},
-	}))
+	f.Add(encodeRow(f, row{Flag: true, Text: "text", Items: []item{{Name: "name", Ratio: 1}}, Numbers: []int{1}, Floats: []float32{2}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second row
 		if plan.Decode(data, unsafe.Pointer(&first)) {

@@ -22,9 +22,7 @@ type fakeGuest struct {
 }
 
 func newFakeGuest(t require.TestingT) *fakeGuest {
-	return &fakeGuest{
-		t: t, Codec: structcodec.Codec{Memory: make([]byte, 8), Fuel: math.MaxInt64, MaxOutputBytes: 1 << 24},
-	}
+	return &fakeGuest{t: t, Codec: structcodec.Codec{Memory: make([]byte, 8), Fuel: math.MaxInt64, MaxOutputBytes: 1 << 24}}
 }
 
 func (g *fakeGuest) allocate(content []byte) uint32 {
@@ -75,8 +73,7 @@ func (g *fakeGuest) copyReferents(plan *Plan, value unsafe.Pointer, address uint
 		if field.Repeated {
 			list := (*sliceHeader)(elements)
 			elements, count = list.data, list.length
-			elementsAddress = g.storeHeader(elementsAddress,
-				unsafe.Slice((*byte)(elements), count*int(field.Size)), count)
+			elementsAddress = g.storeHeader(elementsAddress, unsafe.Slice((*byte)(elements), count*int(field.Size)), count)
 		}
 		for index := range uintptr(count) {
 			element, elementAddress := unsafe.Add(elements, index*field.Size), elementsAddress+uint32(index*field.Size)
@@ -120,9 +117,7 @@ func TestSandboxEncodesLikePlan(t *testing.T) {
 		value := rowGenerator.Draw(t, "row")
 		expected := encodeRow(t, value)
 		old := decodeRow[oldRow](t, expected)
-		for plan, pointer := range map[*Plan]unsafe.Pointer{
-			newRowPlan[row](t): unsafe.Pointer(&value), newRowPlan[oldRow](t): unsafe.Pointer(&old),
-		} {
+		for plan, pointer := range map[*Plan]unsafe.Pointer{newRowPlan[row](t): unsafe.Pointer(&value), newRowPlan[oldRow](t): unsafe.Pointer(&old)} {
 			guest := newFakeGuest(t)
 			require.Equal(t, expected, guest.encodeStruct(guest.definePlan(plan, 0), guest.copyStruct(plan, pointer)))
 		}
@@ -136,21 +131,17 @@ func TestSandboxDecodesLikePlan(t *testing.T) {
 		if isCorrupt && len(data) > 0 {
 			corruptBytes(t, data)
 		}
-		guest, plan, poolCount := newFakeGuest(t), newRowPlan[row](t), rapid.SampledFrom([]int{2, 1000}).Draw(t,
-			"pool count")
+		guest, plan, poolCount := newFakeGuest(t), newRowPlan[row](t), rapid.SampledFrom([]int{2, 1000}).Draw(t, "pool count")
 		layout, address := guest.definePlan(plan, poolCount), guest.allocate(make([]byte, plan.Type.Size()))
 		switch err := guest.decodeMarked(layout, address, guest.allocate(data), len(data)); {
 		case err == nil:
 			expected := decodeRow[row](t, data)
-			require.Equal(t, guest.encodeStruct(layout, guest.copyStruct(plan, unsafe.Pointer(&expected))),
-				guest.encodeStruct(layout, address))
+			require.Equal(t, guest.encodeStruct(layout, guest.copyStruct(plan, unsafe.Pointer(&expected))), guest.encodeStruct(layout, address))
 		case isCorrupt:
-			require.True(t, errors.Is(err, structcodec.ErrUnsupported) || errors.Is(err, structcodec.ErrPoolTooSmall),
-				err)
+			require.True(t, errors.Is(err, structcodec.ErrUnsupported) || errors.Is(err, structcodec.ErrPoolTooSmall), err)
 		default:
 			require.ErrorIs(t, err, structcodec.ErrPoolTooSmall)
-			require.Greater(t, max(len(value.Items), len(value.Numbers), len(value.Texts), len(value.Floats)),
-				poolCount)
+			require.Greater(t, max(len(value.Items), len(value.Numbers), len(value.Texts), len(value.Floats)), poolCount)
 		}
 	})
 }
@@ -174,12 +165,9 @@ func TestSandboxCodecLimits(t *testing.T) {
 func FuzzSandboxCodec(f *testing.F) {
 	guest, plan := newFakeGuest(f), newRowPlan[row](f)
 	guest.definePlan(plan, 2)
-	value := row{
-		Flag: true, Text: "text", Items: []item{{Name: "name", Ratio: 1}}, Numbers: []int{1}, Floats: []float32{2},
-	}
+	value := row{Flag: true, Text: "text", Items: []item{{Name: "name", Ratio: 1}}, Numbers: []int{1}, Floats: []float32{2}}
 	address, data := guest.copyStruct(plan, unsafe.Pointer(&value)), encodeRow(f, value)
-	f.Add(plan.EncodeLayout(func(unsafe.Pointer) uint32 { return 8 }), slices.Concat(guest.Memory, data), address,
-		uint32(len(guest.Memory)))
+	f.Add(plan.EncodeLayout(func(unsafe.Pointer) uint32 { return 8 }), slices.Concat(guest.Memory, data), address, uint32(len(guest.Memory)))
 	f.Fuzz(func(t *testing.T, descriptor, memory []byte, address, dataAddress uint32) {
 		layout, err := structcodec.ParseLayout(descriptor, func(uint32) *structcodec.Layout { return guest.layouts[0] })
 		if err != nil {

@@ -22,9 +22,10 @@ type Call struct {
 	// ReferenceAccess is constant during the invocation.
 	ReferenceAccess ReferenceAccess
 
-	// Values that are read stay allocated, since decoded strings alias them. Arguments for the
-	// host are built in the free bytes without being allocated, which keeps the memory reset short.
-	bumpAllocator
+	// free is the unused part of a bump allocator. Values that are read stay
+	// allocated, since decoded strings alias them. Arguments for the host are
+	// built in it without being allocated, which keeps the memory reset short.
+	free []byte
 }
 
 // Binding ties a table or an effect to its entity type and codec.
@@ -69,16 +70,14 @@ func (c *Call) Delete(entityPrefix, id, table, key string) {
 
 // formatEntity builds "type:id" in the free space, and returns the space after it.
 func (c *Call) formatEntity(entityPrefix, id string) (entity string, buffer []byte) {
-	free := c.getFreeBytes()
-	encoded := append(append(free[:0], entityPrefix...), id...)
-	return asString(encoded), free[min(len(encoded), len(free)):]
+	encoded := append(append(c.free[:0], entityPrefix...), id...)
+	return asString(encoded), c.free[min(len(encoded), len(c.free)):]
 }
 
-// takeAnswer allocates the answer that the host copied to buffer, a suffix
-// of the free bytes, or fetches one that did not fit.
+// takeAnswer allocates the answer that the host copied to buffer, or fetches one that did not fit.
 func (c *Call) takeAnswer(buffer []byte, length int) []byte {
 	if length <= len(buffer) {
-		c.skipBytes(len(c.getFreeBytes()) - len(buffer) + length)
+		c.free = buffer[length:]
 		return buffer[:length:length]
 	}
 	answer := make([]byte, length)

@@ -28,25 +28,11 @@ var (
 	// arena needs no clearing: the sandbox restores memory before each invocation.
 	arena struct {
 		call Call
-		// handlers is program.Handlers, in a cache line that every invocation needs.
-		handlers []Handler
 		// isFinished is set once the sandbox has the result.
 		isFinished bool
-		// prepared and the first half of bytes are the input area.
-		prepared preparedInput
-		bytes    [arenaBytes]byte
+		bytes      [arenaBytes]byte
 	}
 )
-
-// preparedInput is zero unless the sandbox has written the input to arena.bytes, which it can from protocol 2.
-type preparedInput struct {
-	// usedBytes covers the output of read_input and the struct at request. The guest adds its allocations.
-	usedBytes int
-	// request is nil if the sandbox has left the decoding to the guest.
-	request unsafe.Pointer
-	// hasEmptyResult replaces a call of finish.
-	hasEmptyResult bool
-}
 
 // Register compiles the module that this binary exports.
 func Register(compile func() (*Program, error)) {
@@ -57,22 +43,14 @@ func Register(compile func() (*Program, error)) {
 	program, registrationError = compile()
 }
 
-// bumpAllocator keeps its state in the arena: in Wasm, each access through a pointer has a bounds check.
-type bumpAllocator struct{}
-
-func (bumpAllocator) getFreeBytes() []byte { return arena.bytes[arena.prepared.usedBytes:] }
-
-func (bumpAllocator) skipBytes(length int) { arena.prepared.usedBytes += length }
-
 // AllocateBytes returns memory for a string. It uses the arena while half of that is left for rows,
 // which is several times cheaper than the heap.
 func AllocateBytes(length int) []byte {
-	free := arena.call.getFreeBytes()
-	// The memory image has an empty arena, so initialization uses the heap.
-	if len(free)-length < arenaBytes/2 || arena.call.Input == nil {
+	free := arena.call.free
+	if len(free)-length < arenaBytes/2 {
 		return make([]byte, length)
 	}
-	arena.call.skipBytes(length)
+	arena.call.free = free[length:]
 	return free[:length:length]
 }
 
@@ -85,18 +63,6 @@ func describeModule() {
 	hostFinish(statusResult, "", asString(program.EncodeManifest()))
 }
 
-// describeInputArea passes 32-bit words: the input area's address and length, and each handler's request struct.
-//
-//go:wasmexport quorate_describe_input
-func describeInputArea() {
-	address := uintptr(unsafe.Pointer(&arena.prepared))
-	words := []uint32{uint32(address), uint32(unsafe.Sizeof(arena.prepared) + arenaBytes/2)}
-	for index := range program.Handlers {
-		words = append(words, program.Handlers[index].RequestStruct)
-	}
-	hostFinish(statusResult, "", unsafe.String((*byte)(unsafe.Pointer(&words[0])), 4*len(words)))
-}
-
 //go:wasmexport quorate_warm
 func warmRuntime() {
 	for _, plan := range definedPlans {
@@ -106,8 +72,6 @@ func warmRuntime() {
 	runtime.GC()
 	growStack(0)
 	fillSpanCache()
-	// This comes last, since it lets AllocateBytes use the arena.
-	arena.handlers, arena.call.Input = program.Handlers, (*Input)(unsafe.Pointer(&arena.bytes))
 }
 
 // fillSpanCache allocates in every small size class, with and without pointers.
@@ -130,29 +94,25 @@ func growStack(index int) byte {
 
 //go:wasmexport quorate_invoke
 func invokeHandler(handlerIndex, requestLength uint32) {
-	request, isPrepared := unsafe.Pointer(&arena.bytes[inputHeaderBytes]), arena.prepared.usedBytes > 0
-	if !isPrepared {
-		request = readInput(int(requestLength))
+	call := &arena.call
+	requestEnd := inputHeaderBytes + int(requestLength)
+	inputLength := requestEnd + 1
+	var input []byte
+	if inputLength <= arenaBytes/2 {
+		input, call.free = arena.bytes[:inputLength], arena.bytes[inputLength:]
+	} else {
+		input, call.free = make([]byte, inputLength), arena.bytes[:]
 	}
-	arena.call.ReferenceAccess = *(*ReferenceAccess)(unsafe.Add(request, requestLength))
-	_, rejection := arena.handlers[handlerIndex].Invoke(&arena.call, unsafe.Slice((*byte)(request), requestLength))
-	switch {
-	case rejection != nil:
-		hostFinish(statusRejection, rejection.Code, rejection.Message)
-	case arena.isFinished:
-	case isPrepared:
-		arena.prepared.hasEmptyResult = true
-	default:
-		hostFinish(statusResult, "", "")
-	}
-}
-
-// readInput returns the address of the request, which the byte of its ReferenceAccess follows.
-//
-//go:noinline
-func readInput(requestLength int) unsafe.Pointer {
-	header := unsafe.Pointer(unsafe.SliceData(AllocateBytes(inputHeaderBytes + requestLength + 1)))
+	header := unsafe.Pointer(unsafe.SliceData(input))
 	hostReadInput(header)
-	arena.call.Input = (*Input)(header)
-	return unsafe.Add(header, inputHeaderBytes)
+	call.Input, call.ReferenceAccess = (*Input)(header), ReferenceAccess(input[requestEnd])
+
+	result, rejection := program.Handlers[handlerIndex].Invoke(call, input[inputHeaderBytes:requestEnd])
+	if rejection != nil {
+		hostFinish(statusRejection, rejection.Code, rejection.Message)
+		return
+	}
+	if !arena.isFinished {
+		hostFinish(statusResult, "", asString(result))
+	}
 }

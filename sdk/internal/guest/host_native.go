@@ -26,16 +26,8 @@ const nativeArenaBytes = 512
 
 // NewCall returns the state of one invocation against host.
 func NewCall(host Host, input *Input) *Call {
-	allocator := bumpAllocator{make([]byte, nativeArenaBytes)}
-	return &Call{Host: host, Input: input, ReferenceAccess: ReferenceAccessFull, bumpAllocator: allocator}
+	return &Call{Host: host, Input: input, ReferenceAccess: ReferenceAccessFull, free: make([]byte, nativeArenaBytes)}
 }
-
-type bumpAllocator struct{ free []byte }
-
-func (a *bumpAllocator) getFreeBytes() []byte { return a.free }
-
-// skipBytes allocates the first length free bytes.
-func (a *bumpAllocator) skipBytes(length int) { a.free = a.free[length:] }
 
 // Register does nothing in a native build: sdktest receives its module as an argument.
 func Register(func() (*Program, error)) {}

@@ -10,8 +10,6 @@ import (
 type Import struct {
 	Module, Handler, Name string
 	Request, Result       *codec.Plan
-	// These are the results of DefineStruct.
-	RequestStruct, ResultStruct uint32
 }
 
 // CallDeclaration stands for the entities that a callee declares. It follows EntityCount of the caller's own.

@@ -11,13 +11,13 @@ const (
 
 // CallImport relies on the name that DefineStruct has passed with the request. It usually finds the result decoded.
 func (c *Call) CallImport(imported *Import, request, result unsafe.Pointer) *Rejection {
-	answer := hostCallStruct(imported.RequestStruct, request, imported.ResultStruct, result, asString(c.getFreeBytes()))
+	answer := hostCallStruct(imported.Request.HostIndex, request, imported.Result.HostIndex, result, asString(c.free))
 	length := int(answer >> callFlagBits)
 	if answer&callDecodedFlag != 0 {
-		c.skipBytes(length)
+		c.free = c.free[length:]
 		return nil
 	}
-	encoded := c.takeAnswer(c.getFreeBytes(), length)
+	encoded := c.takeAnswer(c.free, length)
 	if answer&callRejectedFlag != 0 {
 		codeEnd := 1 + int(encoded[0])
 		return &Rejection{asString(encoded[1:codeEnd]), asString(encoded[codeEnd:])}

@@ -49,8 +49,6 @@ type Handler struct {
 	Calls    []CallDeclaration
 	// RejectedTarget is the Name of the Target whose rejections the command receives, or empty.
 	RejectedTarget string
-	// RequestStruct is the result of DefineStruct for the type into which Run decodes its request.
-	RequestStruct uint32
 	// Run decodes request, calls the author's function and encodes its result.
 	Run func(call *Call, request []byte) ([]byte, error)
 }

@@ -1,20 +1,10 @@
 package guest
 
-import "unsafe"
-
 // In the manifest and in host calls, a reference table is an entity type with one entity and one table.
 const (
 	ReferenceEntityID  = "reference"
 	ReferenceTableName = "_rows"
 )
-
-// lookupHeader is the start of an sdk.Lookup. Its row, which contains a string, follows with the same alignment.
-type lookupHeader struct {
-	key   string
-	found bool
-}
-
-const lookupRowOffset = int(unsafe.Sizeof(lookupHeader{}))
 
 // ReferenceAccess is the byte that read_input writes after the request. It has the values of package execution.
 type ReferenceAccess uint8

@@ -14,7 +14,7 @@ type Target struct {
 
 // Send encodes request and sends it to target.
 func (c *Call) Send(target *Target, request unsafe.Pointer) {
-	c.Host.Send(target.Name, encodeStruct(c.getFreeBytes(), target.Request, request))
+	c.Host.Send(target.Name, encodeStruct(c.free, target.Request, request))
 }
 
 // SetTimer encodes request and stores it in the entity's timer with key.

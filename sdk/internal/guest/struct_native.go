@@ -20,9 +20,6 @@ func Decode(plan *codec.Plan, data []byte, value unsafe.Pointer) bool {
 	return plan.Decode(data, value)
 }
 
-// GetDecodedRequest returns the running handler's request struct, or nil if the host has not decoded it.
-func GetDecodedRequest() unsafe.Pointer { return nil }
-
 // Get decodes a row into the zero struct at row, and reports whether it exists.
 func (c *Call) Get(table *Binding, id, key string, row unsafe.Pointer) bool {
 	entity, buffer := c.formatEntity(table.EntityPrefix, id)
@@ -35,17 +32,17 @@ func (c *Call) Get(table *Binding, id, key string, row unsafe.Pointer) bool {
 
 // Put encodes and writes a row.
 func (c *Call) Put(table *Binding, id, key string, row unsafe.Pointer) {
-	c.Host.Put(table.EntityPrefix+id, table.Name, key, encodeStruct(c.getFreeBytes(), table.Plan, row))
+	c.Host.Put(table.EntityPrefix+id, table.Name, key, encodeStruct(c.free, table.Plan, row))
 }
 
 // Emit encodes payload and adds an intent.
 func (c *Call) Emit(effect *Binding, id, businessKey string, payload unsafe.Pointer) {
-	c.Host.Emit(effect.EntityPrefix+id, effect.Name, businessKey, encodeStruct(c.getFreeBytes(), effect.Plan, payload))
+	c.Host.Emit(effect.EntityPrefix+id, effect.Name, businessKey, encodeStruct(c.free, effect.Plan, payload))
 }
 
 // EncodeResult encodes result, as the last step of a handler. The bytes are valid until the next use of c.
 func (c *Call) EncodeResult(plan *codec.Plan, result unsafe.Pointer) []byte {
-	return plan.Append(c.getFreeBytes()[:0], result)
+	return plan.Append(c.free[:0], result)
 }
 
 // encodeStruct uses buffer if the encoded value fits.

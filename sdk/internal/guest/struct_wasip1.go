@@ -55,20 +55,16 @@ func Decode(plan *codec.Plan, data []byte, value unsafe.Pointer) bool {
 	return plan.Decode(data, value)
 }
 
-// GetDecodedRequest returns a struct in the arena, which the garbage collector does not scan. Its
-// strings alias the arena, and the pools keep its lists alive until the handler has its own copy.
-func GetDecodedRequest() unsafe.Pointer { return arena.prepared.request }
-
 // Get usually finds the row decoded. Its strings then alias the arena, which is not in the heap.
 func (c *Call) Get(table *Binding, id, key string, row unsafe.Pointer) bool {
-	answer := int(hostGetStruct(table.hostIndex, id, key, row, asString(c.getFreeBytes())))
+	answer := int(hostGetStruct(table.hostIndex, id, key, row, asString(c.free)))
 	if answer < 0 {
 		return false
 	}
 	if answer&1 != 0 {
-		c.skipBytes(answer >> 1)
+		c.free = c.free[answer>>1:]
 	} else {
-		table.DecodeRow(c.takeAnswer(c.getFreeBytes(), answer>>1), row)
+		table.DecodeRow(c.takeAnswer(c.free, answer>>1), row)
 	}
 	return true
 }

@@ -57,13 +57,10 @@ func (m modules) requireTotals(t *testing.T, outOfPocketCents int64, ledger payo
 
 func TestClaimAndReversalChangeAllThreeModules(t *testing.T) {
 	m := newModules(t)
-	result := requireResult[adjudication.Result](t, m.claims, "submit_claim",
-		newClaim("C1", "r05/M1", "r09/P1", "2027-06-15"))
+	result := requireResult[adjudication.Result](t, m.claims, "submit_claim", newClaim("C1", "r05/M1", "r09/P1", "2027-06-15"))
 	require.EqualValues(t, 800, result.PlanPaidCents)
 	require.NoError(t, m.providers.Apply(m.providers.GetPendingIntents()[0]))
-	m.requireTotals(t, 300, payout.Ledger{
-		ClaimCount: 1, PayableCents: 800, PayoutIssuedCents: 800, PayoutSettledCents: 800,
-	})
+	m.requireTotals(t, 300, payout.Ledger{ClaimCount: 1, PayableCents: 800, PayoutIssuedCents: 800, PayoutSettledCents: 800})
 
 	require.Equal(t, result, requireResult[adjudication.Result](t, m.claims, "reverse_claim", reference))
 	m.requireTotals(t, 0, payout.Ledger{PayoutIssuedCents: 800, PayoutSettledCents: 800, OverpaymentCents: 800})

@@ -38,11 +38,7 @@ func placeOrder(ctx *sdk.Context, order calls.Order) (result sdk.Empty, err erro
 func refundOrder(ctx *sdk.Context, order calls.Order) (sdk.Empty, error) {
 	orders.AddCents(ctx, order.OrderID, order.AmountCents)
 	_, _ = emitRefund.Call(ctx, calls.Charge{BookID: order.BookID, AmountCents: 1, Fault: calls.FaultBookPanic})
-	result, err := emitRefund.Call(ctx, order.Charge)
-	if err == nil && order.Fault == calls.FaultOrderRejection {
-		err = sdk.Reject("cancelled", "the refund asks for a rejection")
-	}
-	return result, err
+	return emitRefund.Call(ctx, order.Charge)
 }
 
 // getImbalance returns the wallets' totals less those of the books, which is 0 unless a transaction is partly visible.
