@@ -18,10 +18,11 @@ const (
 	// First is also the version of a cluster whose config names none.
 	First  = 1
 	Second = 2
+	Third  = 3
 )
 
 // supportedText is a string so that the upgrade test can link a build with another range.
-var supportedText = "1-2"
+var supportedText = "1-3"
 
 // Supported is the range of protocol versions that this build implements.
 var Supported = mustParseRange(supportedText)
