@@ -119,6 +119,9 @@ type Request struct {
 	Group         uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	SessionToken  []byte `protobuf:"bytes,3,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	BatchPriority bool   `protobuf:"varint,4,opt,name=batch_priority,json=batchPriority,proto3" json:"batch_priority,omitempty"`
+	// The sender may give the command a new ID once every delivery was refused. A leader
+	// therefore refuses an ID before a fence with CODE_UNAVAILABLE instead of CODE_TOO_OLD.
+	HasRenewableId bool `protobuf:"varint,120,opt,name=has_renewable_id,json=hasRenewableId,proto3" json:"has_renewable_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Command
@@ -196,6 +199,13 @@ func (x *Request) GetSessionToken() []byte {
 func (x *Request) GetBatchPriority() bool {
 	if x != nil {
 		return x.BatchPriority
+	}
+	return false
+}
+
+func (x *Request) GetHasRenewableId() bool {
+	if x != nil {
+		return x.HasRenewableId
 	}
 	return false
 }
@@ -1032,6 +1042,9 @@ type Response struct {
 	AtCapacity bool `protobuf:"varint,11,opt,name=at_capacity,json=atCapacity,proto3" json:"at_capacity,omitempty"`
 	// With at_capacity: how long the requests that wait are expected to take.
 	RetryDelayMillis uint32 `protobuf:"varint,60,opt,name=retry_delay_millis,json=retryDelayMillis,proto3" json:"retry_delay_millis,omitempty"`
+	// With the status of the control group: the position of its catalog. Earlier releases leave both 0.
+	CatalogEpoch    uint64 `protobuf:"varint,120,opt,name=catalog_epoch,json=catalogEpoch,proto3" json:"catalog_epoch,omitempty"`
+	CatalogLogIndex uint64 `protobuf:"varint,121,opt,name=catalog_log_index,json=catalogLogIndex,proto3" json:"catalog_log_index,omitempty"`
 	// Types that are valid to be assigned to Detail:
 	//
 	//	*Response_Proof
@@ -1157,6 +1170,20 @@ func (x *Response) GetAtCapacity() bool {
 func (x *Response) GetRetryDelayMillis() uint32 {
 	if x != nil {
 		return x.RetryDelayMillis
+	}
+	return 0
+}
+
+func (x *Response) GetCatalogEpoch() uint64 {
+	if x != nil {
+		return x.CatalogEpoch
+	}
+	return 0
+}
+
+func (x *Response) GetCatalogLogIndex() uint64 {
+	if x != nil {
+		return x.CatalogLogIndex
 	}
 	return 0
 }
@@ -2328,9 +2355,11 @@ type ClusterDescription struct {
 	Control         *GroupDescription   `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	ServerUnixNanos int64               `protobuf:"varint,7,opt,name=server_unix_nanos,json=serverUnixNanos,proto3" json:"server_unix_nanos,omitempty"`
 	// Stays the same when the cluster is restored from a backup.
-	ClusterId     string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The request asked for a current catalog, and the control group's leader has not confirmed this one.
+	IsCatalogUnconfirmed bool `protobuf:"varint,120,opt,name=is_catalog_unconfirmed,json=isCatalogUnconfirmed,proto3" json:"is_catalog_unconfirmed,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ClusterDescription) Reset() {
@@ -2417,6 +2446,13 @@ func (x *ClusterDescription) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *ClusterDescription) GetIsCatalogUnconfirmed() bool {
+	if x != nil {
+		return x.IsCatalogUnconfirmed
+	}
+	return false
 }
 
 // GatewayError is a leader's newest call to a gateway that gave no definite answer.
@@ -2712,12 +2748,13 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/feed.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\xf3\b\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/feed.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\x9d\t\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
 	"\rsession_token\x18\x03 \x01(\fR\fsessionToken\x12%\n" +
-	"\x0ebatch_priority\x18\x04 \x01(\bR\rbatchPriority\x12/\n" +
+	"\x0ebatch_priority\x18\x04 \x01(\bR\rbatchPriority\x12(\n" +
+	"\x10has_renewable_id\x18x \x01(\bR\x0ehasRenewableId\x12/\n" +
 	"\acommand\x18\n" +
 	" \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\v \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x120\n" +
@@ -2774,7 +2811,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xfd\x06\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xce\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2790,7 +2827,9 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"leaderNode\x12\x1f\n" +
 	"\vat_capacity\x18\v \x01(\bR\n" +
 	"atCapacity\x12,\n" +
-	"\x12retry_delay_millis\x18< \x01(\rR\x10retryDelayMillis\x12)\n" +
+	"\x12retry_delay_millis\x18< \x01(\rR\x10retryDelayMillis\x12#\n" +
+	"\rcatalog_epoch\x18x \x01(\x04R\fcatalogEpoch\x12*\n" +
+	"\x11catalog_log_index\x18y \x01(\x04R\x0fcatalogLogIndex\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +
 	"\x04root\x18\x15 \x01(\v2\x10.quorate.v1.RootH\x00R\x04root\x12H\n" +
 	"\x10partition_status\x18\x16 \x01(\v2\x1b.quorate.v1.PartitionStatusH\x00R\x0fpartitionStatus\x122\n" +
@@ -2899,7 +2938,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +
 	"leaderNode\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\"\x11\n" +
-	"\x0fDescribeRequest\"\x84\x04\n" +
+	"\x0fDescribeRequest\"\xba\x04\n" +
 	"\x12ClusterDescription\x12-\n" +
 	"\acatalog\x18\x01 \x01(\v2\x13.quorate.v1.CatalogR\acatalog\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\x12^\n" +
@@ -2911,7 +2950,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\acontrol\x18\x06 \x01(\v2\x1c.quorate.v1.GroupDescriptionR\acontrol\x12*\n" +
 	"\x11server_unix_nanos\x18\a \x01(\x03R\x0fserverUnixNanos\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x0f \x01(\tR\tclusterId\x1aB\n" +
+	"cluster_id\x18\x0f \x01(\tR\tclusterId\x124\n" +
+	"\x16is_catalog_unconfirmed\x18x \x01(\bR\x14isCatalogUnconfirmed\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"[\n" +

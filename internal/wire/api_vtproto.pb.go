@@ -28,6 +28,7 @@ func (m *Request) CloneVT() *Request {
 	r.Tag = m.Tag
 	r.Group = m.Group
 	r.BatchPriority = m.BatchPriority
+	r.HasRenewableId = m.HasRenewableId
 	if rhs := m.SessionToken; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -424,6 +425,8 @@ func (m *Response) CloneVT() *Response {
 	r.LeaderNode = m.LeaderNode
 	r.AtCapacity = m.AtCapacity
 	r.RetryDelayMillis = m.RetryDelayMillis
+	r.CatalogEpoch = m.CatalogEpoch
+	r.CatalogLogIndex = m.CatalogLogIndex
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -925,6 +928,7 @@ func (m *ClusterDescription) CloneVT() *ClusterDescription {
 	r.Control = m.Control.CloneVT()
 	r.ServerUnixNanos = m.ServerUnixNanos
 	r.ClusterId = m.ClusterId
+	r.IsCatalogUnconfirmed = m.IsCatalogUnconfirmed
 	if rhs := m.PlacementGroups; rhs != nil {
 		tmpContainer := make(map[string]uint32, len(rhs))
 		for k, v := range rhs {
@@ -1106,6 +1110,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HasRenewableId {
+		i--
+		if m.HasRenewableId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.BatchPriority {
 		i--
@@ -1984,6 +2000,20 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.CatalogLogIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogLogIndex))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.CatalogEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CatalogEpoch))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RetryDelayMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMillis))
@@ -3205,6 +3235,18 @@ func (m *ClusterDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCatalogUnconfirmed {
+		i--
+		if m.IsCatalogUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
@@ -3586,6 +3628,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.HasRenewableId {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4023,6 +4068,12 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RetryDelayMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMillis))
+	}
+	if m.CatalogEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogEpoch))
+	}
+	if m.CatalogLogIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogLogIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4565,6 +4616,9 @@ func (m *ClusterDescription) SizeVT() (n int) {
 	l = len(m.ClusterId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCatalogUnconfirmed {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5453,6 +5507,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Request_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewableId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRenewableId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7400,6 +7474,44 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				m.Detail = &Response_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogEpoch", wireType)
+			}
+			m.CatalogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogLogIndex", wireType)
+			}
+			m.CatalogLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10383,6 +10495,26 @@ func (m *ClusterDescription) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatalogUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatalogUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11890,6 +12022,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Operation = &Request_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRenewableId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRenewableId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13824,6 +13976,44 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Detail = &Response_Feed{Feed: v}
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogEpoch", wireType)
+			}
+			m.CatalogEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 121:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogLogIndex", wireType)
+			}
+			m.CatalogLogIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CatalogLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16815,6 +17005,26 @@ func (m *ClusterDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = stringValue
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatalogUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatalogUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

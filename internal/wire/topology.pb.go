@@ -221,9 +221,11 @@ type GroupPlacement struct {
 	// The voters that the group's leader last reported.
 	Replicas []uint32 `protobuf:"varint,1,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
 	// The nodes to which the group converges. The first is its preferred leader.
-	Target        []uint32 `protobuf:"varint,2,rep,packed,name=target,proto3" json:"target,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Target []uint32 `protobuf:"varint,2,rep,packed,name=target,proto3" json:"target,omitempty"`
+	// The destinations of cancelled moves. Each may still take a vote until the group's leader has reported otherwise.
+	CancelledNodes []uint32 `protobuf:"varint,3,rep,packed,name=cancelled_nodes,json=cancelledNodes,proto3" json:"cancelled_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupPlacement) Reset() {
@@ -266,6 +268,13 @@ func (x *GroupPlacement) GetReplicas() []uint32 {
 func (x *GroupPlacement) GetTarget() []uint32 {
 	if x != nil {
 		return x.Target
+	}
+	return nil
+}
+
+func (x *GroupPlacement) GetCancelledNodes() []uint32 {
+	if x != nil {
+		return x.CancelledNodes
 	}
 	return nil
 }
@@ -349,10 +358,11 @@ const file_internal_wire_topology_proto_rawDesc = "" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.quorate.v1.NodeStateR\x05state\x127\n" +
 	"\x18relieved_at_busy_percent\x18d \x01(\rR\x15relievedAtBusyPercent\x12#\n" +
-	"\rreceived_load\x18e \x01(\bR\freceivedLoad\"D\n" +
+	"\rreceived_load\x18e \x01(\bR\freceivedLoad\"m\n" +
 	"\x0eGroupPlacement\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\rR\breplicas\x12\x16\n" +
-	"\x06target\x18\x02 \x03(\rR\x06target\"\x80\x01\n" +
+	"\x06target\x18\x02 \x03(\rR\x06target\x12'\n" +
+	"\x0fcancelled_nodes\x18\x03 \x03(\rR\x0ecancelledNodes\"\x80\x01\n" +
 	"\n" +
 	"NodeChange\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.quorate.v1.TopologyNodeR\x04node\x12!\n" +

@@ -682,13 +682,16 @@ func (x *ReplicaLoad) GetWork() float32 {
 }
 
 type GroupReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Voters        []uint32               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	CurrentNodes  []uint32               `protobuf:"varint,4,rep,packed,name=current_nodes,json=currentNodes,proto3" json:"current_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Group        uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Term         uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Voters       []uint32               `protobuf:"varint,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	CurrentNodes []uint32               `protobuf:"varint,4,rep,packed,name=current_nodes,json=currentNodes,proto3" json:"current_nodes,omitempty"`
+	// A catalog whose target the leader follows, with none of its cancelled_nodes in the configuration
+	// and no change pending. It is zero if there is none, and unset in a report of an earlier release.
+	SettledCatalog *CatalogPosition `protobuf:"bytes,120,opt,name=settled_catalog,json=settledCatalog,proto3" json:"settled_catalog,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -745,6 +748,13 @@ func (x *GroupReport) GetVoters() []uint32 {
 func (x *GroupReport) GetCurrentNodes() []uint32 {
 	if x != nil {
 		return x.CurrentNodes
+	}
+	return nil
+}
+
+func (x *GroupReport) GetSettledCatalog() *CatalogPosition {
+	if x != nil {
+		return x.SettledCatalog
 	}
 	return nil
 }
@@ -1048,12 +1058,13 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\vReplicaLoad\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x12\n" +
-	"\x04work\x18\x03 \x01(\x02R\x04work\"t\n" +
+	"\x04work\x18\x03 \x01(\x02R\x04work\"\xbf\x01\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
-	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\"\xc3\x01\n" +
+	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
+	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\xc3\x01\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -1118,13 +1129,14 @@ var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	9,  // 11: quorate.node.v1.NodeReport.groups:type_name -> quorate.node.v1.GroupReport
 	7,  // 12: quorate.node.v1.NodeReport.load:type_name -> quorate.node.v1.LoadReport
 	8,  // 13: quorate.node.v1.LoadReport.replicas:type_name -> quorate.node.v1.ReplicaLoad
-	11, // 14: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
-	11, // 15: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 14: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
+	11, // 15: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
+	11, // 16: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }
