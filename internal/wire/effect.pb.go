@@ -240,9 +240,13 @@ type Intent struct {
 	// Why the callback failed.
 	CallbackError string `protobuf:"bytes,13,opt,name=callback_error,json=callbackError,proto3" json:"callback_error,omitempty"`
 	// The gateway's answer, in the two callback states. From protocol 2.
-	ResponseBody  []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ResponseBody []byte `protobuf:"bytes,20,opt,name=response_body,json=responseBody,proto3" json:"response_body,omitempty"`
+	// The start of an ended reconciliation, if work from before its end emitted the intent after it. From protocol 3.
+	ReconcileSinceUnixNanos int64 `protobuf:"varint,21,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
+	// The leaf of the operation that last resent the intent, or 0. From protocol 3.
+	ResendLeafIndex uint64 `protobuf:"varint,22,opt,name=resend_leaf_index,json=resendLeafIndex,proto3" json:"resend_leaf_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -373,6 +377,20 @@ func (x *Intent) GetResponseBody() []byte {
 	return nil
 }
 
+func (x *Intent) GetReconcileSinceUnixNanos() int64 {
+	if x != nil {
+		return x.ReconcileSinceUnixNanos
+	}
+	return 0
+}
+
+func (x *Intent) GetResendLeafIndex() uint64 {
+	if x != nil {
+		return x.ResendLeafIndex
+	}
+	return 0
+}
+
 // EffectResult is the executor's report on a pending intent. Repeats change nothing.
 type EffectResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -489,9 +507,11 @@ type OutboxState struct {
 	FirstPausedSequence uint64         `protobuf:"varint,23,opt,name=first_paused_sequence,json=firstPausedSequence,proto3" json:"first_paused_sequence,omitempty"`
 	Matching            *MatchingState `protobuf:"bytes,30,opt,name=matching,proto3" json:"matching,omitempty"`
 	// Set only in a leader's status.
-	Hold          *PaymentHold `protobuf:"bytes,31,opt,name=hold,proto3" json:"hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hold *PaymentHold `protobuf:"bytes,31,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Oldest first. From protocol 3.
+	EndedReconciliations []*EndedReconciliation `protobuf:"bytes,40,rep,name=ended_reconciliations,json=endedReconciliations,proto3" json:"ended_reconciliations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *OutboxState) Reset() {
@@ -643,6 +663,76 @@ func (x *OutboxState) GetHold() *PaymentHold {
 	return nil
 }
 
+func (x *OutboxState) GetEndedReconciliations() []*EndedReconciliation {
+	if x != nil {
+		return x.EndedReconciliations
+	}
+	return nil
+}
+
+// EndedReconciliation still applies to the intents that were emitted or caused before its end.
+type EndedReconciliation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The outbox's reconcile_since_unix_nanos, and the log time of the end.
+	SinceUnixNanos int64 `protobuf:"varint,1,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	EndUnixNanos   int64 `protobuf:"varint,2,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
+	// The outbox's last_sequence at the end.
+	LastSequence  uint64 `protobuf:"varint,3,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedReconciliation) Reset() {
+	*x = EndedReconciliation{}
+	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedReconciliation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedReconciliation) ProtoMessage() {}
+
+func (x *EndedReconciliation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedReconciliation.ProtoReflect.Descriptor instead.
+func (*EndedReconciliation) Descriptor() ([]byte, []int) {
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EndedReconciliation) GetSinceUnixNanos() int64 {
+	if x != nil {
+		return x.SinceUnixNanos
+	}
+	return 0
+}
+
+func (x *EndedReconciliation) GetEndUnixNanos() int64 {
+	if x != nil {
+		return x.EndUnixNanos
+	}
+	return 0
+}
+
+func (x *EndedReconciliation) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
 // ScopeChange sets the fields of an OutboxState that have the same names.
 type ScopeChange struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +745,7 @@ type ScopeChange struct {
 
 func (x *ScopeChange) Reset() {
 	*x = ScopeChange{}
-	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_wire_effect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +757,7 @@ func (x *ScopeChange) String() string {
 func (*ScopeChange) ProtoMessage() {}
 
 func (x *ScopeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_wire_effect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +770,7 @@ func (x *ScopeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
 func (*ScopeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ScopeChange) GetGateway() string {
@@ -721,7 +811,7 @@ type EffectOperation struct {
 
 func (x *EffectOperation) Reset() {
 	*x = EffectOperation{}
-	mi := &file_internal_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_wire_effect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +823,7 @@ func (x *EffectOperation) String() string {
 func (*EffectOperation) ProtoMessage() {}
 
 func (x *EffectOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_wire_effect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +836,7 @@ func (x *EffectOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectOperation.ProtoReflect.Descriptor instead.
 func (*EffectOperation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EffectOperation) GetOperationId() []byte {
@@ -814,7 +904,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_internal_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_wire_effect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +916,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_wire_effect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +929,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListEffectsRequest) GetGateway() string {
@@ -887,7 +977,7 @@ type EffectList struct {
 
 func (x *EffectList) Reset() {
 	*x = EffectList{}
-	mi := &file_internal_wire_effect_proto_msgTypes[6]
+	mi := &file_internal_wire_effect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +989,7 @@ func (x *EffectList) String() string {
 func (*EffectList) ProtoMessage() {}
 
 func (x *EffectList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[6]
+	mi := &file_internal_wire_effect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1002,7 @@ func (x *EffectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectList.ProtoReflect.Descriptor instead.
 func (*EffectList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EffectList) GetIntents() []*Intent {
@@ -934,7 +1024,7 @@ var File_internal_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xcc\x03\n" +
+	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xb5\x04\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -951,14 +1041,16 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\aoutcome\x18\v \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\f \x01(\tR\x06detail\x12%\n" +
 	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\x12#\n" +
-	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xc8\x01\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12;\n" +
+	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
+	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\"\xc8\x01\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x123\n" +
 	"\aoutcome\x18\x04 \x01(\x0e2\x19.quorate.v1.EffectOutcomeR\aoutcome\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12#\n" +
-	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xf0\x05\n" +
+	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\"\xc6\x06\n" +
 	"\vOutboxState\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12#\n" +
 	"\rlast_sequence\x18\x02 \x01(\x04R\flastSequence\x12#\n" +
@@ -977,7 +1069,12 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x18scope_changed_unix_nanos\x18\x16 \x01(\x03R\x15scopeChangedUnixNanos\x122\n" +
 	"\x15first_paused_sequence\x18\x17 \x01(\x04R\x13firstPausedSequence\x125\n" +
 	"\bmatching\x18\x1e \x01(\v2\x19.quorate.v1.MatchingStateR\bmatching\x12+\n" +
-	"\x04hold\x18\x1f \x01(\v2\x17.quorate.v1.PaymentHoldR\x04hold\"o\n" +
+	"\x04hold\x18\x1f \x01(\v2\x17.quorate.v1.PaymentHoldR\x04hold\x12T\n" +
+	"\x15ended_reconciliations\x18( \x03(\v2\x1f.quorate.v1.EndedReconciliationR\x14endedReconciliations\"\x8a\x01\n" +
+	"\x13EndedReconciliation\x12(\n" +
+	"\x10since_unix_nanos\x18\x01 \x01(\x03R\x0esinceUnixNanos\x12$\n" +
+	"\x0eend_unix_nanos\x18\x02 \x01(\x03R\fendUnixNanos\x12#\n" +
+	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\"o\n" +
 	"\vScopeChange\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1b\n" +
 	"\tkey_scope\x18\x02 \x01(\x06R\bkeyScope\x12)\n" +
@@ -1038,40 +1135,42 @@ func file_internal_wire_effect_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_wire_effect_proto_goTypes = []any{
-	(IntentState)(0),           // 0: quorate.v1.IntentState
-	(EffectOutcome)(0),         // 1: quorate.v1.EffectOutcome
-	(EffectAction)(0),          // 2: quorate.v1.EffectAction
-	(*Intent)(nil),             // 3: quorate.v1.Intent
-	(*EffectResult)(nil),       // 4: quorate.v1.EffectResult
-	(*OutboxState)(nil),        // 5: quorate.v1.OutboxState
-	(*ScopeChange)(nil),        // 6: quorate.v1.ScopeChange
-	(*EffectOperation)(nil),    // 7: quorate.v1.EffectOperation
-	(*ListEffectsRequest)(nil), // 8: quorate.v1.ListEffectsRequest
-	(*EffectList)(nil),         // 9: quorate.v1.EffectList
-	(*MatchingState)(nil),      // 10: quorate.v1.MatchingState
-	(*PaymentHold)(nil),        // 11: quorate.v1.PaymentHold
-	(*MatchingStep)(nil),       // 12: quorate.v1.MatchingStep
-	(*MatchingScan)(nil),       // 13: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),       // 14: quorate.v1.MatchingPage
+	(IntentState)(0),            // 0: quorate.v1.IntentState
+	(EffectOutcome)(0),          // 1: quorate.v1.EffectOutcome
+	(EffectAction)(0),           // 2: quorate.v1.EffectAction
+	(*Intent)(nil),              // 3: quorate.v1.Intent
+	(*EffectResult)(nil),        // 4: quorate.v1.EffectResult
+	(*OutboxState)(nil),         // 5: quorate.v1.OutboxState
+	(*EndedReconciliation)(nil), // 6: quorate.v1.EndedReconciliation
+	(*ScopeChange)(nil),         // 7: quorate.v1.ScopeChange
+	(*EffectOperation)(nil),     // 8: quorate.v1.EffectOperation
+	(*ListEffectsRequest)(nil),  // 9: quorate.v1.ListEffectsRequest
+	(*EffectList)(nil),          // 10: quorate.v1.EffectList
+	(*MatchingState)(nil),       // 11: quorate.v1.MatchingState
+	(*PaymentHold)(nil),         // 12: quorate.v1.PaymentHold
+	(*MatchingStep)(nil),        // 13: quorate.v1.MatchingStep
+	(*MatchingScan)(nil),        // 14: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),        // 15: quorate.v1.MatchingPage
 }
 var file_internal_wire_effect_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
 	1,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
 	1,  // 2: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	10, // 3: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
-	11, // 4: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
-	2,  // 5: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
-	12, // 6: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
-	13, // 7: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
-	3,  // 8: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	14, // 9: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 3: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
+	12, // 4: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
+	6,  // 5: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
+	2,  // 6: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
+	13, // 7: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
+	14, // 8: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	3,  // 9: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	15, // 10: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_effect_proto_init() }
@@ -1086,7 +1185,7 @@ func file_internal_wire_effect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_effect_proto_rawDesc), len(file_internal_wire_effect_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

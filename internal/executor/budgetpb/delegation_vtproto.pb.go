@@ -97,6 +97,7 @@ func (m *DelegatedSend) CloneVT() *DelegatedSend {
 	r.Key = m.Key
 	r.NotAfterUnixNanos = m.NotAfterUnixNanos
 	r.TimeoutNanos = m.TimeoutNanos
+	r.SendByUnixNanos = m.SendByUnixNanos
 	if rhs := m.Body; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -338,6 +339,11 @@ func (m *DelegatedSend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SendByUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendByUnixNanos))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.TimeoutNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutNanos))
@@ -635,6 +641,9 @@ func (m *DelegatedSend) SizeVT() (n int) {
 	}
 	if m.TimeoutNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutNanos))
+	}
+	if m.SendByUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendByUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1132,6 +1141,25 @@ func (m *DelegatedSend) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendByUnixNanos", wireType)
+			}
+			m.SendByUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendByUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2002,6 +2030,25 @@ func (m *DelegatedSend) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimeoutNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendByUnixNanos", wireType)
+			}
+			m.SendByUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendByUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
