@@ -284,6 +284,8 @@ type Manifest struct {
 	Targets     []*Target     `protobuf:"bytes,5,rep,name=targets,proto3" json:"targets,omitempty"`
 	// Permanent names of earlier versions whose data the module abandons, such as "table account/balances".
 	Dropped []string `protobuf:"bytes,20,rep,name=dropped,proto3" json:"dropped,omitempty"`
+	// Permanent names that the target of every later rollback must have, or declare dropped.
+	Required []string `protobuf:"bytes,21,rep,name=required,proto3" json:"required,omitempty"`
 	// From protocol version 2.
 	Imports       []*Import `protobuf:"bytes,70,rep,name=imports,proto3" json:"imports,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -358,6 +360,13 @@ func (x *Manifest) GetTargets() []*Target {
 func (x *Manifest) GetDropped() []string {
 	if x != nil {
 		return x.Dropped
+	}
+	return nil
+}
+
+func (x *Manifest) GetRequired() []string {
+	if x != nil {
+		return x.Required
 	}
 	return nil
 }
@@ -1465,14 +1474,15 @@ const file_internal_wire_module_proto_rawDesc = "" +
 	"\n" +
 	"fuel_limit\x18\x03 \x01(\x04R\tfuelLimit\x12,\n" +
 	"\x12memory_limit_pages\x18\x04 \x01(\rR\x10memoryLimitPages\x12'\n" +
-	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xb2\x02\n" +
+	"\x0fsandbox_version\x18\x05 \x01(\rR\x0esandboxVersion\"\xce\x02\n" +
 	"\bManifest\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12/\n" +
 	"\bhandlers\x18\x02 \x03(\v2\x13.quorate.v1.HandlerR\bhandlers\x129\n" +
 	"\fentity_types\x18\x03 \x03(\v2\x16.quorate.v1.EntityTypeR\ventityTypes\x12,\n" +
 	"\aeffects\x18\x04 \x03(\v2\x12.quorate.v1.EffectR\aeffects\x12,\n" +
 	"\atargets\x18\x05 \x03(\v2\x12.quorate.v1.TargetR\atargets\x12\x18\n" +
-	"\adropped\x18\x14 \x03(\tR\adropped\x12,\n" +
+	"\adropped\x18\x14 \x03(\tR\adropped\x12\x1a\n" +
+	"\brequired\x18\x15 \x03(\tR\brequired\x12,\n" +
 	"\aimports\x18F \x03(\v2\x12.quorate.v1.ImportR\aimports\"g\n" +
 	"\x06Target\x12\x16\n" +
 	"\x06module\x18\x01 \x01(\tR\x06module\x12\x18\n" +

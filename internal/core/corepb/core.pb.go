@@ -218,8 +218,10 @@ type Entry struct {
 	DedupRetentionNanos int64   `protobuf:"varint,4,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
 	Seed                []byte  `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	Items               []*Item `protobuf:"bytes,6,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From protocol 3: the leader refuses requests because of its archive backlog, so the entry refuses prepares.
+	IsArchiveBacklogFull bool `protobuf:"varint,90,opt,name=is_archive_backlog_full,json=isArchiveBacklogFull,proto3" json:"is_archive_backlog_full,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -292,6 +294,13 @@ func (x *Entry) GetItems() []*Item {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Entry) GetIsArchiveBacklogFull() bool {
+	if x != nil {
+		return x.IsArchiveBacklogFull
+	}
+	return false
 }
 
 type Item struct {
@@ -1870,8 +1879,12 @@ type Metadata struct {
 	References *ReferenceState `protobuf:"bytes,80,opt,name=references,proto3" json:"references,omitempty"`
 	// Other rows may have been computed from that value, and have valid checksums. Only a snapshot clears this.
 	HasReadCorruptValue bool `protobuf:"varint,62,opt,name=has_read_corrupt_value,json=hasReadCorruptValue,proto3" json:"has_read_corrupt_value,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From protocol 3: that of the last entry.
+	DedupRetentionNanos int64 `protobuf:"varint,90,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
+	// From protocol 3.
+	ForwardedSends []*ForwardedSends `protobuf:"bytes,91,rep,name=forwarded_sends,json=forwardedSends,proto3" json:"forwarded_sends,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2037,6 +2050,81 @@ func (x *Metadata) GetHasReadCorruptValue() bool {
 	return false
 }
 
+func (x *Metadata) GetDedupRetentionNanos() int64 {
+	if x != nil {
+		return x.DedupRetentionNanos
+	}
+	return 0
+}
+
+func (x *Metadata) GetForwardedSends() []*ForwardedSends {
+	if x != nil {
+		return x.ForwardedSends
+	}
+	return nil
+}
+
+// ForwardedSends counts the sends of one module that wait in channels for their acknowledgement.
+type ForwardedSends struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SenderModule  string                 `protobuf:"bytes,1,opt,name=sender_module,json=senderModule,proto3" json:"sender_module,omitempty"`
+	Peer          uint32                 `protobuf:"varint,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	ByteCount     uint64                 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardedSends) Reset() {
+	*x = ForwardedSends{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardedSends) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardedSends) ProtoMessage() {}
+
+func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardedSends.ProtoReflect.Descriptor instead.
+func (*ForwardedSends) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ForwardedSends) GetSenderModule() string {
+	if x != nil {
+		return x.SenderModule
+	}
+	return ""
+}
+
+func (x *ForwardedSends) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *ForwardedSends) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // ReferenceState describes a partition's copy of the reference tables.
 type ReferenceState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2053,7 +2141,7 @@ type ReferenceState struct {
 
 func (x *ReferenceState) Reset() {
 	*x = ReferenceState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2153,7 @@ func (x *ReferenceState) String() string {
 func (*ReferenceState) ProtoMessage() {}
 
 func (x *ReferenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2166,7 @@ func (x *ReferenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
 func (*ReferenceState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReferenceState) GetVersion() uint64 {
@@ -2124,7 +2212,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2224,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2237,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -2191,7 +2279,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2291,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2304,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -2244,7 +2332,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2256,7 +2344,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2269,7 +2357,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -2295,7 +2383,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2395,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2408,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -2332,7 +2420,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2432,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2445,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -2373,7 +2461,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2473,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2486,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -2439,7 +2527,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2539,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2552,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -2530,7 +2618,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2630,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2643,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2598,7 +2686,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2698,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2711,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2660,7 +2748,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2760,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2773,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2746,16 +2834,18 @@ func (x *Channel) GetConfirmedEpoch() uint64 {
 
 // StoredMessage is an encoded ChannelMessage and the running hash after it.
 type StoredMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	Message       []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Hash    []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	Message []byte                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Set if Metadata.forwarded_sends counts the message.
+	SenderModule  string `protobuf:"bytes,90,opt,name=sender_module,json=senderModule,proto3" json:"sender_module,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2857,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2870,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2795,6 +2885,13 @@ func (x *StoredMessage) GetMessage() []byte {
 		return x.Message
 	}
 	return nil
+}
+
+func (x *StoredMessage) GetSenderModule() string {
+	if x != nil {
+		return x.SenderModule
+	}
+	return ""
 }
 
 // PeerMessage is what partitions send over the network.
@@ -2823,7 +2920,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2932,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2945,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -2945,7 +3042,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3054,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3067,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -2992,7 +3089,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3101,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3114,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3053,7 +3150,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3065,7 +3162,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3175,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -3106,7 +3203,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xda\x01\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\x91\x02\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -3114,7 +3211,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\"\xcf\x06\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x125\n" +
+	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\"\xcf\x06\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -3251,7 +3349,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
-	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\x83\a\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\x81\b\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3274,7 +3372,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"references\x18P \x01(\v2\x1f.quorate.core.v1.ReferenceStateR\n" +
 	"references\x123\n" +
-	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\"\x89\x01\n" +
+	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\x122\n" +
+	"\x15dedup_retention_nanos\x18Z \x01(\x03R\x13dedupRetentionNanos\x12H\n" +
+	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\"h\n" +
+	"\x0eForwardedSends\x12#\n" +
+	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"\x89\x01\n" +
 	"\x0eReferenceState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tis_staged\x18\x02 \x01(\bR\bisStaged\x12\x1d\n" +
@@ -3328,10 +3433,11 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\v2\x1e.quorate.core.v1.ChannelCursorR\breceived\x12\x1a\n" +
 	"\bmismatch\x18\x06 \x01(\bR\bmismatch\x12%\n" +
 	"\x0ecompared_epoch\x18\a \x01(\x04R\rcomparedEpoch\x12'\n" +
-	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"=\n" +
+	"\x0fconfirmed_epoch\x18\b \x01(\x04R\x0econfirmedEpoch\"b\n" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\fR\amessage\"\xea\x04\n" +
+	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xea\x04\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -3392,7 +3498,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -3413,51 +3519,52 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Row)(nil),                  // 16: quorate.core.v1.Row
 	(*Outcome)(nil),              // 17: quorate.core.v1.Outcome
 	(*Metadata)(nil),             // 18: quorate.core.v1.Metadata
-	(*ReferenceState)(nil),       // 19: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),              // 20: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),      // 21: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),        // 22: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),            // 23: quorate.core.v1.ScrubStep
-	(*FullScrubStep)(nil),        // 24: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 25: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 26: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 27: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 28: quorate.core.v1.Hold
-	(*Channel)(nil),              // 29: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 30: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 31: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 32: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 33: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 34: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 35: quorate.v1.Command
-	(*wire.Query)(nil),           // 36: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 37: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 38: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 39: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 40: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 41: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 42: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 43: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 44: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 45: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 46: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 47: quorate.v1.Receipt
+	(*ForwardedSends)(nil),       // 19: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),       // 20: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),              // 21: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),      // 22: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),        // 23: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),            // 24: quorate.core.v1.ScrubStep
+	(*FullScrubStep)(nil),        // 25: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 26: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 27: quorate.core.v1.Epoch
+	(*DedupRecord)(nil),          // 28: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 29: quorate.core.v1.Hold
+	(*Channel)(nil),              // 30: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 31: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 32: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 33: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 34: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 35: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 36: quorate.v1.Command
+	(*wire.Query)(nil),           // 37: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 38: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 39: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 40: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 41: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 42: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 43: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 44: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 45: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 46: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 47: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 48: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	35, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	36, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	36, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	37, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	37, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	38, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	39, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	40, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	38, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	39, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	40, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	41, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	41, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	42, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	24, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	23, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	25, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	24, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
 	8,  // 14: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 15: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
 	13, // 16: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
@@ -3466,11 +3573,11 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	11, // 19: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,  // 20: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	16, // 21: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	35, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	42, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	36, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	43, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 24: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 25: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	35, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	36, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	15, // 27: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	15, // 28: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	14, // 29: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -3478,32 +3585,33 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	16, // 31: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 32: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	15, // 33: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	43, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	44, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	16, // 35: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	44, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	45, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	14, // 37: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 38: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	45, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	46, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	20, // 41: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	21, // 42: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	19, // 43: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	47, // 44: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	43, // 45: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 46: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	8,  // 47: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 48: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 49: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 50: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 51: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	34, // 52: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	32, // 53: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	33, // 54: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	46, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	47, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	21, // 41: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	22, // 42: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	20, // 43: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	19, // 44: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	48, // 45: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	44, // 46: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 47: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	8,  // 48: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 49: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 50: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 51: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 52: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	35, // 53: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	33, // 54: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	34, // 55: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -3539,7 +3647,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
