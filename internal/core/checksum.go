@@ -95,6 +95,18 @@ func (s *checksumStore) verifyValue(key, stored []byte) []byte {
 	return stored
 }
 
+// verifyEmptyRecord returns nil if value is only a header, and otherwise value. That is what verifyValue returns
+// for a record of zero bytes, and must go on returning: the scrub hashes it into every replica's output digest.
+func (s *checksumStore) verifyEmptyRecord(key, value []byte) []byte {
+	if len(value) != checksumHeaderBytes || value[0] != checksumMarker {
+		return value
+	}
+	if binary.LittleEndian.Uint32(value[1:]) != computeChecksum(key, nil) {
+		s.recordCorruption()
+	}
+	return nil
+}
+
 func (s *checksumStore) recordCorruption() {
 	stepCorruptValue.Record()
 	s.corruptCount++

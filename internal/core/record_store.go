@@ -41,7 +41,7 @@ type decodable interface {
 }
 
 func (s *recordStore) decodeRecord(key, value []byte, record decodable) {
-	s.checkDecoded(key, record, record.UnmarshalVT(value))
+	s.checkDecoded(key, record, record.UnmarshalVT(s.checksums.verifyEmptyRecord(key, value)))
 }
 
 func (s *recordStore) checkDecoded(key []byte, record any, err error) {
@@ -62,7 +62,7 @@ func (s *recordStore) readRecord(key []byte, record decodable) bool {
 // readAliasedRecord is readRecord for a short-lived record, whose fields may alias the stored value.
 func (s *recordStore) readAliasedRecord(key []byte, record interface{ UnmarshalVTUnsafe(encoded []byte) error }) bool {
 	value := s.Get(key)
-	s.checkDecoded(key, record, record.UnmarshalVTUnsafe(value))
+	s.checkDecoded(key, record, record.UnmarshalVTUnsafe(s.checksums.verifyEmptyRecord(key, value)))
 	return value != nil
 }
 
