@@ -98,8 +98,9 @@ type Table struct {
 	// released describes the last released entry. It has no AuditRoot until the first Release.
 	released core.Summary
 	// peers is indexed by partition; this partition's own element is nil.
-	peers   []*peerChannel
-	changed []group.ID
+	peers    []*peerChannel
+	loopback loopbackChannel
+	changed  []group.ID
 	// isIdle is indexed like peers. A tick skips an idle channel until it changes.
 	isIdle      []bool
 	isStopped   bool
@@ -139,8 +140,13 @@ func (t *Table) ListPeers() (peers []group.ID) {
 func (t *Table) Release(summary *core.Summary, channels []core.ChannelSummary) {
 	t.released = *summary
 	for _, channel := range channels {
-		t.peers[channel.Peer].released = channel
-		t.markChannelChanged(channel.Peer)
+		if channel.Peer != t.router.ID {
+			t.peers[channel.Peer].released = channel
+			t.markChannelChanged(channel.Peer)
+		}
+	}
+	if t.machine.GetChannels().GetChannel(t.router.ID) != nil {
+		t.triggerSend()
 	}
 }
 
@@ -159,6 +165,7 @@ func (t *Table) sendChangedChannels() {
 		}
 	}
 	t.changed = t.changed[:0]
+	t.proposeLoopbackBatch()
 }
 
 func (t *Table) getPeerNode(channel *peerChannel) group.NodeID {
