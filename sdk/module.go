@@ -40,6 +40,9 @@ type Module struct {
 	// Dropped lists the permanent names of earlier versions whose data this version abandons, such as
 	// "table account/balances". A deployment that omits one is refused, with the text to add. Keep every entry.
 	Dropped []string
+	// Required lists permanent names of this version, written as in Dropped, without which an earlier version
+	// would misread or corrupt its data. Once it has been deployed, a rollback to a version that lacks one is refused.
+	Required []string
 }
 
 // Register makes module the one that this binary exports. Call it once, from
@@ -48,7 +51,9 @@ func Register(module *Module) { guest.Register(module.Compile) }
 
 // Compile validates the module and returns its executable form. [Register] and sdktest call it.
 func (m *Module) Compile() (*guest.Program, error) {
-	builder := programBuilder{program: guest.Program{Name: m.Name, Dropped: m.Dropped}, usedNames: map[string]bool{}}
+	builder := programBuilder{
+		program: guest.Program{Name: m.Name, Dropped: m.Dropped, Required: m.Required}, usedNames: map[string]bool{},
+	}
 	if err := builder.addModule(m); err != nil {
 		return nil, wrapError("module", m.Name, err)
 	}

@@ -36,6 +36,9 @@ var module = &sdk.Module{
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
 	}, payout.ListHandlers()...),
+	// A version without this field stores claims that the member's ClaimIDCases does not cover. It
+	// also assumes that spending never exceeds the plan's limits, which update_member can lower.
+	Required: []string{"field member/member/claim_id_cases_generation"},
 }
 
 func init() { sdk.Register(module) }

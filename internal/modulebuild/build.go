@@ -41,7 +41,7 @@ func Build(ctx context.Context, directory string) (*wire.Artifact, error) {
 	}
 	manifest := &wire.Manifest{}
 	if err = manifest.UnmarshalVT(artifact.Manifest); err == nil {
-		_, err = schema.Compile(manifest)
+		err = schema.CheckCompatibility(nil, manifest)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the module in %s is invalid: %w", directory, err)

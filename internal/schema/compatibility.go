@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -13,6 +14,9 @@ import (
 func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 	module, err := Compile(candidate)
 	if err != nil {
+		return err
+	}
+	if err = validateRequired(candidate); err != nil {
 		return err
 	}
 	for _, deployed := range catalog.GetModules() {
@@ -33,7 +37,9 @@ func CheckCompatibility(catalog *wire.Catalog, candidate *wire.Manifest) error {
 // CheckRollback is CheckCompatibility for a version in catalog. Every later version has been checked
 // against it, and their pending intents and sends fall back on their own code.
 func CheckRollback(catalog *wire.Catalog, candidate *wire.Manifest) error {
-	return checkModules(catalog, candidate, checkRevertedRename)
+	return checkModules(catalog, candidate, func(deployed *wire.CatalogModule, target *wire.Manifest) error {
+		return cmp.Or(checkRequiredNames(deployed, target), checkRevertedRename(deployed, target))
+	})
 }
 
 // checkModules applies checkOwnModule to the candidate's module, and checks its sends against every other one.

@@ -19,7 +19,7 @@ func TestFindNextVariantReturnsTheLeastOneNotBelowTheKey(t *testing.T) {
 				expected = variant
 			}
 		}
-		require.Equal(t, expected, findNextVariant(key, "B1B", "b1b"))
+		require.Equal(t, expected, (&variantPattern{upper: "B1B", lower: "b1b"}).findNextStart(key))
 	})
 }
 

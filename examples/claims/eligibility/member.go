@@ -45,16 +45,16 @@ type Member struct {
 	ClaimIDCases
 }
 
-// ClaimIDCasesGeneration is the Generation of a complete ClaimIDCases. Raise it to have every member's rebuilt,
-// as is needed after a rollback to a version of this module that stores claims without updating them.
-const ClaimIDCasesGeneration = 1
+// ClaimIDCasesGeneration is the Generation of a complete ClaimIDCases. Raise it to have every member's rebuilt.
+// Generation 1 may lack the claims stored during a rollback, and padded IDs beyond the first 10,000.
+const ClaimIDCasesGeneration = 2
 
 // ClaimIDCases summarizes a member's claim IDs. If one has a letter at index i, bit i%64 is set in the mask of its case.
 type ClaimIDCases struct {
 	Generation int    `quorate:"8,claim_id_cases_generation"`
 	UpperMask  uint64 `quorate:"9,claim_id_upper_mask"`
 	LowerMask  uint64 `quorate:"10,claim_id_lower_mask"`
-	// HasPaddedID is true if the first release stored an ID that begins or ends with an invisible character.
+	// HasPaddedID is true if the first release may have stored an ID that begins or ends with an invisible character.
 	HasPaddedID bool `quorate:"11,claim_id_is_padded"`
 }
 

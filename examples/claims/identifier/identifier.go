@@ -30,6 +30,15 @@ func RejectMissing(fieldName, id string, missingErr error) error {
 	return missingErr
 }
 
+// IsPaddingByte reports whether character occurs in the UTF-8 form of a character that TrimPadding removes.
+func IsPaddingByte(character byte) bool {
+	switch character {
+	case 0x7f, 0xc2, 0xa0, 0xe2, 0x80, 0x8b, 0xef, 0xbb, 0xbf:
+		return true
+	}
+	return character <= ' '
+}
+
 // TrimPadding removes ASCII spaces and control characters, no-break and zero-width
 // spaces, and byte-order marks from both ends of id.
 func TrimPadding(id string) string {

@@ -76,6 +76,9 @@ func (p *Program) EncodeManifest() []byte {
 	for _, name := range p.Dropped {
 		manifest = manifest.addString(20, name)
 	}
+	for _, name := range p.Required {
+		manifest = manifest.addString(21, name)
+	}
 	return manifest.addImports(p.Imports)
 }
 

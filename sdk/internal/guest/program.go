@@ -34,6 +34,7 @@ type Program struct {
 	Targets     []Target
 	Imports     []Import
 	Dropped     []string
+	Required    []string
 }
 
 // Handler is a command, query or callback. A callback has no Request, Result or Entities.

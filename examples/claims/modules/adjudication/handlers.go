@@ -25,6 +25,8 @@ func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 		MemberID: request.MemberID, Year: claim.Year, ServiceDate: request.ServiceDate, AllowedCents: claim.AllowedCents,
 		UpperMask: upperMask, LowerMask: lowerMask,
 	})
+	// Every claim of this module has passed through charge_member, so the masks of any generation are complete.
+	charge.Generation = eligibility.ClaimIDCasesGeneration
 	if err == nil &&
 		!adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &charge.ClaimIDCases, request.ClaimID) {
 		err = adjudication.ErrDuplicateClaim
