@@ -186,7 +186,7 @@ func TestUnusualRowsInSandbox(t *testing.T) {
 	// These accumulators of the year 1 exceed their pool.
 	accumulators := bytes.Repeat([]byte("\x3a\x02\x08\x02"), 50)
 	// Fields 8 and 9, the generation and the upper-case mask, follow the accumulators.
-	laterFields := []byte("\x40\x02\x48\x01")
+	laterFields := []byte("\x40\x04\x48\x01")
 	fixture.rows[memberAddress] = slices.Concat(bytes.TrimSuffix(fixture.rows[memberAddress], laterFields), accumulators, laterFields)
 	require.Contains(t, fixture.callJSON("submit_claim", formatClaim("C2", 1)), `"deductible_cents":0`)
 	require.True(t, bytes.HasSuffix(fixture.rows[memberAddress], slices.Concat(accumulators, laterFields)))
