@@ -54,6 +54,9 @@ type call struct {
 
 // start requires a slot, which the call releases.
 func (c *call) start(ctx context.Context, timeout time.Duration) {
+	if deadline, found := ctx.Deadline(); found {
+		timeout = min(timeout, time.Until(deadline))
+	}
 	c.mutex.Lock()
 	margin := min(timeout/4, maxAnswerMargin)
 	c.timeout = time.AfterFunc(timeout-margin, func() { c.enterAnswerMargin(margin) })
@@ -61,9 +64,6 @@ func (c *call) start(ctx context.Context, timeout time.Duration) {
 		c.stopCancellation = context.AfterFunc(ctx, func() { c.cancel(ctx.Err()) })
 	}
 	c.mutex.Unlock()
-	if deadline, found := ctx.Deadline(); found {
-		timeout = min(timeout, time.Until(deadline))
-	}
 	c.startTime, c.timeLimit = time.Now(), timeout
 	if !c.getBacklog().holdNewCall(c) {
 		c.startAttempt()
@@ -101,10 +101,13 @@ func (c *call) markSent() *wire.Request {
 		return nil
 	}
 	c.isSent = true
-	if c.history.attemptCount == 0 {
-		return c.request
+	request := c.request
+	if c.history.attemptCount > 0 {
+		request = &wire.Request{SessionToken: request.SessionToken, BatchPriority: request.BatchPriority, Operation: request.Operation}
 	}
-	return &wire.Request{SessionToken: c.request.SessionToken, BatchPriority: c.request.BatchPriority, Operation: c.request.Operation}
+	// An abandoned attempt does not clear this: its late refusal would still permit a new ID.
+	request.HasRenewableId = c.renewal.isAllowed && !c.history.hasUnknownOutcome
+	return request
 }
 
 func (c *call) handleResponse(response *wire.Response) {
@@ -188,7 +191,7 @@ func (c *call) cancel(cause error) {
 		return
 	}
 	history := c.history
-	history.mayHaveExecuted = history.mayHaveExecuted || c.isSent
+	history.hasUnknownOutcome = history.hasUnknownOutcome || c.isSent
 	isLast := c.markFinished()
 	c.mutex.Unlock()
 	if isLast {

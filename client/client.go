@@ -158,7 +158,7 @@ func (c *Client) getNode(nodeURL string) *node {
 	defer c.mutex.Unlock()
 	if c.nodes[nodeURL] == nil {
 		c.nodes[nodeURL] = &node{
-			client: c, url: nodeURL, sent: map[uint64]*call{},
+			client: c, url: nodeURL, sent: map[uint64]*call{}, abandoned: map[uint64]abandonedAttempt{},
 			wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
 		}
 	}

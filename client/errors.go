@@ -48,6 +48,8 @@ type Error struct {
 	isAtCapacity bool
 	// retryDelay is wire.Response.RetryDelayMillis.
 	retryDelay time.Duration
+	// isAbandoned is true if the attempt's node may still answer it. See abandonedAttempt.
+	isAbandoned bool
 }
 
 // Error implements error.
@@ -79,15 +81,24 @@ func newError(code Code, format string, arguments ...any) *Error {
 // attemptHistory is what the attempts of one request have established.
 type attemptHistory struct {
 	// id is zero for a read.
-	id              CommandID
-	attemptCount    int
-	mayHaveExecuted bool
-	lastFailure     *Error
+	id           CommandID
+	attemptCount int
+	// hasUnknownOutcome is set once an attempt has ended for good without a definite refusal.
+	hasUnknownOutcome bool
+	// abandonedCount counts the abandoned attempts that have not ended. The end may be recorded first.
+	abandonedCount int
+	lastFailure    *Error
 }
+
+func (h *attemptHistory) mayHaveExecuted() bool { return h.hasUnknownOutcome || h.abandonedCount != 0 }
 
 func (h *attemptHistory) recordFailure(failure *Error) {
 	h.lastFailure = failure
-	h.mayHaveExecuted = h.mayHaveExecuted || failure.Code == CodeOutcomeUnknown
+	if failure.isAbandoned {
+		h.abandonedCount++
+	} else if failure.Code == CodeOutcomeUnknown {
+		h.hasUnknownOutcome = true
+	}
 }
 
 // getFinalError never reports a write as not executed if any attempt may have been.
@@ -101,7 +112,7 @@ func (h *attemptHistory) getFinalError(cause error) *Error {
 	case final.Code == CodeTooOld || final.Code == CodeIDConflict:
 	case h.id.IsZero() && final.Code == CodeOutcomeUnknown:
 		final.Code = CodeUnavailable
-	case !h.id.IsZero() && h.mayHaveExecuted && final.Code != CodeOutcomeUnknown:
+	case !h.id.IsZero() && h.mayHaveExecuted() && final.Code != CodeOutcomeUnknown:
 		final.Message = fmt.Sprintf("an attempt may have been executed; last failure: %s: %s", final.Code, final.Message)
 		final.Code = CodeOutcomeUnknown
 	}

@@ -85,6 +85,7 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 	c.authorize(request.Header)
 	if !call.id.IsZero() {
 		request.Header.Set(protocol.HeaderIdempotencyKey, call.id.String())
+		request.Header.Set(protocol.HeaderNodeURL, destination.url)
 		// Otherwise net/http would repeat the request itself, and hide an attempt with an unknown outcome.
 		request.GetBody = nil
 	}
@@ -112,6 +113,11 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 	}
 	if json.Unmarshal(body, &problem) != nil || problem.Code == "" {
 		return newError(CodeOutcomeUnknown, "node %s answered %s without a problem document", destination.url, response.Status)
+	}
+	isDirect := destination.isDescribed.Load() || response.Header.Get(protocol.HeaderDirect) == "true"
+	if !call.id.IsZero() && !isDirect && problem.Code.IsRetryable() && problem.Code != CodeOutcomeUnknown {
+		return newError(CodeOutcomeUnknown, "%s may be a load balancer that has repeated the request; its last answer was %s: %s",
+			destination.url, problem.Code, problem.Detail)
 	}
 	return &Error{Code: problem.Code, Message: problem.Detail}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"slices"
@@ -58,10 +57,12 @@ type node struct {
 	standby          atomic.Pointer[standbyConnection]
 	isOpeningStandby atomic.Bool
 
-	mutex   sync.Mutex
-	queue   []*call
-	sent    map[uint64]*call
-	lastTag uint64
+	mutex sync.Mutex
+	queue []*call
+	sent  map[uint64]*call
+	// abandoned holds, by tag, the attempts that have left sent without an answer.
+	abandoned map[uint64]abandonedAttempt
+	lastTag   uint64
 	// hadAttemptsAtTick is true if sent was not empty at the last monitor tick.
 	hadAttemptsAtTick bool
 	// abort ends the current stream; nil if there is none.
@@ -241,6 +242,8 @@ func (n *node) receiveBatch(stream batchStream) error {
 	for index, answered := range calls {
 		if answered != nil {
 			answered.handleResponse(batch.Responses[index])
+		} else {
+			n.handleLateResponse(batch.Responses[index])
 		}
 	}
 	return nil
@@ -251,9 +254,12 @@ func (n *node) failAttempts(cause error) {
 	failure := convertTransportError(n, cause)
 	n.mutex.Lock()
 	n.failure.Store(failure)
-	queued, sent := n.queue, n.sent
-	n.queue, n.sent, n.abort = nil, map[uint64]*call{}, nil
+	queued, sent, abandoned := n.queue, n.sent, n.abandoned
+	n.queue, n.sent, n.abandoned, n.abort = nil, map[uint64]*call{}, map[uint64]abandonedAttempt{}, nil
 	n.mutex.Unlock()
+	for _, attempt := range abandoned {
+		attempt.call.endAbandonedAttempt(isStreamDrained(cause))
+	}
 	for _, pending := range queued {
 		pending.failAttempt(failure)
 	}
@@ -275,28 +281,6 @@ func (n *node) checkSilence() {
 	defer n.mutex.Unlock()
 	if n.abort != nil && n.silentTicks.Add(1) > int32(silenceTimeout/monitorInterval) {
 		n.abort(errSilent)
-	}
-}
-
-func (n *node) expireAttempts() {
-	cutoff := time.Now().Add(-attemptTimeout)
-	n.abandonAttempts("did not answer within "+attemptTimeout.String(), func(pending *call) bool { return pending.attemptStart.Before(cutoff) })
-}
-
-// abandonAttempts ends the sent attempts that shouldAbandon selects, with an unknown outcome.
-func (n *node) abandonAttempts(reason string, shouldAbandon func(*call) bool) {
-	var expired []*call
-	n.mutex.Lock()
-	maps.DeleteFunc(n.sent, func(_ uint64, pending *call) bool {
-		isExpired := shouldAbandon(pending)
-		if isExpired {
-			expired = append(expired, pending)
-		}
-		return isExpired
-	})
-	n.mutex.Unlock()
-	for _, pending := range expired {
-		pending.failAttempt(newError(CodeOutcomeUnknown, "node %s %s", n.url, reason))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 const (
 	// commandIDLead stamps an ID ahead of the cluster's clock. A partition refuses all commands until its
 	// clock passes the fence of a cold start, so an ID that is still ahead on arrival is past the fence.
+	// One that arrives later costs a retry (wire.Request.HasRenewableId).
 	// With the permitted clock skew of 250 ms, it stays within the 1 s by which an ID may be ahead.
 	commandIDLead = 500 * time.Millisecond
 	// minCommandIDLead is the lead below which an ID is renewed.
@@ -52,7 +53,7 @@ func (c *call) enterAnswerMargin(margin time.Duration) {
 
 // mustEndEarly requires the mutex.
 func (c *call) mustEndEarly() bool {
-	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted
+	return c.renewal.isInMargin && c.renewal.isAllowed && c.history.attemptCount > 0 && !c.history.mayHaveExecuted()
 }
 
 // renewStaleID replaces the ID if that is safe and due. It returns false if the attempt must wait for store.
@@ -70,7 +71,7 @@ func (c *call) renewStaleID() (isReady bool) {
 	// After clock_skew the leader's clock is behind, and must catch up with one ID.
 	isSkewed := c.history.lastFailure != nil && c.history.lastFailure.Code == CodeClockSkew
 	switch {
-	case c.history.mayHaveExecuted || c.isFinished || isSkewed:
+	case c.history.mayHaveExecuted() || c.isFinished || isSkewed:
 		return true
 	case c.renewal.store == nil:
 		c.history.id = c.client.NewCommandID()

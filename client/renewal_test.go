@@ -144,13 +144,29 @@ func TestRequestsThatAStoppingNodeDidNotReadAreRefused(t *testing.T) {
 	require.Equal(t, 1, cluster.GetExecutionCount())
 }
 
-func TestTimeoutInterruptsNoRetryOfARefusedCommand(t *testing.T) {
-	t.Parallel()
+// startSlowlyRefusingCluster returns a cluster that refuses each request after a second.
+func startSlowlyRefusingCluster(t *testing.T) *servertest.Cluster {
 	cluster := servertest.StartCluster(t, 1)
 	cluster.Nodes[0].Intercept(func(_ *wire.Request, respond func(*wire.Response)) {
 		time.AfterFunc(time.Second, func() { respond(&wire.Response{Code: wire.Code_CODE_UNAVAILABLE}) })
 	})
+	return cluster
+}
+
+func TestTimeoutInterruptsNoRetryOfARefusedCommand(t *testing.T) {
+	t.Parallel()
+	cluster := startSlowlyRefusingCluster(t)
 	_, err := newClient(t, cluster, client.Config{RequestTimeout: 8 * time.Second}).Submit(t.Context(), sampleCommand)
+	require.Equal(t, client.CodeUnavailable, client.GetCode(err))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestContextDeadlineInterruptsNoRetryOfARefusedCommand(t *testing.T) {
+	t.Parallel()
+	submitter := newClient(t, startSlowlyRefusingCluster(t), client.Config{RequestTimeout: time.Minute})
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err := submitter.Submit(ctx, sampleCommand)
 	require.Equal(t, client.CodeUnavailable, client.GetCode(err))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 }

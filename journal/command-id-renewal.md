@@ -1,7 +1,5 @@
 # Renewing command IDs
 
-> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/command-id-renewal.md` shows describe commit 9f5161b, which was reverted.
-
 ## Problem
 
 A cold start sets a fence, and every ID stamped before it is `too_old`. Clients kept one ID for all retries, so a restart of three
@@ -51,3 +49,4 @@ alone, so an earlier deadline of the context still interrupted a retry; the marg
 
 At a load average near 280 on 32 cores, that test's other case and `TestCommandsBegunDuringAColdStartRunOnce` also failed once, with `too_old`.
 That was not traced. An ID is renewed only 250 to 500 ms ahead, so a longer delay on its way would have that effect.
+[K9](bugs/K9.md) and [K10](bugs/K10.md) remove that dependence, and the one on the other partition's fence.

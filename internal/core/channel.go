@@ -31,6 +31,8 @@ type ChannelTable struct {
 	// mismatchedPeers is not empty once the partition has halted.
 	mismatchedPeers []group.ID
 	comparison      comparisonSummary
+	// maxPeerFenceUnixNanos bounds the fences of the cold starts that peers have reported. It is not stored.
+	maxPeerFenceUnixNanos int64
 	// positions holds the newest known position of other partitions.
 	positions           session.NewestPositions
 	arePositionsChanged bool
@@ -212,6 +214,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 	if batch.SenderEpoch < channel.PeerEpoch || channel.Mismatch {
 		return
 	}
+	t.estimatePeerFence(channel, batch)
 	channel.PeerEpoch = batch.SenderEpoch
 	if t.HasPositionBefore(peer, batch.SenderEpoch) {
 		// The peer may have lost that position, and would then refuse every token of

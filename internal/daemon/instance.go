@@ -190,8 +190,10 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go i.watchURLs(watchContext)
+	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
+		NodeURL: self.URL,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})

@@ -246,6 +246,10 @@ func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 		return
 	}
 	c.leaderAtAttempt, c.nextAttemptTime, c.resendTime = leader, now+scanInterval, now+resendInterval
+	// A timeout would make the outcome unknown and so prevent a renewal. The time that the call was held does not count.
+	if c.request.HasRenewableId && now < c.holdDeadline {
+		c.deadline = now + requestTimeout
+	}
 	target := r.selectTarget(c, leader)
 	next := attempt{call: c, number: c.recordAttempt(), target: target}
 	if target == r.nodeID {
@@ -284,6 +288,9 @@ func (r *router) handleResult(ended attempt, response *wire.Response) {
 	case code == wire.Code_CODE_OUTCOME_UNKNOWN && isFromLeader:
 		c.finish(response)
 	case code == wire.Code_CODE_OUTCOME_UNKNOWN, code == wire.Code_CODE_NOT_LEADER, code == wire.Code_CODE_UNAVAILABLE && !isFromLeader && !c.isLocalOnly:
+		r.retry(c)
+	case code == wire.Code_CODE_UNAVAILABLE && c.request.HasRenewableId && c.outstandingCount > 0 && !c.mayHaveExecuted:
+		// The earlier attempt may yet be refused too.
 		r.retry(c)
 	default:
 		c.refuse(response)

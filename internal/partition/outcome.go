@@ -74,9 +74,13 @@ func (p *Partition) joinLockQueue(entity string, r *request) {
 }
 
 func (p *Partition) enqueue(r *request) {
-	if p.leader == nil || p.status.HandingOver {
+	switch {
+	case p.leader == nil || p.status.HandingOver:
 		p.requests.redirect(r)
-	} else if !r.IsAnswered() {
+	case r.HasRenewableId && p.machine.MayMeetFence(r.GetCommand()):
+		// In the log it would end as too_old, which does not tell the client that it never ran.
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: the command ID may precede the fence of a cold start; renew it", p.config.ID)
+	case !r.IsAnswered():
 		p.leader.admit(r)
 	}
 }

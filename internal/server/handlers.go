@@ -23,6 +23,7 @@ const (
 func (s *Server) postCommand(w http.ResponseWriter, r *http.Request) (any, *problem) {
 	input := parameters{request: r}
 	id, request := input.getIdempotencyKey(), input.newRequest()
+	request.HasRenewableId = input.getHeader(protocol.HeaderRenewableID) == "true"
 	return s.runHandler(w, &input, request, func(modules *catalog.Catalog, body []byte) error {
 		command, err := modules.BuildCommand(id, r.PathValue("module"), r.PathValue("handler"), body)
 		request.Operation = &wire.Request_Command{Command: command}

@@ -52,8 +52,10 @@ type Backend interface {
 
 // Config configures a Server.
 type Config struct {
-	Backend     Backend
-	NodeID      group.NodeID
+	Backend Backend
+	NodeID  group.NodeID
+	// NodeURL is the URL at which the node's peers reach it.
+	NodeURL     string
 	Credentials *access.Registry
 	Host        Host
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
@@ -65,6 +67,7 @@ type Config struct {
 type Server struct {
 	backend    Backend
 	nodeID     group.NodeID
+	nodeURL    string
 	authorizer *authorizer
 	host       Host
 	processID  string
@@ -89,7 +92,7 @@ type methods map[string]endpoint
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
 	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials}
-	s.host, s.processID = config.Host, rand.Text()
+	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)
@@ -114,7 +117,12 @@ func ConfigureHTTPServer(httpServer *http.Server) {
 }
 
 // ServeHTTP implements http.Handler.
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) { s.router.ServeHTTP(w, r) }
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if dialed := r.Header.Get(protocol.HeaderNodeURL); dialed != "" && strings.TrimSuffix(dialed, "/") == s.nodeURL {
+		w.Header().Set(protocol.HeaderDirect, "true")
+	}
+	s.router.ServeHTTP(w, r)
+}
 
 // Close makes each stream refuse new requests, and end once it has answered the
 // others. It returns at once; http.Server.Shutdown then waits for the streams.

@@ -6,6 +6,8 @@ import type { Node, NodeSet } from "./nodes.js";
 
 const initialBackoffMs = 10;
 const maxBackoffMs = 500;
+/** The time within which a node answers. */
+const maxAnswerMarginMs = 2000;
 
 interface Failure {
   code: ErrorCode;
@@ -26,6 +28,10 @@ export class Call {
   #lastFailure: Failure = { code: "unavailable", detail: "no response" };
   #mayHaveExecuted = false;
   #cancellation: Error | undefined;
+  #timeout: NodeJS.Timeout | undefined;
+  /** Set when the answer margin begins. */
+  #timeoutError: Error | undefined;
+  #isAttemptInFlight = false;
   #interruptWait: ((reason: Error) => void) | undefined;
 
   constructor(nodes: NodeSet, budget: RetryBudget, attemptTimeoutMs: number) {
@@ -37,6 +43,20 @@ export class Call {
   cancel(reason: Error): void {
     this.#cancellation ??= reason;
     this.#interruptWait?.(reason);
+  }
+
+  /** Cancels the call after timeoutMs, whose last quarter, at most maxAnswerMarginMs, is the answer margin. */
+  startTimeout(timeoutMs: number): void {
+    const marginMs = Math.min(Math.floor(timeoutMs / 4), maxAnswerMarginMs);
+    this.#timeout = setTimeout(() => {
+      const error = (this.#timeoutError = new Error(`call timed out after ${timeoutMs} ms`));
+      this.#timeout = setTimeout(() => this.cancel(error), marginMs);
+      this.#cancelRefusedCommandInMargin();
+    }, timeoutMs - marginMs);
+  }
+
+  stopTimeout(): void {
+    clearTimeout(this.#timeout);
   }
 
   /** Returns a UUIDv7 from the cluster's clock. */
@@ -58,10 +78,16 @@ export class Call {
       if (attempted.has(node)) attempted.clear();
       attempted.add(node);
       this.#renewStaleId();
-      if (this.commandId !== undefined) request.headers["idempotency-key"] = this.commandId;
+      if (this.commandId !== undefined) {
+        request.headers["idempotency-key"] = this.commandId;
+        request.headers["quorate-node-url"] = node.connection.asciiURL;
+        request.headers["quorate-renewable-id"] = String(this.isIdRenewable && !this.#mayHaveExecuted);
+      }
       const exchange = node.connection.sendRequest(request, this.#attemptTimeoutMs);
       this.#interruptWait = exchange.cancel;
+      this.#isAttemptInFlight = true;
       const outcome = await exchange.outcome;
+      this.#isAttemptInFlight = false;
       this.#interruptWait = undefined;
       let failure: Failure;
       if ("error" in outcome) {
@@ -74,6 +100,8 @@ export class Call {
             return value;
           }
           failure = parseProblem(outcome);
+          // A refusal describes one delivery, and a load balancer may have made an earlier one to another node.
+          this.#mayHaveExecuted ||= isRetryableCode(failure.code) && outcome.headers["quorate-direct"] !== "true";
         } catch {
           // The parser's message may quote the body. A proxy's status does not show whether the node executed the request.
           failure = { code: "outcome_unknown", detail: `${node.connection.url}: malformed response with status ${outcome.status}` };
@@ -94,12 +122,19 @@ export class Call {
     if (this.#nodes.clock.isCommandIdStale(this.commandId!)) this.commandId = this.#nodes.clock.stampCommandId();
   }
 
+  /** A command that provably never ran gets no retry in the margin: a timeout would make its outcome unknown. */
+  #cancelRefusedCommandInMargin(): void {
+    const isRefused = this.#failureCount > 0 && !this.#isAttemptInFlight && !this.#mayHaveExecuted;
+    if (this.#timeoutError && this.isIdRenewable && isRefused) this.cancel(this.#timeoutError);
+  }
+
   /** Waits until the next attempt is due, or throws if there is none. */
   async #recordFailure(failure: Failure): Promise<void> {
     this.#lastFailure = failure;
     this.#mayHaveExecuted ||= failure.code === "outcome_unknown";
     if (!isRetryableCode(failure.code) || this.#cancellation) throw this.#createFinalError();
     const backoffMs = Math.min(initialBackoffMs * 2 ** this.#failureCount++, maxBackoffMs) * (0.5 + Math.random() / 2);
+    this.#cancelRefusedCommandInMargin();
     const delayMs = (failure.retryAfterMs ?? 0) * (1 + Math.random() / 4) + backoffMs;
     let timer: NodeJS.Timeout | undefined;
     const delay = new Promise((resolve) => (timer = setTimeout(resolve, delayMs)));

@@ -169,7 +169,7 @@ export class Client {
     if (this.#isClosed) throw new QuorateError("unavailable", "client is closed");
     if (this.#calls.size >= this.#maxInFlight) throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`);
     const call = new Call(this.#nodes, this.#budget, this.#attemptTimeoutMs);
-    const timer = setTimeout(() => call.cancel(new Error(`call timed out after ${timeoutMs} ms`)), validateLimit("timeoutMs", timeoutMs));
+    call.startTimeout(validateLimit("timeoutMs", timeoutMs));
     const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));
     if (signal?.aborted) abortCall();
     signal?.addEventListener("abort", abortCall);
@@ -179,7 +179,7 @@ export class Client {
     } finally {
       this.#calls.delete(call);
       signal?.removeEventListener("abort", abortCall);
-      clearTimeout(timer);
+      call.stopTimeout();
     }
   }
 }

@@ -37,6 +37,8 @@ export interface Exchange {
 /** A pool of keep-alive HTTP/1.1 sockets to one node. */
 export class Connection {
   readonly url: string;
+  /** url as it may appear in a header. */
+  readonly asciiURL: string;
   readonly #options: http.RequestOptions & { agent: http.Agent };
   readonly #isTLS: boolean;
 
@@ -44,6 +46,7 @@ export class Connection {
     const { protocol, hostname, port } = parseNodeURL(url);
     const agentOptions = { keepAlive: true, maxSockets: maxSocketCount, timeout: idleTimeoutMs };
     this.url = url;
+    this.asciiURL = /^[!-~]+$/.test(url) ? url : new URL(url).origin;
     this.#isTLS = protocol === "https:";
     const agent = this.#isTLS ? new https.Agent({ ...agentOptions, ca: certificateAuthority }) : new http.Agent(agentOptions);
     this.#options = { protocol, hostname, port, agent };

@@ -22,8 +22,9 @@ const sendReceipt: Reply = (response, request) =>
 const dropConnection: Reply = (response) => response.destroy();
 const stayUnanswered: Reply = () => {};
 
-function refuseWith(status: number, code: ErrorCode, retryAfter = "0"): Reply {
-  return (response) => response.writeHead(status, { "retry-after": retryAfter }).end(JSON.stringify({ status, code, detail: "scripted" }));
+function refuseWith(status: number, code: ErrorCode, retryAfter = "0", isDirect = true): Reply {
+  return (response) =>
+    response.writeHead(status, { "retry-after": retryAfter, "quorate-direct": String(isDirect) }).end(JSON.stringify({ status, code, detail: "scripted" }));
 }
 
 /** Starts a node for each of clockSkewsMs. Together they answer with replies in order, and then repeat the last. */
@@ -74,6 +75,37 @@ test("the client renews its own ID only while every attempt was refused", async 
     assert.equal(new Set(attempts.map((attempt) => attempt.id)).size, expectedIdCount);
     assert.equal(receipt.command_id, attempts.at(-1)!.id);
   }));
+});
+
+test("a refusal through a load balancer neither renews the ID nor counts as not executed", async (context) => {
+  const { client, attempts } = await startNodes(context, [refuseWith(503, "unavailable", "1", false), refuseWith(403, "forbidden")]);
+  await assert.rejects(client.submit("m", "c", {}), { code: "outcome_unknown" });
+  assert.deepEqual(attempts.map((attempt) => attempt.id), [attempts[0]!.id, attempts[0]!.id]);
+});
+
+test("a command tells the node its URL, and whether its ID can still be renewed", async (context) => {
+  const headers: unknown[] = [];
+  const replies = [refuseWith(503, "unavailable"), dropConnection, sendReceipt].map((reply): Reply => (response, request) => {
+    headers.push([request.headers["quorate-node-url"] === `http://${request.headers.host}`, request.headers["quorate-renewable-id"]]);
+    reply(response, request);
+  });
+  await (await startNodes(context, replies)).client.submit("m", "c", {});
+  assert.deepEqual(headers, [[true, "true"], [true, "true"], [true, "false"]]);
+});
+
+test("the timeout interrupts no retry of a refused command", async (context) => {
+  const refuseSlowly: Reply = (response, request) => setTimeout(refuseWith(503, "unavailable"), 1000, response, request);
+  const { client } = await startNodes(context, [refuseSlowly], { timeoutMs: 8000 });
+  // The backoff is random, so that one command may be between two attempts at its timeout.
+  await Promise.all(Array.from({ length: 16 }, () =>
+    assert.rejects(client.submit("m", "c", {}), { code: "unavailable", message: /timed out/ })));
+});
+
+test("a command whose outcome is unknown is retried until its timeout", async (context) => {
+  const { client } = await startNodes(context, [dropConnection], { timeoutMs: 4000 });
+  const startMs = performance.now();
+  await assert.rejects(client.submit("m", "c", {}), { code: "outcome_unknown" });
+  assert.ok(performance.now() - startMs > 3500);
 });
 
 test("retries are bounded while every node refuses, and then resume", async (context) => {

@@ -23,6 +23,12 @@ const (
 	HeaderTime = "Quorate-Time"
 	// HeaderRefreshCatalog asks Describe to consult the control group first.
 	HeaderRefreshCatalog = "Quorate-Refresh-Catalog"
+	// HeaderNodeURL is the URL to which a client has sent its request. If it is the node's own, the response has
+	// HeaderDirect: no load balancer can have delivered the request to another node too.
+	HeaderNodeURL = "Quorate-Node-Url"
+	HeaderDirect  = "Quorate-Direct"
+	// HeaderRenewableID sets wire.Request.HasRenewableId.
+	HeaderRenewableID = "Quorate-Renewable-Id"
 )
 
 const (

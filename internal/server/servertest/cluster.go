@@ -66,7 +66,7 @@ func StartCluster(t testing.TB, nodeCount int) *Cluster {
 		node.Credentials = access.NewRegistry(tokenHash[:])
 		node.Credentials.Merge(nil)
 		node.Server = server.New(server.Config{
-			Backend: node, NodeID: group.NodeID(index + 1), Credentials: node.Credentials, Host: &node.Host,
+			Backend: node, NodeID: group.NodeID(index + 1), NodeURL: node.URL, Credentials: node.Credentials, Host: &node.Host,
 			Metrics:  http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
 			Profiler: http.NotFoundHandler(),
 			Logger:   slog.New(slog.DiscardHandler),
