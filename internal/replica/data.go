@@ -11,12 +11,13 @@ import (
 
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/replica/health"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
 	"github.com/nivara-health/quorate/internal/storage"
 )
 
 // genesisPosition is the position of a new group's empty state. No log holds
 // that entry, so a replica without data always needs a snapshot.
-var genesisPosition = storage.Position{Index: 1, Term: 1}
+var genesisPosition = storage.Position{Index: recovery.GenesisIndex, Term: 1}
 
 // open begins recovery from a state that holds the entries up to position.
 func (r *Replica) open(position storage.Position) {

@@ -55,6 +55,7 @@ func (r *Replica) handleJoinRequest(from uint64) {
 func (r *Replica) sendJoinAnswer(m *member, to uint64) {
 	answer := &replicapb.JoinAnswer{
 		Term: m.term, Configuration: m.configuration, UnixNanos: r.recovery.EstimateTrustedTime(),
+		GenesisBallot: r.recovery.GetGenesisBallot(),
 	}
 	r.send(to, network.LaneNormal, &replicapb.Envelope{JoinAnswer: answer})
 }

@@ -17,6 +17,7 @@ func (h recoveryHost) GetStatus() recovery.Status {
 	r := h.replica
 	status := recovery.Status{
 		TickCount: r.health.GetTickCount(), DispatchedIndex: r.dispatched.Index, IsReplacingState: r.isReplacingState,
+		IsStopping: r.shutdown.isRequested,
 	}
 	if m := r.member; m != nil {
 		status.IsMember, status.HasLeader, status.CanCampaign = true, m.leaderID != 0, r.canCampaign(m)
@@ -30,6 +31,8 @@ func (h recoveryHost) Send(node group.NodeID, envelope *replicapb.Envelope) {
 }
 
 func (h recoveryHost) WriteLog(update storage.Update, done func()) { h.replica.writeLog(update, done) }
+
+func (h recoveryHost) Fail(err error) { h.replica.fail(err) }
 
 func (h recoveryHost) DeleteData() {
 	h.replica.replaceState(storage.Position{}, h.replica.config.State.Wipe, func() {})

@@ -166,7 +166,7 @@ func New(config Config) *Replica {
 	r.applier.initialize(r)
 	r.recovery = recovery.New(recovery.Config{
 		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target, MayResume: config.MayResume,
-		TickPeriod: tickPeriod, Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
+		Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
 		ReadTrustedClock: config.ReadTrustedClock,
 	}, recoveryHost{r})
 	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})

@@ -40,7 +40,7 @@ func (r *Recovery) getHighestBallot() uint64 {
 }
 
 func (r *Recovery) buildInventory() *replicapb.Inventory {
-	inventory := &replicapb.Inventory{IsComplete: r.IsComplete(), IsNew: r.isNew}
+	inventory := &replicapb.Inventory{IsComplete: r.IsComplete(), IsNew: r.isNew, GenesisBallot: r.metadata.GenesisBallot}
 	if r.host.GetStatus().DispatchedIndex > 0 && !r.metadata.DiscardPending {
 		last := r.config.Log.GetLastPosition()
 		inventory.LastIndex, inventory.LastTerm = last.Index, last.Term
@@ -67,6 +67,12 @@ func (r *Recovery) buildPollReply(nonce uint64) *replicapb.PollReply {
 	return reply
 }
 
+// canPromise is false for a stopping replica, because a promise would erase the record from which it can resume.
+func (r *Recovery) canPromise() bool {
+	status := r.host.GetStatus()
+	return !status.IsReplacingState && !status.IsStopping
+}
+
 // handlePrepare freezes the replica and reports its log once the promise is durable.
 func (r *Recovery) handlePrepare(envelope *replicapb.Envelope) {
 	ballot := envelope.Prepare.Ballot
@@ -78,7 +84,7 @@ func (r *Recovery) handlePrepare(envelope *replicapb.Envelope) {
 	if envelope.To == r.raftID {
 		r.learnFromPeer(envelope.Prepare.Known)
 	}
-	if status := r.host.GetStatus(); envelope.To != r.raftID || status.HasLeader || status.IsReplacingState ||
+	if envelope.To != r.raftID || r.host.GetStatus().HasLeader || !r.canPromise() ||
 		getRound(ballot) <= getRound(r.getHighestBallot()) ||
 		!membership.HasSameMachines(envelope.Prepare.Known, r.metadata.Configuration) {
 		refusal := &replicapb.Report{Ballot: ballot, Known: r.metadata.Configuration}
@@ -116,6 +122,10 @@ func (r *Recovery) handleBegin(begin *replicapb.Begin) {
 		r.Restart()
 		return
 	}
+	if !r.acceptGenesis(begin.GenesisBallot) {
+		return
+	}
+	r.metadata.GenesisBallot = begin.GenesisBallot
 	r.clock.observeTrustedTime(begin.Epoch.UnixNanos)
 	if begin.Winner != r.raftID {
 		r.becomeMember(begin.Epoch.Id, begin.Ballot, begin.Configuration)
@@ -124,6 +134,7 @@ func (r *Recovery) handleBegin(begin *replicapb.Begin) {
 	stepBeginEpoch.Record()
 	r.config.Logger.Info("beginning epoch",
 		"epoch", begin.Epoch.Id, "index", begin.Configuration.Index, "genesis", begin.Epoch.Genesis)
+	r.clearNew()
 	r.LearnConfiguration(begin.Configuration)
 	r.metadata.Incomplete = false
 	r.host.WriteLog(storage.Update{Entries: []*raftpb.Entry{buildEpochEntry(begin)}, Metadata: r.EncodeMetadata()}, nil)

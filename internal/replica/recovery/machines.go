@@ -118,12 +118,13 @@ func (r *Recovery) IsRequired() bool {
 func (r *Recovery) retireIfReplaced(reply *replicapb.PollReply) {
 	status := r.host.GetStatus()
 	if !r.isRecovering() || status.IsReplacingState || status.DispatchedIndex == 0 || r.isAssigned() ||
-		!reply.HasLeader || membership.HasMachine(reply.Configuration, r.config.NodeID) {
+		!reply.HasLeader || membership.HasMachine(reply.Configuration, r.config.NodeID) ||
+		!r.acceptGenesis(reply.Inventory.GenesisBallot) {
 		return
 	}
 	stepRetire.Record()
 	r.config.Logger.Info("deleting a replica that another node has replaced", "nodes", fmt.Sprint(r.nodes))
-	r.isNew = false
+	r.clearNew()
 	r.MarkWiped()
 	r.host.DeleteData()
 }

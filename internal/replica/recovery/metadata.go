@@ -38,9 +38,6 @@ func (r *Recovery) InspectData() {
 	r.beginResumption()
 }
 
-// MarkNew notes that the replica is a founder that has never been in an epoch.
-func (r *Recovery) MarkNew() { r.isNew = true }
-
 // MarkWiped precedes the deletion of the state. The caller stores EncodeMetadata.
 func (r *Recovery) MarkWiped() { r.metadata.DiscardPending, r.metadata.Incomplete = false, true }
 

@@ -19,7 +19,8 @@ const (
 	replyLifetimeTicks = 3
 	// stragglerTicks is the wait for all machines once a quorum has answered.
 	stragglerTicks = 10
-	// electionGraceTicks is how long voters that could elect a leader are left to do so.
+	// electionGraceTicks is how long voters that could elect a leader are left to do so,
+	// and how long the leader of an older epoch is left to step down.
 	electionGraceTicks = 40
 	// proposerStaggerTicks separates the attempts of consecutive machines.
 	proposerStaggerTicks = 2
@@ -36,7 +37,12 @@ type poll struct {
 	// replyTicks holds the tick at which each reply arrived.
 	replyTicks []int
 	// readyTicks counts the consecutive ticks at which a cold start was possible and needed.
-	readyTicks       int
+	readyTicks int
+	// electionTicks counts the ticks since the last leader at which both a cold start and an election were possible.
+	// An outage therefore uses up none of electionGraceTicks, and a lost reply does not restart them.
+	electionTicks int
+	// peerLeaderTicks counts the ticks at which only a peer had a leader.
+	peerLeaderTicks  int
 	backoffUntilTick int
 	forcedUntilTick  int
 }
@@ -52,7 +58,7 @@ func (r *Recovery) IsForced() bool { return r.host.GetStatus().TickCount < r.pol
 
 func (r *Recovery) resetPoll() {
 	p := &r.poll
-	p.nonce, p.readyTicks = r.config.Loop.GetRandom().Uint64(), 0
+	p.nonce, p.readyTicks, p.electionTicks, p.peerLeaderTicks = r.config.Loop.GetRandom().Uint64(), 0, 0, 0
 	p.replies, p.replyTicks = make([]*replicapb.Envelope, len(r.nodes)), make([]int, len(r.nodes))
 }
 
@@ -65,6 +71,12 @@ func (r *Recovery) tickPoll() {
 	}
 	r.sendPolls()
 	r.contact = 0
+	if slices.ContainsFunc(p.replies, hasLeader) {
+		p.electionTicks = 0
+		p.peerLeaderTicks++
+	} else if r.isColdStartPossible() && isElectionPossible(p.replies) {
+		p.electionTicks++
+	}
 	if p.readyTicks++; !r.isColdStartDue() {
 		p.readyTicks = 0
 	}
@@ -132,11 +144,15 @@ func (r *Recovery) isObsolete(reply *replicapb.Envelope) bool {
 		return configuration.Index > own.Configuration.Index && !membership.HasRaftID(configuration, r.raftID)
 	default:
 		// The leader of an older epoch normally steps down soon.
-		return reply.Epoch > own.Epoch || r.leaderlessTicks >= electionGraceTicks
+		return reply.Epoch > own.Epoch || r.poll.peerLeaderTicks >= electionGraceTicks
 	}
 }
 
 func (r *Recovery) isColdStartDue() bool {
+	return r.isColdStartPossible() && (r.poll.electionTicks >= electionGraceTicks || !isElectionPossible(r.poll.replies))
+}
+
+func (r *Recovery) isColdStartPossible() bool {
 	replies := r.poll.replies
 	for _, reply := range replies {
 		if hasLeader(reply) || reply.GetPollReply().GetIsFrozen() {
@@ -144,7 +160,7 @@ func (r *Recovery) isColdStartDue() bool {
 		}
 	}
 	inventories := getPolledInventories(replies)
-	return r.hasQuorum(inventories) && hasClock(inventories) && !isElectionExpected(replies)
+	return r.hasQuorum(inventories) && hasClock(inventories) && !r.host.GetStatus().IsStopping
 }
 
 // getPolledInventories returns nil for each machine that has not replied.
@@ -196,13 +212,6 @@ func isQuorum(inventories []*replicapb.Inventory, isForced bool) bool {
 	return completeCount > majority || hasAll && completeCount == majority
 }
 
-// isGenesis reports whether no replica in inventories has ever been in an epoch.
-func isGenesis(inventories []*replicapb.Inventory) bool {
-	return !slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool {
-		return inventory != nil && !inventory.IsNew
-	})
-}
-
 func getLatestClock(inventories []*replicapb.Inventory) (unixNanos int64) {
 	for _, inventory := range inventories {
 		unixNanos = max(unixNanos, inventory.GetUnixNanos())
@@ -215,9 +224,8 @@ func hasClock(inventories []*replicapb.Inventory) bool {
 	return getLatestClock(inventories) > 0 || isGenesis(inventories)
 }
 
-// isElectionExpected reports whether the live voters of the latest configuration
-// form a quorum, and have not yet had time to elect a leader.
-func isElectionExpected(replies []*replicapb.Envelope) bool {
+// isElectionPossible reports whether the live voters of the latest configuration form a quorum.
+func isElectionPossible(replies []*replicapb.Envelope) bool {
 	latest := slices.MaxFunc(replies, func(a, b *replicapb.Envelope) int {
 		return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()),
 			cmp.Compare(a.GetPollReply().GetConfiguration().GetIndex(), b.GetPollReply().GetConfiguration().GetIndex()))
@@ -227,15 +235,14 @@ func isElectionExpected(replies []*replicapb.Envelope) bool {
 		return false
 	}
 	var liveIDs []uint64
-	hasCandidate, isRecent := false, false
+	hasCandidate := false
 	for _, reply := range replies {
 		if reply.GetEpoch() == latest.Epoch {
 			liveIDs = append(liveIDs, reply.From)
 			hasCandidate = hasCandidate || reply.PollReply.CanCampaign
-			isRecent = isRecent || reply.PollReply.LeaderlessTicks < electionGraceTicks
 		}
 	}
-	return hasCandidate && isRecent &&
+	return hasCandidate &&
 		hasMajority(configuration.Voters, liveIDs) && hasMajority(configuration.OutgoingVoters, liveIDs)
 }
 

@@ -208,7 +208,12 @@ func (p *proposal) decideEpoch(nodes []group.NodeID) *replicapb.Begin {
 	if !slices.Equal(incoming, outgoing) {
 		configuration.OutgoingVoters = selectMachines(voters, nodes, outgoing)
 	}
+	genesisBallot := best.GenesisBallot
+	if isGenesis(p.inventories) {
+		genesisBallot = p.ballot
+	}
 	return &replicapb.Begin{
+		GenesisBallot: genesisBallot,
 		Ballot:        p.ballot,
 		Winner:        p.raftIDs[slices.Index(p.inventories, best)],
 		Configuration: configuration,

@@ -5,7 +5,6 @@ package recovery
 import (
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
@@ -27,6 +26,8 @@ type Status struct {
 	DispatchedIndex uint64
 	// IsReplacingState is true while the state is being created, installed or wiped.
 	IsReplacingState bool
+	// IsStopping is true once the process has begun to shut down.
+	IsStopping bool
 	// IsMember is true between the beginning and the end of a membership. Otherwise the fields below are zero.
 	IsMember               bool
 	HasLeader, CanCampaign bool
@@ -51,6 +52,8 @@ type Host interface {
 	CampaignAsWinner()
 	// EndMembership stops Raft, if it runs.
 	EndMembership()
+	// Fail stops the replica for good.
+	Fail(err error)
 }
 
 // Config holds the identity and the dependencies of a Recovery.
@@ -59,9 +62,8 @@ type Config struct {
 	// Founders are the machines with which the group was created. Target is the initial argument of SetTarget.
 	Founders, Target []group.NodeID
 	// MayResume permits the use of the restart marker's record.
-	MayResume  bool
-	TickPeriod time.Duration
-	Loop       loop.Loop
+	MayResume bool
+	Loop      loop.Loop
 	// Log is written only through Host.WriteLog, except for its restart record.
 	Log              *storage.Log
 	Logger           *slog.Logger
@@ -80,7 +82,7 @@ type Recovery struct {
 	nodes []group.NodeID
 	// contact has addressed this machine as a member since the last poll, or is 0.
 	contact group.NodeID
-	// isNew is true from the replica's creation by this process until it enters an epoch.
+	// isNew is true from the replica's creation until it enters an epoch, or loses its restart marker.
 	isNew           bool
 	isStopped       bool
 	leaderlessTicks int
@@ -187,7 +189,8 @@ func (r *Recovery) requestRejoin() {
 // committed after the log last changed, so the answer's term is not stale.
 func (r *Recovery) handleJoinAnswer(epoch uint64, answer *replicapb.JoinAnswer) {
 	if r.isRecovering() && !r.host.GetStatus().IsReplacingState &&
-		slices.Contains(answer.Configuration.GetLearners(), r.raftID) {
+		slices.Contains(answer.Configuration.GetLearners(), r.raftID) && r.acceptGenesis(answer.GenesisBallot) {
+		r.metadata.GenesisBallot = answer.GenesisBallot
 		stepRejoin.Record()
 		r.clock.observeTrustedTime(answer.UnixNanos)
 		r.config.Logger.Debug("rejoining", "epoch", epoch, "index", answer.Configuration.Index)
@@ -196,7 +199,8 @@ func (r *Recovery) handleJoinAnswer(epoch uint64, answer *replicapb.JoinAnswer) 
 }
 
 func (r *Recovery) becomeMember(epoch, term uint64, configuration *replicapb.Configuration) {
-	r.promise, r.isNew, r.leaderlessTicks = nil, false, 0
+	r.promise, r.leaderlessTicks = nil, 0
+	r.clearNew()
 	// This supersedes even a later configuration, which can only be from a history that was rolled back.
 	r.recordConfiguration(configuration)
 	r.resetPoll()
@@ -214,7 +218,7 @@ func (r *Recovery) HandleMessage(envelope *replicapb.Envelope) {
 		r.handleMessageBeforeResumption(envelope)
 	case envelope.JoinAnswer != nil && envelope.To == r.raftID:
 		r.handleJoinAnswer(envelope.Epoch, envelope.JoinAnswer)
-	case envelope.Poll != nil && !r.host.GetStatus().IsReplacingState:
+	case envelope.Poll != nil && r.canPromise():
 		r.handlePoll(envelope.From, envelope.Poll)
 	case envelope.PollReply != nil:
 		r.handlePollReply(envelope)

@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 )
 
 const (
-	// RecordLifetime bounds the time from a record's last update to the start of the next process, and that
-	// process's wait for a trusted clock. A machine whose memory is reverted has an old marker that fits its disk.
+	// RecordLifetime bounds the time from a record's last update to the start of the next process.
+	// A machine whose memory is reverted has an old marker that fits its disk.
 	RecordLifetime = 2 * time.Minute
 	// readIndexRetryTicks separates a resumed member's requests for the commit index.
 	readIndexRetryTicks = 2
@@ -27,7 +28,13 @@ var stepResume = probe.NewStep("replica.resume")
 // beginResumption erases the previous process's record unless the replica may use it.
 func (r *Recovery) beginResumption() {
 	record := &replicapb.RestartRecord{}
-	isUsable := r.config.MayResume && record.UnmarshalVT(r.config.Log.LoadRestartRecord()) == nil &&
+	isDecoded := record.UnmarshalVT(r.config.Log.LoadRestartRecord()) == nil
+	if isDecoded && record.IsNew && r.host.GetStatus().DispatchedIndex == GenesisIndex &&
+		r.config.Log.GetLastPosition().Index == GenesisIndex {
+		r.isNew = true
+		return
+	}
+	isUsable := r.config.MayResume && isDecoded &&
 		record.Configuration != nil && r.host.GetStatus().DispatchedIndex > 0 && !r.metadata.DiscardPending
 	// A state that has passed the pending entry is ahead of the recorded configuration.
 	pendingIndex := record.PendingConfigurationIndex
@@ -45,17 +52,17 @@ func (r *Recovery) cancelResumption() {
 	}
 }
 
-// tickResumption polls only for the peers' clocks. A cold start needs a trusted clock too, so the wait delays none.
+// tickResumption polls only for the peers' clocks. A cold start needs a trusted clock too, so the wait delays none,
+// and has no timeout. It does not count toward the record's age, also if this process ends first.
 func (r *Recovery) tickResumption() {
-	switch unixNanos, isTrusted := r.config.ReadTrustedClock(); {
-	case isTrusted:
+	if unixNanos, isTrusted := r.config.ReadTrustedClock(); isTrusted {
 		r.finishResumption(unixNanos)
-	case r.host.GetStatus().TickCount > int(RecordLifetime/r.config.TickPeriod):
-		r.config.Logger.Warn("no trusted clock shows that the restart marker is recent; the replica will rejoin")
-		r.Restart()
-	default:
-		r.sendPolls()
+		return
 	}
+	advanced := proto.CloneOf(r.resumable)
+	advanced.UnixNanos += int64(r.config.Loop.GetElapsed())
+	r.config.Log.StoreRestartRecord(replicapb.Encode(advanced))
+	r.sendPolls()
 }
 
 func (r *Recovery) handleMessageBeforeResumption(envelope *replicapb.Envelope) {
@@ -69,7 +76,7 @@ func (r *Recovery) handleMessageBeforeResumption(envelope *replicapb.Envelope) {
 func (r *Recovery) finishResumption(trustedUnixNanos int64) {
 	record := r.resumable
 	age := time.Duration(trustedUnixNanos-record.UnixNanos) - r.config.Loop.GetElapsed()
-	if age > RecordLifetime || record.UnixNanos-trustedUnixNanos > int64(RecordLifetime) {
+	if age.Abs() > RecordLifetime {
 		r.config.Logger.Debug("the restart marker has expired", "age", age, "limit", RecordLifetime)
 		r.Restart()
 		return
@@ -78,7 +85,7 @@ func (r *Recovery) finishResumption(trustedUnixNanos int64) {
 	r.clock.observeTrustedTime(trustedUnixNanos)
 	r.config.Logger.Debug("resuming", "epoch", record.Epoch, "term", record.Term)
 	catchUp := &CatchUp{nonce: binary.LittleEndian.AppendUint64([]byte("restart:"), r.poll.nonce)}
-	r.raftID, r.resumable, r.isNew, r.leaderlessTicks = record.RaftId, nil, false, 0
+	r.raftID, r.resumable, r.leaderlessTicks = record.RaftId, nil, 0
 	r.LearnConfiguration(record.Configuration)
 	r.resetPoll()
 	r.host.ResumeMembership(record, catchUp)

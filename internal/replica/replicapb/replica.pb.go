@@ -340,8 +340,14 @@ type RaftMessage struct {
 	Entries []*RaftEntry `protobuf:"bytes,9,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The sender would accept a transfer of leadership.
 	AcceptsLeadership bool `protobuf:"varint,10,opt,name=accepts_leadership,json=acceptsLeadership,proto3" json:"accepts_leadership,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// In a heartbeat: the index after which the receiver of a snapshot needs the log, or 0.
+	RetainedIndex uint64 `protobuf:"varint,130,opt,name=retained_index,json=retainedIndex,proto3" json:"retained_index,omitempty"`
+	// From a follower: the position of the snapshot that a former leader is sending it, or 0.
+	DownloadIndex uint64 `protobuf:"varint,131,opt,name=download_index,json=downloadIndex,proto3" json:"download_index,omitempty"`
+	// With either index: the bytes of the snapshot that its receiver has.
+	DownloadBytes uint64 `protobuf:"varint,132,opt,name=download_bytes,json=downloadBytes,proto3" json:"download_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -442,6 +448,27 @@ func (x *RaftMessage) GetAcceptsLeadership() bool {
 		return x.AcceptsLeadership
 	}
 	return false
+}
+
+func (x *RaftMessage) GetRetainedIndex() uint64 {
+	if x != nil {
+		return x.RetainedIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetDownloadIndex() uint64 {
+	if x != nil {
+		return x.DownloadIndex
+	}
+	return 0
+}
+
+func (x *RaftMessage) GetDownloadBytes() uint64 {
+	if x != nil {
+		return x.DownloadBytes
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -771,6 +798,8 @@ type Metadata struct {
 	Incomplete bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// The latest configuration that the replica knows. A cold start asks its machines.
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The ballot of the genesis epoch from which the group's history descends, or 0 if that is unknown.
+	GenesisBallot uint64 `protobuf:"fixed64,6,opt,name=genesis_ballot,json=genesisBallot,proto3" json:"genesis_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -840,6 +869,13 @@ func (x *Metadata) GetConfiguration() *Configuration {
 	return nil
 }
 
+func (x *Metadata) GetGenesisBallot() uint64 {
+	if x != nil {
+		return x.GenesisBallot
+	}
+	return 0
+}
+
 // RestartRecord is a member's part of the restart marker. It is never on a disk.
 type RestartRecord struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -853,7 +889,9 @@ type RestartRecord struct {
 	// The index of the one later configuration entry that the log may hold, or 0.
 	PendingConfigurationIndex uint64 `protobuf:"varint,7,opt,name=pending_configuration_index,json=pendingConfigurationIndex,proto3" json:"pending_configuration_index,omitempty"`
 	// The wall clock when the record was stored.
-	UnixNanos     int64 `protobuf:"varint,8,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	UnixNanos int64 `protobuf:"varint,8,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// The replica has never been in an epoch. No other field is set.
+	IsNew         bool `protobuf:"varint,9,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +980,13 @@ func (x *RestartRecord) GetUnixNanos() int64 {
 		return x.UnixNanos
 	}
 	return 0
+}
+
+func (x *RestartRecord) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
 }
 
 // SnapshotChunk with sequence 0 has no data: it opens a transfer or asks for its progress.
@@ -1287,7 +1332,9 @@ type JoinAnswer struct {
 	Term          uint64                 `protobuf:"fixed64,1,opt,name=term,proto3" json:"term,omitempty"`
 	Configuration *Configuration         `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// The trusted time, for the restart records of a replica whose own clock is wrong, or 0. Protocol 1 ignores it.
-	UnixNanos     int64 `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	UnixNanos int64 `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// The leader's Metadata.genesis_ballot.
+	GenesisBallot uint64 `protobuf:"fixed64,4,opt,name=genesis_ballot,json=genesisBallot,proto3" json:"genesis_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1386,13 @@ func (x *JoinAnswer) GetConfiguration() *Configuration {
 func (x *JoinAnswer) GetUnixNanos() int64 {
 	if x != nil {
 		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *JoinAnswer) GetGenesisBallot() uint64 {
+	if x != nil {
+		return x.GenesisBallot
 	}
 	return 0
 }
@@ -1515,10 +1569,12 @@ type Inventory struct {
 	LastTerm  uint64 `protobuf:"fixed64,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The replica counts toward a cold-start quorum.
 	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
-	// This process created the replica, which has never been in an epoch.
+	// The replica has never been in an epoch, as its process or its restart marker knows.
 	IsNew bool `protobuf:"varint,4,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	// 0 unless the node trusts its wall clock.
-	UnixNanos     int64 `protobuf:"varint,5,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	UnixNanos int64 `protobuf:"varint,5,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	// Metadata.genesis_ballot.
+	GenesisBallot uint64 `protobuf:"fixed64,6,opt,name=genesis_ballot,json=genesisBallot,proto3" json:"genesis_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1584,6 +1640,13 @@ func (x *Inventory) GetIsNew() bool {
 func (x *Inventory) GetUnixNanos() int64 {
 	if x != nil {
 		return x.UnixNanos
+	}
+	return 0
+}
+
+func (x *Inventory) GetGenesisBallot() uint64 {
+	if x != nil {
+		return x.GenesisBallot
 	}
 	return 0
 }
@@ -1799,6 +1862,8 @@ type Begin struct {
 	Winner        uint64         `protobuf:"fixed64,2,opt,name=winner,proto3" json:"winner,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	Epoch         *EpochRecord   `protobuf:"bytes,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Metadata.genesis_ballot of the new epoch.
+	GenesisBallot uint64 `protobuf:"fixed64,5,opt,name=genesis_ballot,json=genesisBallot,proto3" json:"genesis_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1859,6 +1924,13 @@ func (x *Begin) GetEpoch() *EpochRecord {
 		return x.Epoch
 	}
 	return nil
+}
+
+func (x *Begin) GetGenesisBallot() uint64 {
+	if x != nil {
+		return x.GenesisBallot
+	}
+	return 0
 }
 
 type Abort struct {
@@ -1936,7 +2008,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rExecutedEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb9\x02\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\"\xb1\x03\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x06R\x04term\x12\x19\n" +
@@ -1949,7 +2021,10 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x127\n" +
 	"\aentries\x18\t \x03(\v2\x1d.quorate.replica.v1.RaftEntryR\aentries\x12-\n" +
 	"\x12accepts_leadership\x18\n" +
-	" \x01(\bR\x11acceptsLeadership\"G\n" +
+	" \x01(\bR\x11acceptsLeadership\x12&\n" +
+	"\x0eretained_index\x18\x82\x01 \x01(\x04R\rretainedIndex\x12&\n" +
+	"\x0edownload_index\x18\x83\x01 \x01(\x04R\rdownloadIndex\x12&\n" +
+	"\x0edownload_bytes\x18\x84\x01 \x01(\x04R\rdownloadBytes\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\x05R\x04type\x12\x12\n" +
@@ -1971,7 +2046,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
 	"\agenesis\x18\x03 \x01(\bR\agenesis\x12\x16\n" +
-	"\x06forced\x18\x1e \x01(\bR\x06forced\"\xdf\x01\n" +
+	"\x06forced\x18\x1e \x01(\bR\x06forced\"\x86\x02\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x06R\x0epromisedBallot\x12'\n" +
@@ -1979,7 +2054,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
 	"incomplete\x12G\n" +
-	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\"\xb7\x02\n" +
+	"\rconfiguration\x18\x05 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12%\n" +
+	"\x0egenesis_ballot\x18\x06 \x01(\x06R\rgenesisBallot\"\xce\x02\n" +
 	"\rRestartRecord\x12\x17\n" +
 	"\araft_id\x18\x01 \x01(\x06R\x06raftId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x12\n" +
@@ -1989,7 +2065,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12>\n" +
 	"\x1bpending_configuration_index\x18\a \x01(\x04R\x19pendingConfigurationIndex\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\b \x01(\x03R\tunixNanos\"\x90\x03\n" +
+	"unix_nanos\x18\b \x01(\x03R\tunixNanos\x12\x15\n" +
+	"\x06is_new\x18\t \x01(\bR\x05isNew\"\x90\x03\n" +
 	"\rSnapshotChunk\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x04R\n" +
@@ -2024,13 +2101,14 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x16\n" +
 	"\x06failed\x18\x06 \x01(\bR\x06failed\"\r\n" +
-	"\vJoinRequest\"\x88\x01\n" +
+	"\vJoinRequest\"\xaf\x01\n" +
 	"\n" +
 	"JoinAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12G\n" +
 	"\rconfiguration\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\"U\n" +
+	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\x12%\n" +
+	"\x0egenesis_ballot\x18\x04 \x01(\x06R\rgenesisBallot\"U\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x127\n" +
 	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x91\x03\n" +
@@ -2044,7 +2122,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05known\x18\t \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\x12G\n" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12!\n" +
 	"\fcan_campaign\x18\a \x01(\bR\vcanCampaign\x12)\n" +
-	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\x9e\x01\n" +
+	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\xc5\x01\n" +
 	"\tInventory\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
@@ -2053,7 +2131,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"isComplete\x12\x15\n" +
 	"\x06is_new\x18\x04 \x01(\bR\x05isNew\x12\x1d\n" +
 	"\n" +
-	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\"Z\n" +
+	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\x12%\n" +
+	"\x0egenesis_ballot\x18\x06 \x01(\x06R\rgenesisBallot\"Z\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x127\n" +
 	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x96\x01\n" +
@@ -2064,12 +2143,13 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aConfirm\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\"&\n" +
 	"\fConfirmation\x12\x16\n" +
-	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\"\xb7\x01\n" +
+	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\"\xde\x01\n" +
 	"\x05Begin\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x12\x16\n" +
 	"\x06winner\x18\x02 \x01(\x06R\x06winner\x12G\n" +
 	"\rconfiguration\x18\x03 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x125\n" +
-	"\x05epoch\x18\x04 \x01(\v2\x1f.quorate.replica.v1.EpochRecordR\x05epoch\"\x1f\n" +
+	"\x05epoch\x18\x04 \x01(\v2\x1f.quorate.replica.v1.EpochRecordR\x05epoch\x12%\n" +
+	"\x0egenesis_ballot\x18\x05 \x01(\x06R\rgenesisBallot\"\x1f\n" +
 	"\x05Abort\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballotB=Z;github.com/nivara-health/quorate/internal/replica/replicapbb\x06proto3"
 

@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/replica/recovery"
+	"github.com/nivara-health/quorate/internal/replica/replicapb"
+)
+
+func TestNetworkOutageEndsInAnElection(t *testing.T) {
+	for _, machineCount := range []int{3, 5} {
+		c := startCluster(t, machineCount)
+		for outage := 3 * time.Second; outage < 30*time.Second; outage += 2130 * time.Millisecond {
+			for _, m := range c.machines {
+				c.isolateMachines(m)
+			}
+			c.RunFor(outage)
+			c.healNetwork()
+			c.waitUntilHealthy()
+			require.Len(t, c.history.epochs, 1, "%d machines, outage of %s", machineCount, outage)
+		}
+	}
+}
+
+func TestLostPollRepliesDoNotPostponeANecessaryColdStart(t *testing.T) {
+	c := startCluster(t, 3)
+	firstEpoch := c.history.epochs[0].ID
+	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {
+		return envelope.Raft != nil && envelope.Epoch == firstEpoch ||
+			envelope.PollReply != nil && c.GetElapsed()%(2*time.Second) < time.Second
+	}
+	c.waitUntil("a cold start", func() bool { return len(c.history.epochs) == 2 })
+}
+
+func TestSlowShutdownOfAllProcessesKeepsTheEpoch(t *testing.T) {
+	c := startClusterWithMarkers(t, 5)
+	for _, m := range c.machines {
+		m.replica.HandOver(func() {})
+	}
+	c.machines[0].killProcess()
+	c.machines[0].closeConnections()
+	c.RunFor(10 * time.Second)
+	restartMachines(c.machines...)
+	c.waitUntilHealthy()
+	require.Len(t, c.history.epochs, 1)
+}
+
+func TestRestartedProcessKeepsItsVoteThroughALongIsolation(t *testing.T) {
+	for restartCount := 1; restartCount <= 2; restartCount++ {
+		c := startClusterWithMarkers(t, 3)
+		isolated := c.machines[0]
+		c.machines[2].killProcess()
+		c.isolateMachines(isolated)
+		isolated.isClockTrusted = false
+		for range restartCount {
+			restartMachines(isolated)
+			c.RunFor(recovery.RecordLifetime + 10*time.Second)
+		}
+		c.healNetwork()
+		c.waitUntilHealthy()
+		require.Len(t, c.history.epochs, 1)
+	}
+}
