@@ -69,13 +69,15 @@ type Reading struct {
 	UnixNanos int64
 	// IsStepped makes the reading count neither for nor against the peer's clock.
 	IsStepped bool
+	// IsUntrusted makes the reading count toward a new baseline only together with half of all nodes.
+	IsUntrusted bool
 }
 
 // sample bounds a peer's offset: it read its clock between the question and the answer.
 type sample struct {
-	minOffset, maxOffset int64
-	isStepped            bool
-	receivedAt           time.Duration
+	minOffset, maxOffset   int64
+	isStepped, isUntrusted bool
+	receivedAt             time.Duration
 }
 
 // Guard runs on one loop, except for the methods that say otherwise.
@@ -86,10 +88,10 @@ type Guard struct {
 	// isAgreed is the peers' or the operator's verdict, apart from steps.
 	isAgreed atomic.Bool
 
-	state         State
-	samples       map[group.NodeID]sample
-	savedBaseline int64
-	evaluatedAt   time.Duration
+	state                  State
+	samples                map[group.NodeID]sample
+	savedBaseline          int64
+	startedAt, evaluatedAt time.Duration
 	// isConfirmed overrides the peers until they agree or the clock steps.
 	isConfirmed bool
 }
@@ -98,7 +100,7 @@ type Guard struct {
 func New(config Config) *Guard {
 	g := &Guard{
 		config: config, state: StateUnverified, samples: map[group.NodeID]sample{},
-		savedBaseline: config.SavedBaseline, evaluatedAt: config.GetUptime(),
+		savedBaseline: config.SavedBaseline, startedAt: config.GetUptime(), evaluatedAt: config.GetUptime(),
 	}
 	g.baseline.Store(config.SavedBaseline)
 	g.Evaluate()
@@ -123,7 +125,7 @@ func (g *Guard) IsTrusted() bool {
 // GetReading returns the answer to a peer's question. It is safe for concurrent use.
 func (g *Guard) GetReading() Reading {
 	unixNanos, offset := g.readClocks()
-	return Reading{UnixNanos: unixNanos, IsStepped: g.isStepped(offset)}
+	return Reading{UnixNanos: unixNanos, IsStepped: g.isStepped(offset), IsUntrusted: !g.isAgreed.Load()}
 }
 
 // GetState returns the verdict of the last evaluation.
@@ -139,7 +141,7 @@ func (g *Guard) RecordReading(peer group.NodeID, askedAt time.Duration, reading 
 	now := g.config.GetUptime()
 	g.samples[peer] = sample{
 		minOffset: reading.UnixNanos - int64(now), maxOffset: reading.UnixNanos - int64(askedAt),
-		isStepped: reading.IsStepped, receivedAt: now,
+		isStepped: reading.IsStepped, isUntrusted: reading.IsUntrusted, receivedAt: now,
 	}
 }
 
@@ -186,14 +188,20 @@ func (g *Guard) Evaluate() {
 
 // comparePeers counts a peer only if its whole interval is inside, or outside,
 // the permitted skew. A slow round trip thus decides nothing.
+//
+// The nodes of one zone can boot with the same wrong time, and answer each other first. A new baseline therefore
+// needs half of all nodes, or else peers that are trusted themselves, once the others have had time to object.
 func (g *Guard) comparePeers(offset int64, now time.Duration) (isSupported, isOpposed bool) {
-	agreeingCount, disagreeingCount := 0, 0
+	agreeingCount, trustedCount, disagreeingCount := 0, 0, 0
 	low, high := offset-int64(MaxSkew), offset+int64(MaxSkew)
 	for _, peer := range g.samples {
 		switch {
 		case peer.isStepped || now-peer.receivedAt > g.config.SampleLifetime:
 		case peer.minOffset >= low && peer.maxOffset <= high:
 			agreeingCount++
+			if !peer.isUntrusted {
+				trustedCount++
+			}
 		case peer.maxOffset < low || peer.minOffset > high:
 			disagreeingCount++
 		}
@@ -202,7 +210,10 @@ func (g *Guard) comparePeers(offset int64, now time.Duration) (isSupported, isOp
 	if disagreeingCount > agreeingCount {
 		return false, disagreeingCount >= min(peerCount, maxRequiredPeerCount)
 	}
-	return agreeingCount >= min((peerCount+1)/2, maxRequiredPeerCount), false
+	requiredCount := min((peerCount+1)/2, maxRequiredPeerCount)
+	hasBaseline := g.baseline.Load() != 0 && !g.isStepped(offset)
+	hasTrustedSupport := trustedCount >= requiredCount && now-g.startedAt >= g.config.SampleLifetime
+	return agreeingCount >= requiredCount && (hasBaseline || agreeingCount >= peerCount/2 || hasTrustedSupport), false
 }
 
 func (g *Guard) readClocks() (unixNanos, offset int64) {

@@ -37,9 +37,9 @@ func (g *gossiper) recordClaim(source *nodepb.LeaderClaim, isRelayed bool) {
 	if isRelayed && (source.Term < known.Term || source.Term == known.Term && source.Beat <= known.Beat) {
 		return
 	}
-	isChanged := known.isExpired || known.Term != source.Term
+	isChanged := known.isExpired || known.Term != source.Term || known.IsFenced != source.IsFenced
 	known.Group, known.Node, known.Term, known.Beat = source.Group, source.Node, source.Term, source.Beat
-	known.updatedAt, known.isExpired = g.loop.GetElapsed(), false
+	known.IsFenced, known.updatedAt, known.isExpired = source.IsFenced, g.loop.GetElapsed(), false
 	if isChanged {
 		g.selectLeader(entry)
 	}
@@ -72,6 +72,7 @@ func (e *groupEntry) findBestClaim() (best *nodepb.LeaderClaim) {
 func (g *gossiper) selectLeader(entry *groupEntry) {
 	best := entry.findBestClaim()
 	entry.claimedTerm.Store(best.GetTerm())
+	entry.hasUnfencedClaim.Store(best != nil && !best.IsFenced)
 	previous := entry.claimedLeader.Swap(best.GetNode())
 	if best != nil {
 		g.publishClaims(group.NodeID(best.Node), []*nodepb.LeaderClaim{best})

@@ -25,6 +25,8 @@ type groupEntry struct {
 	claimedLeader atomic.Uint32
 	// claimedTerm is the term of that claim.
 	claimedTerm atomic.Uint64
+	// hasUnfencedClaim is true if there is such a claim, and that leader waits for no fence.
+	hasUnfencedClaim atomic.Bool
 	// claims belongs to the gossiper's loop.
 	claims []*claim
 }
@@ -55,6 +57,21 @@ func (e *groupEntry) getLeader() group.NodeID {
 		return leader
 	}
 	return group.NodeID(e.claimedLeader.Load())
+}
+
+// isFenced reports whether the hosted replica of a partition waits for the fence of a cold start.
+func (e *groupEntry) isFenced(unixNanos int64) bool {
+	hosted := e.hosted.Load()
+	return hosted != nil && hosted.partition != nil && unixNanos <= hosted.partition.GetFenceUnixNanos()
+}
+
+// isReady judges a hosted voter by its own state, and any other group by its leader's claim.
+func (e *groupEntry) isReady() bool {
+	hosted := e.hosted.Load()
+	if hosted != nil && (hosted.replica.GetDetails().Required || e.status.Load().Leading) {
+		return e.getLeader() != 0 && hosted.isReady()
+	}
+	return e.hasUnfencedClaim.Load()
 }
 
 // hasMissedColdStart reports whether the group has a leader in a later epoch, where the hosted replica has no vote.

@@ -104,7 +104,10 @@ func (g *gossiper) sendHeartbeats(peerCount int) {
 	}
 	for _, entry := range g.directory {
 		if status := entry.status.Load(); status.Leading {
-			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{Group: uint32(entry.id), Term: status.Term, Node: uint32(g.nodeID), Beat: g.beat})
+			heartbeat.Claims = append(heartbeat.Claims, &nodepb.LeaderClaim{
+				Group: uint32(entry.id), Term: status.Term, Node: uint32(g.nodeID), Beat: g.beat,
+				IsFenced: entry.isFenced(g.loop.GetUnixNanos()),
+			})
 		}
 	}
 	g.liveness.addContacts(heartbeat, g.loop.GetElapsed(), g.getOldestContactTime())
@@ -151,6 +154,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	reading := g.guard.GetReading()
 	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
+		IsUntrusted: reading.IsUntrusted,
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
@@ -179,7 +183,9 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 		return
 	}
 	g.catalogs.fetchIfNewer(from, reply.Catalog)
-	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped})
+	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
+		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped, IsUntrusted: reply.IsUntrusted,
+	})
 	if g.guard.GetState() != clockguard.StateTrusted {
 		g.guard.Evaluate()
 	}

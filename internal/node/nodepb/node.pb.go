@@ -434,7 +434,9 @@ type LeaderClaim struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Node  uint32                 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
 	// The number of gossip intervals since that node started.
-	Beat          uint64 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat uint64 `protobuf:"varint,4,opt,name=beat,proto3" json:"beat,omitempty"`
+	// The partition has had a cold start, and its fence has not passed on the leader's clock.
+	IsFenced      bool `protobuf:"varint,5,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *LeaderClaim) GetBeat() uint64 {
 		return x.Beat
 	}
 	return 0
+}
+
+func (x *LeaderClaim) GetIsFenced() bool {
+	if x != nil {
+		return x.IsFenced
+	}
+	return false
 }
 
 // NodeReport tells the control group's leader that its sender runs.
@@ -767,7 +776,9 @@ type ClockReply struct {
 	UnixNanos   int64  `protobuf:"varint,3,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	Stepped     bool   `protobuf:"varint,4,opt,name=stepped,proto3" json:"stepped,omitempty"`
 	// Lets a node that is not yet the sender's neighbor fetch the topology.
-	Catalog       *CatalogPosition `protobuf:"bytes,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Catalog *CatalogPosition `protobuf:"bytes,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	// The sender does not trust its own clock.
+	IsUntrusted   bool `protobuf:"varint,15,opt,name=is_untrusted,json=isUntrusted,proto3" json:"is_untrusted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +846,13 @@ func (x *ClockReply) GetCatalog() *CatalogPosition {
 		return x.Catalog
 	}
 	return nil
+}
+
+func (x *ClockReply) GetIsUntrusted() bool {
+	if x != nil {
+		return x.IsUntrusted
+	}
+	return false
 }
 
 type CatalogPosition struct {
@@ -1038,12 +1056,13 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\rcontact_nodes\x18\x14 \x03(\rR\fcontactNodes\x12!\n" +
 	"\fcontact_ages\x18\x15 \x03(\rR\vcontactAges\"E\n" +
 	"\rLeaderChanges\x124\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"_\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1c.quorate.node.v1.LeaderClaimR\x06claims\"|\n" +
 	"\vLeaderClaim\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
-	"\x04beat\x18\x04 \x01(\x04R\x04beat\"s\n" +
+	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12\x1b\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"s\n" +
 	"\n" +
 	"NodeReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
@@ -1064,7 +1083,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
 	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
-	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\xc3\x01\n" +
+	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\xe6\x01\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -1073,7 +1092,8 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\n" +
 	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\x12\x18\n" +
 	"\astepped\x18\x04 \x01(\bR\astepped\x12:\n" +
-	"\acatalog\x18\x05 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\"D\n" +
+	"\acatalog\x18\x05 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\x12!\n" +
+	"\fis_untrusted\x18\x0f \x01(\bR\visUntrusted\"D\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Z\n" +
