@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/feed"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -86,7 +87,7 @@ func (c *ChangeLog) recordLeaf(leafIndex uint64, input *leafInput) {
 		c.storeBlock()
 	}
 	if encoder.GetSize() == 0 {
-		encoder.BeginBlock(c.lineage.GetEpoch(), c.entry.index, leafIndex)
+		encoder.BeginBlock(c.lineage.GetEpoch(), session.PackIndex(c.metadata.Term, c.entry.index), leafIndex)
 	}
 	encoder.BeginRecord(input.kind, input.unixNanos, input.commandID, input.handler, input.home)
 	if len(input.codeHash) > 0 && audit.Hash(input.codeHash) != (audit.Hash{}) {
@@ -165,7 +166,9 @@ func (c *ChangeLog) finishEntry(treeSize uint64) {
 		return
 	}
 	if c.state.IsEnabled && !c.isRecording {
-		c.state.Start = &wire.FeedPosition{Epoch: c.lineage.GetEpoch(), LogIndex: c.entry.index, LeafIndex: treeSize}
+		c.state.Start = &wire.FeedPosition{
+			Epoch: c.lineage.GetEpoch(), Term: c.metadata.Term, LogIndex: c.entry.index, LeafIndex: treeSize,
+		}
 	} else if !c.state.IsEnabled && c.isRecording {
 		c.state.EndTreeSize = treeSize
 	}

@@ -25,6 +25,8 @@ type call struct {
 	send *corepb.Send
 	// fuelLimit is 0 unless the module is throttled. A run that reaches it is aborted.
 	fuelLimit uint64
+	// sessionToken is empty unless a query has one.
+	sessionToken []byte
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -71,7 +73,9 @@ func resolveCall(
 // resolveAttempt is resolveCall with the versions under which attempt began.
 func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, Result) {
 	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
-	return resolveCall(resolver, attempt.Command, version, linked)
+	resolved, refusal := resolveCall(resolver, attempt.Command, version, linked)
+	resolved.sessionToken = attempt.SessionToken
+	return resolved, refusal
 }
 
 // resolveActiveCall is resolveCall on the home partition, with the active version.
@@ -111,11 +115,12 @@ func (t *ModuleTable) resolveQuery(query *wire.Query) (call, Result) {
 	return t.resolveActiveCall(&schema.Resolver{}, command)
 }
 
-func (m *Machine) applyQuery(query *wire.Query) (result Result) {
+func (m *Machine) applyQuery(query *wire.Query, sessionToken []byte) (result Result) {
 	resolved, refusal := m.modules.resolveQuery(query)
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
+	resolved.sessionToken = sessionToken
 	m.scrubber.addChecksumsAfter(func() { result = m.runCall(&resolved, requestIdentity{}) })
 	return result
 }
@@ -156,6 +161,9 @@ func (m *Machine) finishCall(
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_QUEUE_FULL:
 		return newRefusal(wire.Code_CODE_OVERLOADED,
 			"the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
+	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST:
+		return newRefusal(wire.Code_CODE_SESSION_LOST,
+			"session token names history that another partition of the query has discarded")
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
 		return Result{SendFailure: outcome.Rejection}
 	case isAborted(outcome) && !isSent(c.command.Id):

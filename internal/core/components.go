@@ -19,7 +19,7 @@ func newMachine(config Config) *Machine {
 	m.store.checksums = checksumStore{Store: config.Store, scratch: &m.scratch}
 	m.locator = locator{partition: config.Partition, placement: config.Placement}
 	m.entry = entryState{scratch: &m.scratch}
-	m.lineage = Lineage{partition: config.Partition, store: &m.store, entry: &m.entry}
+	m.lineage = Lineage{partition: config.Partition, metadata: m.metadata, store: &m.store, entry: &m.entry}
 	m.ledger = Ledger{
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
 		lineage: &m.lineage,

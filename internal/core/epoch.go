@@ -28,6 +28,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	m.ledger.recordEntry(ledgerEpochSuffix, encoded)
 	archive := m.ledger.GetArchiveState()
 	record.ArchivedIndex, record.ArchivedTreeSize = archive.ArchivedIndex, archive.ArchivedTreeSize
+	m.lineage.endTerm()
 	m.lineage.addEpoch(record)
 	if !epoch.Genesis {
 		metadata := m.metadata
@@ -45,12 +46,15 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	})
 }
 
-// Lineage holds the epochs of the partition.
+// Lineage holds the epochs of the partition, and their terms. It writes Metadata.term and Metadata.term_last_index.
 type Lineage struct {
 	// epochs is in ascending order.
 	epochs []*corepb.Epoch
+	// lastIndexByTerm holds each EndedTerm: at most one for each election.
+	lastIndexByTerm map[termID]uint64
 
 	partition group.ID
+	metadata  *corepb.Metadata
 	store     *recordStore
 	entry     *entryState
 }
@@ -88,16 +92,25 @@ const (
 // CheckSession compares the positions that vector has for this partition.
 func (l *Lineage) CheckSession(vector session.Vector) SessionState {
 	for _, position := range vector.GetPositions(l.partition) {
+		term, positionIndex := session.UnpackIndex(position.Index)
 		if position.Epoch >= l.GetEpoch() {
-			if position.Epoch > l.GetEpoch() || position.Index > l.entry.index {
+			if position.Epoch > l.GetEpoch() || positionIndex > l.entry.index {
 				return SessionAhead
 			}
 			continue
 		}
 		index := slices.IndexFunc(l.epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == position.Epoch })
-		if index < 0 || position.Index >= l.epochs[index+1].FirstIndex {
+		if index < 0 || positionIndex >= l.epochs[index+1].FirstIndex ||
+			term != 0 && positionIndex > l.lastIndexByTerm[termID{position.Epoch, term}] {
 			return SessionLost
 		}
 	}
 	return SessionReached
+}
+
+// hasSession judges the token of an attempt. Its positions were committed before the
+// attempt began, so one that the current entry has not reached is in another history.
+func (l *Lineage) hasSession(token []byte) bool {
+	vector, _ := session.Decode(token) // The home has decoded it.
+	return l.CheckSession(vector) == SessionReached
 }

@@ -105,6 +105,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	treeErr := m.ledger.loadTree(config.Store)
 	m.ledger.loadChangeLog()
 	m.lineage.loadEpochs()
+	m.lineage.loadTerms()
 	m.outboxes.loadOutboxes()
 	m.modules.loadModules()
 	m.holds.loadHolds()
@@ -154,6 +155,7 @@ func (m *Machine) applyItems(data []byte) {
 		return
 	}
 	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
+	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
@@ -200,7 +202,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_Command:
 		return m.applyCommand(planned)
 	case *corepb.Item_Query:
-		return m.applyQuery(operation.Query)
+		return m.applyQuery(operation.Query, item.SessionToken)
 	case *corepb.Item_ChannelBatch:
 		m.channels.applyChannelBatch(operation.ChannelBatch, m.applyMessage)
 	case *corepb.Item_EffectResult:

@@ -12,10 +12,13 @@ import (
 
 // Summary describes a Machine after one entry.
 type Summary struct {
-	Position     session.Position
-	OutputDigest uint64
-	TreeSize     uint64
-	AuditRoot    []byte
+	// Position has no term, so its Index is the log index of the entry.
+	Position session.Position
+	// TokenPosition identifies the same state in session tokens and cursors.
+	TokenPosition session.Position
+	OutputDigest  uint64
+	TreeSize      uint64
+	AuditRoot     []byte
 	// HaltReason is empty unless the partition has halted.
 	HaltReason string
 
@@ -29,6 +32,7 @@ func (m *Machine) Summarize() Summary {
 	position := session.Position{Partition: m.partition, Epoch: m.lineage.GetEpoch(), Index: m.entry.index}
 	return Summary{
 		Position:         position,
+		TokenPosition:    m.lineage.getTokenPosition(),
 		OutputDigest:     m.metadata.OutputDigest,
 		TreeSize:         m.ledger.tree.GetSize(),
 		AuditRoot:        m.ledger.tree.GetRoot(),
@@ -40,7 +44,7 @@ func (m *Machine) Summarize() Summary {
 
 // EncodePositions returns a token with the partition's position, and every position of another that it has seen.
 func (s Summary) EncodePositions() []byte {
-	return session.AddNewestPosition(s.peerPositions, s.Position)
+	return session.AddNewestPosition(s.peerPositions, s.TokenPosition)
 }
 
 // GetPositions is EncodePositions, decoded.

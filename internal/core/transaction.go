@@ -51,7 +51,7 @@ func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corep
 	// The hold outlives the entry, whose commands are reused.
 	attempt.Number, attempt.Command = m.metadata.LastAttemptNumber+1, c.command.CloneVT()
 	attempt.CodeHash, attempt.Send = c.version.codeHash[:], c.send
-	attempt.CalleeCodeHashes = c.linkage.getCalleeCodeHashes()
+	attempt.CalleeCodeHashes, attempt.SessionToken = c.linkage.getCalleeCodeHashes(), slices.Clone(c.sessionToken)
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
@@ -101,6 +101,8 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
 		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
+	case !m.lineage.hasSession(attempt.SessionToken):
+		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST
 	case refusal.Code != wire.Code_CODE_OK:
 	case routeIndex < len(attempt.Route)-1:
 		if passed, _ := m.passAttempt(attempt, routeIndex, &resolved, identity); passed {

@@ -12,11 +12,13 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // A block holds consecutive records of one log entry: a header, elements, and the XXH64 of both.
-// The header is the version (1 byte), epoch (8), log index (8), first leaf index (8) and record count (4).
+// The header is the version (1 byte), epoch (8), session.PackIndex of the entry (8),
+// first leaf index (8) and record count (4).
 const (
 	blockVersion       = 1
 	blockHeaderBytes   = 29
@@ -48,6 +50,7 @@ var ErrDamagedBlock = errors.New("a block of the change feed is damaged")
 // BlockHeader says that a block has the records of the leaves in [FirstLeafIndex, EndLeafIndex).
 type BlockHeader struct {
 	Epoch, LogIndex, FirstLeafIndex, EndLeafIndex uint64
+	Term                                          uint32
 }
 
 // VerifyBlock returns the header of a block whose checksum matches.
@@ -62,8 +65,9 @@ func VerifyBlock(block []byte) (BlockHeader, error) {
 // GetHeader requires a block that an Encoder has returned or VerifyBlock has accepted.
 func GetHeader(block []byte) BlockHeader {
 	firstLeafIndex := binary.BigEndian.Uint64(block[17:])
+	term, logIndex := session.UnpackIndex(binary.BigEndian.Uint64(block[9:]))
 	return BlockHeader{
-		Epoch: binary.BigEndian.Uint64(block[1:]), LogIndex: binary.BigEndian.Uint64(block[9:]),
+		Epoch: binary.BigEndian.Uint64(block[1:]), Term: term, LogIndex: logIndex,
 		FirstLeafIndex: firstLeafIndex, EndLeafIndex: firstLeafIndex + uint64(binary.BigEndian.Uint32(block[25:])),
 	}
 }
@@ -90,9 +94,9 @@ type Encoder struct {
 func (e *Encoder) GetSize() int { return len(e.block) }
 
 // BeginBlock requires that GetSize is 0.
-func (e *Encoder) BeginBlock(epoch, logIndex, firstLeafIndex uint64) {
+func (e *Encoder) BeginBlock(epoch, packedIndex, firstLeafIndex uint64) {
 	e.block = append(e.block, blockVersion)
-	for _, number := range [...]uint64{epoch, logIndex, firstLeafIndex} {
+	for _, number := range [...]uint64{epoch, packedIndex, firstLeafIndex} {
 		e.block = binary.BigEndian.AppendUint64(e.block, number)
 	}
 	e.block = binary.BigEndian.AppendUint32(e.block, 0)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/nivara-health/quorate/internal/session"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -20,16 +21,21 @@ const (
 )
 
 // Position is a wire.FeedPosition as a value.
-type Position struct{ Epoch, LogIndex, LeafIndex uint64 }
+type Position struct {
+	Epoch, LogIndex, LeafIndex uint64
+	Term                       uint32
+}
 
 // DecodePosition returns the zero Position for nil.
 func DecodePosition(message *wire.FeedPosition) Position {
-	return Position{message.GetEpoch(), message.GetLogIndex(), message.GetLeafIndex()}
+	return Position{message.GetEpoch(), message.GetLogIndex(), message.GetLeafIndex(), message.GetTerm()}
 }
 
 // EncodePosition reverses DecodePosition.
 func EncodePosition(position Position) *wire.FeedPosition {
-	return &wire.FeedPosition{Epoch: position.Epoch, LogIndex: position.LogIndex, LeafIndex: position.LeafIndex}
+	return &wire.FeedPosition{
+		Epoch: position.Epoch, Term: position.Term, LogIndex: position.LogIndex, LeafIndex: position.LeafIndex,
+	}
 }
 
 func appendToken(output []byte, kind byte, partition uint32, numbers [3]uint64) []byte {
@@ -60,13 +66,15 @@ func parseToken(text string, kind byte, partition uint32) (numbers [3]uint64, er
 
 // AppendCursor appends the text that names position to consumers.
 func AppendCursor(output []byte, partition uint32, position Position) []byte {
-	return appendToken(output, cursorKind, partition, [3]uint64{position.Epoch, position.LogIndex, position.LeafIndex})
+	packedIndex := session.PackIndex(position.Term, position.LogIndex)
+	return appendToken(output, cursorKind, partition, [3]uint64{position.Epoch, packedIndex, position.LeafIndex})
 }
 
 // ParseCursor reverses AppendCursor.
 func ParseCursor(text string, partition uint32) (Position, error) {
 	numbers, err := parseToken(text, cursorKind, partition)
-	return Position{numbers[0], numbers[1], numbers[2]}, err
+	term, logIndex := session.UnpackIndex(numbers[1])
+	return Position{numbers[0], logIndex, numbers[2], term}, err
 }
 
 // AppendPageToken appends the text that names a page of an export.

@@ -15,6 +15,7 @@ import (
 // Record is what one leaf has committed on its partition. Its byte slices alias the block.
 type Record struct {
 	Epoch, LogIndex, LeafIndex uint64
+	Term                       uint32
 	Kind                       audit.LeafKind
 	UnixNanos                  int64
 	CommandID, Handler, Home   []byte
@@ -40,7 +41,9 @@ type Record struct {
 }
 
 // GetPosition returns the position after r.
-func (r *Record) GetPosition() Position { return Position{r.Epoch, r.LogIndex, r.LeafIndex + 1} }
+func (r *Record) GetPosition() Position {
+	return Position{r.Epoch, r.LogIndex, r.LeafIndex + 1, r.Term}
+}
 
 // RowKey names a row. Entity is "type:id".
 type RowKey struct{ Entity, Table, Key []byte }
@@ -140,7 +143,7 @@ func (r *blockReader) readRecord(leafIndex uint64) bool {
 	}
 	record := &r.record
 	*record = Record{
-		Epoch: r.header.Epoch, LogIndex: r.header.LogIndex, LeafIndex: leafIndex,
+		Epoch: r.header.Epoch, Term: r.header.Term, LogIndex: r.header.LogIndex, LeafIndex: leafIndex,
 		Kind: audit.LeafKind(r.readNumber()), UnixNanos: record.UnixNanos + r.readSignedNumber(),
 		CommandID: r.readField(), Handler: r.readField(), Home: r.readField(),
 		CodeHashes: record.CodeHashes[:0], Changes: record.Changes[:0], Effects: record.Effects[:0],

@@ -20,6 +20,9 @@ type ID uint16
 // ControlID is the ID of the control group.
 const ControlID ID = 0xFFFF
 
+// EpochShift is the left shift that converts the ID of an epoch to its first Raft term.
+const EpochShift = 11
+
 // Epoch is one period of a group's history. Each cold start begins a new one.
 type Epoch struct {
 	// ID is unique, and greater than the ID of every ancestor.

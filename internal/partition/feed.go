@@ -94,13 +94,15 @@ func newFeedResponse(detail *wire.FeedResponse) *wire.Response {
 }
 
 func getFeedPosition(summary core.Summary) *wire.FeedPosition {
-	position := summary.Position
-	return &wire.FeedPosition{Epoch: position.Epoch, LogIndex: position.Index, LeafIndex: summary.TreeSize}
+	position := summary.TokenPosition
+	term, logIndex := session.UnpackIndex(position.Index)
+	return &wire.FeedPosition{Epoch: position.Epoch, Term: term, LogIndex: logIndex, LeafIndex: summary.TreeSize}
 }
 
 // hasFeedPosition reports whether position is in the history that this replica has executed.
 func (p *Partition) hasFeedPosition(position *wire.FeedPosition) bool {
-	entry := session.Vector{{Partition: p.config.ID, Epoch: position.GetEpoch(), Index: position.GetLogIndex()}}
+	packedIndex := session.PackIndex(position.GetTerm(), position.GetLogIndex())
+	entry := session.Vector{{Partition: p.config.ID, Epoch: position.GetEpoch(), Index: packedIndex}}
 	return p.machine.GetLineage().CheckSession(entry) == core.SessionReached &&
 		position.GetLeafIndex() <= p.machine.GetTree().GetSize()
 }

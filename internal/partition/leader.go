@@ -174,6 +174,7 @@ func (l *leader) proposeEntry() bool {
 		UnixNanos:           unixNanos,
 		DedupRetentionNanos: int64(l.config.Cluster.DedupRetention),
 		Seed:                seed[:],
+		Term:                l.getEntryTerm(),
 	}
 	// A new leader counts from when it applied its predecessor's last entry, which is later than that entry's stamp.
 	if l.lastStampTime == 0 {
@@ -197,7 +198,9 @@ func (l *leader) proposeEntry() bool {
 			break
 		}
 		r.inLog = true
-		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, makeItem(r.Request))
+		item := makeItem(r.Request)
+		item.SessionToken = l.getItemSessionToken(r)
+		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
 		byteCount += r.byteCount
 	}
 	if _, queuedCount := l.requests.flow.CountQueued(); len(l.internalItems)+queuedCount == 0 {

@@ -144,7 +144,8 @@ func TestSessionTokenNamesTheEntryOfItsCommand(t *testing.T) {
 	c.start(c.newCommand("add:a/1:a", "a/1"))
 	positions, err := session.Decode(first.waitForResponse().SessionToken)
 	require.NoError(t, err)
-	require.Equal(t, first.Receipt.LogIndex, positions[0].Index)
+	_, logIndex := session.UnpackIndex(positions[0].Index)
+	require.Equal(t, first.Receipt.LogIndex, logIndex)
 }
 
 func TestStatusRootAndStageRequestsSeeCommittedStateOnly(t *testing.T) {

@@ -148,9 +148,10 @@ func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTab
 	if err != nil {
 		return err
 	}
-	e.snapshot, e.position, e.tables = snapshot, getFeedPosition(machine.Summarize()), tables
-	if e.isFeedEnabled = machine.GetChangeLog().GetState().IsEnabled; logIndex != e.position.LogIndex {
-		return fmt.Errorf("the snapshot is at log index %d, expected %d", logIndex, e.position.LogIndex)
+	summary := machine.Summarize()
+	e.snapshot, e.position, e.tables = snapshot, getFeedPosition(summary), tables
+	if e.isFeedEnabled = machine.GetChangeLog().GetState().IsEnabled; logIndex != summary.Position.Index {
+		return fmt.Errorf("the snapshot is at log index %d, expected %d", logIndex, summary.Position.Index)
 	}
 	return nil
 }

@@ -15,8 +15,8 @@ import (
 
 const (
 	formatVersion = 1
-	// MaxTokenBytes bounds an encoded vector.
-	MaxTokenBytes = 64 << 10
+	// MaxTokenBytes bounds an encoded vector. The largest cluster needs up to 4,096 positions of 19 bytes.
+	MaxTokenBytes = 80 << 10
 	// maxEpochsPerPartition bounds the positions that Merge keeps for one partition.
 	maxEpochsPerPartition = 4
 )
@@ -25,7 +25,8 @@ const (
 type Position struct {
 	Partition group.ID
 	Epoch     uint64
-	Index     uint64
+	// Index is a result of PackIndex.
+	Index uint64
 }
 
 // Vector is sorted by partition and epoch, and is never modified.

@@ -83,7 +83,8 @@ func (h *releaseHistory) verifyCommittedPositions(output string, token []byte) {
 	positions, err := session.Decode(token)
 	h.require(err == nil, "decode %s: %v", output, err)
 	for _, position := range positions {
-		h.requireCommitted(output, position.Partition, position.Index)
+		_, logIndex := session.UnpackIndex(position.Index)
+		h.requireCommitted(output, position.Partition, logIndex)
 	}
 }
 
@@ -105,7 +106,8 @@ func (h *releaseHistory) verifyReadPosition(r *read) {
 	}
 	positions, _ := session.Decode(r.token) // mergeToken has checked it.
 	positions = positions.GetPositions(h.cluster.Placement.NamedGroups[r.member.getFamilyID()])
-	index, actual := positions[len(positions)-1].Index, r.summary.Family.ClaimCount
+	_, index := session.UnpackIndex(positions[len(positions)-1].Index)
+	actual := r.summary.Family.ClaimCount
 	countClaims := func(endIndex uint64) int64 {
 		isIncluded := func(c *claim) bool { return c.isExecuted && c.logIndex < endIndex }
 		return computeSummary(r.member, h.workload.claims, isIncluded).Family.ClaimCount

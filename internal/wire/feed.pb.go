@@ -28,6 +28,8 @@ type FeedPosition struct {
 	// A history contains the position if it contains this entry.
 	Epoch    uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	LogIndex uint64 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// Counted from the first term of the epoch.
+	Term uint32 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// The next leaf.
 	LeafIndex     uint64 `protobuf:"varint,3,opt,name=leaf_index,json=leafIndex,proto3" json:"leaf_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -74,6 +76,13 @@ func (x *FeedPosition) GetEpoch() uint64 {
 func (x *FeedPosition) GetLogIndex() uint64 {
 	if x != nil {
 		return x.LogIndex
+	}
+	return 0
+}
+
+func (x *FeedPosition) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -692,10 +701,11 @@ var File_internal_wire_feed_proto protoreflect.FileDescriptor
 const file_internal_wire_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x18internal/wire/feed.proto\x12\n" +
-	"quorate.v1\"`\n" +
+	"quorate.v1\"t\n" +
 	"\fFeedPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x1d\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\rR\x04term\x12\x1d\n" +
 	"\n" +
 	"leaf_index\x18\x03 \x01(\x04R\tleafIndex\"\xd6\x01\n" +
 	"\tFeedState\x12\x1d\n" +

@@ -1,7 +1,7 @@
 import { BinaryReader, BinaryWriter } from "@bufbuild/protobuf/wire";
 
 const tokenVersion = 1;
-const maxTokenBytes = 64 << 10;
+const maxTokenBytes = 80 << 10;
 const maxEpochsPerPartition = 4;
 
 interface Position {

@@ -95,19 +95,22 @@ const (
 	OutcomeStatus_OUTCOME_STATUS_SEND_FAILED OutcomeStatus = 20
 	// The decider did not run the handler, or aborted it, because its module is throttled there.
 	OutcomeStatus_OUTCOME_STATUS_THROTTLED OutcomeStatus = 21
+	// The attempt's session token names history that a partition on the route has discarded.
+	OutcomeStatus_OUTCOME_STATUS_SESSION_LOST OutcomeStatus = 170
 )
 
 // Enum value maps for OutcomeStatus.
 var (
 	OutcomeStatus_name = map[int32]string{
-		0:  "OUTCOME_STATUS_UNSPECIFIED",
-		1:  "OUTCOME_STATUS_COMMITTED",
-		2:  "OUTCOME_STATUS_CONFLICT",
-		3:  "OUTCOME_STATUS_MISSING_READ",
-		4:  "OUTCOME_STATUS_TOO_OLD",
-		5:  "OUTCOME_STATUS_SEND_QUEUE_FULL",
-		20: "OUTCOME_STATUS_SEND_FAILED",
-		21: "OUTCOME_STATUS_THROTTLED",
+		0:   "OUTCOME_STATUS_UNSPECIFIED",
+		1:   "OUTCOME_STATUS_COMMITTED",
+		2:   "OUTCOME_STATUS_CONFLICT",
+		3:   "OUTCOME_STATUS_MISSING_READ",
+		4:   "OUTCOME_STATUS_TOO_OLD",
+		5:   "OUTCOME_STATUS_SEND_QUEUE_FULL",
+		20:  "OUTCOME_STATUS_SEND_FAILED",
+		21:  "OUTCOME_STATUS_THROTTLED",
+		170: "OUTCOME_STATUS_SESSION_LOST",
 	}
 	OutcomeStatus_value = map[string]int32{
 		"OUTCOME_STATUS_UNSPECIFIED":     0,
@@ -118,6 +121,7 @@ var (
 		"OUTCOME_STATUS_SEND_QUEUE_FULL": 5,
 		"OUTCOME_STATUS_SEND_FAILED":     20,
 		"OUTCOME_STATUS_THROTTLED":       21,
+		"OUTCOME_STATUS_SESSION_LOST":    170,
 	}
 )
 
@@ -218,6 +222,8 @@ type Entry struct {
 	DedupRetentionNanos int64   `protobuf:"varint,4,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
 	Seed                []byte  `protobuf:"bytes,5,opt,name=seed,proto3" json:"seed,omitempty"`
 	Items               []*Item `protobuf:"bytes,6,rep,name=items,proto3" json:"items,omitempty"`
+	// The leader's Raft term minus the first of its epoch, modulo session.TermCount. 0 below protocol version 3.
+	Term uint32 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
 	// From protocol 3: the leader refuses requests because of its archive backlog, so the entry refuses prepares.
 	IsArchiveBacklogFull bool `protobuf:"varint,90,opt,name=is_archive_backlog_full,json=isArchiveBacklogFull,proto3" json:"is_archive_backlog_full,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -296,6 +302,13 @@ func (x *Entry) GetItems() []*Item {
 	return nil
 }
 
+func (x *Entry) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 func (x *Entry) GetIsArchiveBacklogFull() bool {
 	if x != nil {
 		return x.IsArchiveBacklogFull
@@ -320,7 +333,9 @@ type Item struct {
 	//	*Item_ArchiveMark
 	//	*Item_FullScrubStep
 	//	*Item_ScrubStep
-	Operation     isItem_Operation `protobuf_oneof:"operation"`
+	Operation isItem_Operation `protobuf_oneof:"operation"`
+	// From protocol 3: the session token of a query.
+	SessionToken  []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +490,13 @@ func (x *Item) GetScrubStep() *ScrubStep {
 		if x, ok := x.Operation.(*Item_ScrubStep); ok {
 			return x.ScrubStep
 		}
+	}
+	return nil
+}
+
+func (x *Item) GetSessionToken() []byte {
+	if x != nil {
+		return x.SessionToken
 	}
 	return nil
 }
@@ -1381,8 +1403,10 @@ type Attempt struct {
 	Send *Send `protobuf:"bytes,20,opt,name=send,proto3" json:"send,omitempty"`
 	// The concatenated code hashes of the versions that the handler can call, directly or not.
 	CalleeCodeHashes []byte `protobuf:"bytes,70,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Item.session_token, which each partition along the route compares with its history.
+	SessionToken  []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1495,6 +1519,13 @@ func (x *Attempt) GetSend() *Send {
 func (x *Attempt) GetCalleeCodeHashes() []byte {
 	if x != nil {
 		return x.CalleeCodeHashes
+	}
+	return nil
+}
+
+func (x *Attempt) GetSessionToken() []byte {
+	if x != nil {
+		return x.SessionToken
 	}
 	return nil
 }
@@ -1879,6 +1910,9 @@ type Metadata struct {
 	References *ReferenceState `protobuf:"bytes,80,opt,name=references,proto3" json:"references,omitempty"`
 	// Other rows may have been computed from that value, and have valid checksums. Only a snapshot clears this.
 	HasReadCorruptValue bool `protobuf:"varint,62,opt,name=has_read_corrupt_value,json=hasReadCorruptValue,proto3" json:"has_read_corrupt_value,omitempty"`
+	// The greatest Entry.term of the current epoch. Unless it is 0, term_last_index is the index of the last Entry.
+	Term          uint32 `protobuf:"varint,170,opt,name=term,proto3" json:"term,omitempty"`
+	TermLastIndex uint64 `protobuf:"varint,171,opt,name=term_last_index,json=termLastIndex,proto3" json:"term_last_index,omitempty"`
 	// From protocol 3: that of the last entry.
 	DedupRetentionNanos int64 `protobuf:"varint,90,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
 	// From protocol 3.
@@ -2048,6 +2082,20 @@ func (x *Metadata) GetHasReadCorruptValue() bool {
 		return x.HasReadCorruptValue
 	}
 	return false
+}
+
+func (x *Metadata) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Metadata) GetTermLastIndex() uint64 {
+	if x != nil {
+		return x.TermLastIndex
+	}
+	return 0
 }
 
 func (x *Metadata) GetDedupRetentionNanos() int64 {
@@ -2604,6 +2652,67 @@ func (x *Epoch) GetForced() bool {
 	return false
 }
 
+// EndedTerm holds the last values of Metadata.term and Metadata.term_last_index before another term or epoch.
+type EndedTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Term          uint32                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedTerm) Reset() {
+	*x = EndedTerm{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedTerm) ProtoMessage() {}
+
+func (x *EndedTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
+func (*EndedTerm) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *EndedTerm) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EndedTerm) GetTerm() uint32 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EndedTerm) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 // DedupRecord holds the answer to a command.
 type DedupRecord struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2618,7 +2727,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2739,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2752,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2686,7 +2795,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2807,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2820,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2748,7 +2857,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2869,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2882,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2845,7 +2954,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2966,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2979,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -2920,7 +3029,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3041,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3054,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -3042,7 +3151,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3054,7 +3163,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3176,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3089,7 +3198,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +3210,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +3223,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3150,7 +3259,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3271,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3284,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -3203,7 +3312,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\x91\x02\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xa5\x02\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -3211,8 +3320,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\relapsed_nanos\x18\x03 \x01(\x03R\felapsedNanos\x122\n" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
-	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x125\n" +
-	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\"\xcf\x06\n" +
+	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x12\x12\n" +
+	"\x04term\x18\a \x01(\rR\x04term\x125\n" +
+	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\"\xf5\x06\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -3228,7 +3338,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
 	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStep\x12;\n" +
 	"\n" +
-	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStepB\v\n" +
+	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12$\n" +
+	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionTokenB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -3300,7 +3411,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
-	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\xea\x03\n" +
+	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\x90\x04\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -3317,7 +3428,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0ffull_partitions\x18\n" +
 	" \x03(\rR\x0efullPartitions\x12)\n" +
 	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\x12,\n" +
-	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\">\n" +
+	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12$\n" +
+	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -3349,7 +3461,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
-	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\x81\b\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\xbf\b\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3372,7 +3484,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"references\x18P \x01(\v2\x1f.quorate.core.v1.ReferenceStateR\n" +
 	"references\x123\n" +
-	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\x122\n" +
+	"\x16has_read_corrupt_value\x18> \x01(\bR\x13hasReadCorruptValue\x12\x13\n" +
+	"\x04term\x18\xaa\x01 \x01(\rR\x04term\x12'\n" +
+	"\x0fterm_last_index\x18\xab\x01 \x01(\x04R\rtermLastIndex\x122\n" +
 	"\x15dedup_retention_nanos\x18Z \x01(\x03R\x13dedupRetentionNanos\x12H\n" +
 	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\"h\n" +
 	"\x0eForwardedSends\x12#\n" +
@@ -3415,7 +3529,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\agenesis\x18\x04 \x01(\bR\agenesis\x12%\n" +
 	"\x0earchived_index\x18\x05 \x01(\x04R\rarchivedIndex\x12,\n" +
 	"\x12archived_tree_size\x18\x06 \x01(\x04R\x10archivedTreeSize\x12\x16\n" +
-	"\x06forced\x18\x1e \x01(\bR\x06forced\"\xac\x01\n" +
+	"\x06forced\x18\x1e \x01(\bR\x06forced\"T\n" +
+	"\tEndedTerm\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\rR\x04term\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xac\x01\n" +
 	"\vDedupRecord\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +
@@ -3468,7 +3587,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x1cREFERENCE_NOTICE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17REFERENCE_NOTICE_STAGED\x10\x01\x12\x1d\n" +
 	"\x19REFERENCE_NOTICE_ACTIVATE\x10\x02\x12\x1e\n" +
-	"\x1aREFERENCE_NOTICE_ACTIVATED\x10\x03*\x89\x02\n" +
+	"\x1aREFERENCE_NOTICE_ACTIVATED\x10\x03*\xab\x02\n" +
 	"\rOutcomeStatus\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18OUTCOME_STATUS_COMMITTED\x10\x01\x12\x1b\n" +
@@ -3477,7 +3596,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x16OUTCOME_STATUS_TOO_OLD\x10\x04\x12\"\n" +
 	"\x1eOUTCOME_STATUS_SEND_QUEUE_FULL\x10\x05\x12\x1e\n" +
 	"\x1aOUTCOME_STATUS_SEND_FAILED\x10\x14\x12\x1c\n" +
-	"\x18OUTCOME_STATUS_THROTTLED\x10\x15*t\n" +
+	"\x18OUTCOME_STATUS_THROTTLED\x10\x15\x12 \n" +
+	"\x1bOUTCOME_STATUS_SESSION_LOST\x10\xaa\x01*t\n" +
 	"\x03Hop\x12\x13\n" +
 	"\x0fHOP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fHOP_TO_RELAY\x10\x01\x12\x12\n" +
@@ -3498,7 +3618,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -3528,39 +3648,40 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*FullScrubStep)(nil),        // 25: quorate.core.v1.FullScrubStep
 	(*FullScrub)(nil),            // 26: quorate.core.v1.FullScrub
 	(*Epoch)(nil),                // 27: quorate.core.v1.Epoch
-	(*DedupRecord)(nil),          // 28: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 29: quorate.core.v1.Hold
-	(*Channel)(nil),              // 30: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 31: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 32: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 33: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 34: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 35: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 36: quorate.v1.Command
-	(*wire.Query)(nil),           // 37: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 38: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 39: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 40: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 41: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 42: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 43: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 44: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 45: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 46: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 47: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 48: quorate.v1.Receipt
+	(*EndedTerm)(nil),            // 28: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),          // 29: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 30: quorate.core.v1.Hold
+	(*Channel)(nil),              // 31: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 32: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 33: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 34: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 35: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 36: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 37: quorate.v1.Command
+	(*wire.Query)(nil),           // 38: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 39: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 40: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 41: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 42: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 43: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 44: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 45: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 46: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 47: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 48: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 49: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	36, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	37, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	37, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	38, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	38, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	39, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	40, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	41, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	39, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	40, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	41, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	42, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	42, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	43, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	25, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -3573,11 +3694,11 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	11, // 19: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,  // 20: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	16, // 21: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	36, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	43, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	37, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	44, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 24: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 25: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	36, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	37, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	15, // 27: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	15, // 28: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	14, // 29: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -3585,28 +3706,28 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	16, // 31: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 32: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	15, // 33: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	44, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	45, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	16, // 35: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	45, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	46, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	14, // 37: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 38: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	46, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	47, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	47, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	48, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	21, // 41: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	22, // 42: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	20, // 43: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
 	19, // 44: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	48, // 45: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	44, // 46: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	49, // 45: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	45, // 46: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 47: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	8,  // 48: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 49: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 50: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 51: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 52: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	35, // 53: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	33, // 54: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	34, // 55: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	36, // 53: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	34, // 54: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	35, // 55: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
 	56, // [56:56] is the sub-list for method output_type
 	56, // [56:56] is the sub-list for method input_type
 	56, // [56:56] is the sub-list for extension type_name
@@ -3647,7 +3768,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

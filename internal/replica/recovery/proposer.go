@@ -25,7 +25,7 @@ import (
 // in the 53 bits of a JSON number.
 const (
 	roundShift = 32
-	epochShift = 11
+	epochShift = group.EpochShift
 	randomBits = 20
 	// roundOriginSeconds is 2020-01-01 UTC.
 	roundOriginSeconds = 1_577_836_800

@@ -1,0 +1,28 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestQueryOverTwoPartitionsDetectsASessionThatTheSecondHasLost(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 3)
+	g := c.groups[1]
+	keptToken := c.call(c.newCommand("put:b/1:a:kept", "b/1")).SessionToken
+	keptCount := len(g.log)
+	lostToken := c.call(c.newCommand("put:b/1:a:lost", "b/1")).SessionToken
+	g.log = g.log[:keptCount]
+	g.restartInEpoch(2)
+	for name, declared := range map[string][]string{"declared": {"a/1", "b/1"}, "undeclared": {"a/1"}} {
+		runQuery := func(token []byte) *wire.Response {
+			query := newQuery("get:b/1:a", declared...)
+			query.SessionToken, query.GetQuery().SessionConsistency = token, true
+			return c.call(query)
+		}
+		require.Equal(t, wire.Code_CODE_SESSION_LOST, runQuery(lostToken).Code, name)
+		c.requireResult("kept", runQuery(keptToken))
+	}
+}
