@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/executor"
 )
 
 const effectPageSize = 1000
@@ -149,7 +151,12 @@ func (f *operationFlags) operateOutboxes(ctx context.Context, action client.Effe
 type effectsPauseCommand struct{ operationFlags }
 
 func (c *effectsPauseCommand) Run(ctx context.Context) error {
-	return c.operateOutboxes(ctx, client.EffectPause, "Paused")
+	if err := c.operateOutboxes(ctx, client.EffectPause, "Paused"); err != nil {
+		return err
+	}
+	// A deposed leader that has not seen the pause can start sends until its lease expires.
+	delay.SleepFor(ctx, executor.SendLeaseDuration)
+	return ctx.Err()
 }
 
 type effectsResumeCommand struct{ operationFlags }

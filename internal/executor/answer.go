@@ -59,6 +59,13 @@ func parseAnswer(outcome *config.GatewayOutcome, body []byte, key string) answer
 	return result
 }
 
+// HasOtherKey reports whether body is an answer about an idempotency key other than key.
+func HasOtherKey(body []byte, key string) bool {
+	var members [1][]byte
+	findMembers(trimByteOrderMark(body), members[:], "idempotency_key")
+	return members[0] != nil && string(decodeScalar(members[0])) != key
+}
+
 func trimByteOrderMark(text []byte) []byte { return bytes.TrimPrefix(text, []byte("\uFEFF")) }
 
 // objectReader is reused, because a new decoder costs more than reading an answer.

@@ -51,9 +51,11 @@ type bulkCall struct {
 	scope  uint64
 	// openTime precedes the start of every send, and deadline is that of the earliest.
 	openTime, deadline instant
-	maxCount           int
-	body               []byte
-	sends              []attempt
+	// sendByUnixNanos is the earliest Call.SendByUnixNanos of the sends.
+	sendByUnixNanos int64
+	maxCount        int
+	body            []byte
+	sends           []attempt
 	// unansweredIndexes maps a key to its index in sends, until its line arrives.
 	unansweredIndexes map[string]int
 }
@@ -85,8 +87,9 @@ func (s *bulkSender) openCall(first *Call, now instant) {
 	}
 	opened := &bulkCall{
 		sender: s, scope: first.Scope, openTime: now, deadline: now.addDuration(first.Timeout),
-		maxCount: min(s.limiter.getConcurrency()/minBulkCallCount, maxBulkCount),
-		body:     make([]byte, 0, s.lastBodyBytes*5/4), unansweredIndexes: map[string]int{},
+		sendByUnixNanos: first.SendByUnixNanos,
+		maxCount:        min(s.limiter.getConcurrency()/minBulkCallCount, maxBulkCount),
+		body:            make([]byte, 0, s.lastBodyBytes*5/4), unansweredIndexes: map[string]int{},
 	}
 	s.open = opened
 	s.config.Loop.PostAfter(max(s.nextCallTime-now.elapsed, 0), func() { s.flushCall(opened) })
@@ -106,6 +109,7 @@ func (c *bulkCall) appendSend(send *attempt, call *Call, now instant) bool {
 	c.unansweredIndexes[call.Key], c.sends = len(c.sends), append(c.sends, *send)
 	deadline := now.addDuration(call.Timeout)
 	c.deadline = instant{min(c.deadline.unixNanos, deadline.unixNanos), min(c.deadline.elapsed, deadline.elapsed)}
+	c.sendByUnixNanos = min(c.sendByUnixNanos, call.SendByUnixNanos)
 	return true
 }
 
@@ -132,7 +136,7 @@ func (s *bulkSender) flushCall(call *bulkCall) {
 	stepBulkSent.Record()
 	s.config.Client.StartCall(Call{
 		Gateway: s.limiter.gateway, Scope: call.scope, Body: call.body, ReceiveLines: call.receiveLines,
-		NotAfterUnixNanos: call.deadline.unixNanos, Timeout: timeout,
+		NotAfterUnixNanos: call.deadline.unixNanos, SendByUnixNanos: call.sendByUnixNanos, Timeout: timeout,
 	}, call.finishCall)
 }
 

@@ -12,10 +12,12 @@
 // within that period.
 //
 // Both hold only within one key scope: a URL and credential. scope.go keeps an
-// intent from being sent in two.
+// intent from being sent in two. Neither covers an operator's decision, which
+// the gateway does not know. send_lease.go bounds how long a leader can miss one.
 package executor
 
 import (
+	"errors"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
@@ -46,6 +48,9 @@ type Outbox interface {
 	HasKeyScopes() bool
 	// ProposeScopeChange commits change, unless leadership ends.
 	ProposeScopeChange(change *wire.ScopeChange)
+	// ConfirmLeadership calls done(true) once a majority has confirmed this leader after the call, and
+	// ListOutboxes reflects every entry that was committed before it. Unless leadership ends, it calls done once.
+	ConfirmLeadership(done func(isConfirmed bool))
 }
 
 // Call is one request to a gateway.
@@ -64,8 +69,18 @@ type Call struct {
 	ReceiveLines func(lines []byte)
 	// NotAfterUnixNanos is the wall time after which the call must have no effect.
 	NotAfterUnixNanos int64
+	// SendByUnixNanos, unless it is 0, is the wall time after which no transmission of the call may begin.
+	SendByUnixNanos int64
 	// Timeout bounds the whole call.
 	Timeout time.Duration
+}
+
+// ErrSendLeaseExpired is the Reply.Err of a call that was not sent because its SendByUnixNanos had passed.
+var ErrSendLeaseExpired = errors.New("the leader's send lease expired before the call was transmitted")
+
+// IsSendLeaseExpired reports whether nowUnixNanos is too late to transmit c.
+func (c *Call) IsSendLeaseExpired(nowUnixNanos int64) bool {
+	return c.SendByUnixNanos != 0 && nowUnixNanos >= c.SendByUnixNanos
 }
 
 // Reply is the result of a Call.

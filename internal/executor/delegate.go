@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/executor/budgetpb"
@@ -89,11 +90,13 @@ func (g *delegate) startSend(leaderIncarnation uint64, send *budgetpb.DelegatedS
 	}
 	config.Client.StartCall(Call{
 		Gateway: target.gateway, Scope: send.Scope, Key: send.Key, Body: send.Body,
-		NotAfterUnixNanos: send.NotAfterUnixNanos, Timeout: min(remaining, timeout),
+		NotAfterUnixNanos: send.NotAfterUnixNanos, SendByUnixNanos: send.SendByUnixNanos,
+		Timeout: min(remaining, timeout),
 	}, func(reply Reply) {
 		encoded := &budgetpb.DelegatedReply{
 			Id: send.Id, Status: uint32(reply.Status), NotSent: reply.NotSent, Replayed: reply.Replayed,
 			RetryAfterNanos: int64(reply.RetryAfter), Body: reply.Body,
+			Refused: errors.Is(reply.Err, ErrSendLeaseExpired),
 		}
 		if reply.Err != nil {
 			encoded.Error = reply.Err.Error()

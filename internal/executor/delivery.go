@@ -78,7 +78,7 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
 	call.Timeout = w.getSendTimeout(d, state.ReconcileSinceUnixNanos)
 	switch {
-	case !e.isClockTrusted():
+	case !e.hasSendLease() || !e.isClockTrusted():
 		w.limiter.releasePermit(&callReport{})
 		w.due = append(w.due, d)
 		return
@@ -87,7 +87,7 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 		return
 	case call.Timeout > 0:
 		stepSent.Record()
-		call.Body, d.scope = d.body, call.Scope
+		call.Body, call.SendByUnixNanos, d.scope = d.body, e.lease.expiry.unixNanos, call.Scope
 		w.scopes.recordSend(d.sequence)
 	case gateway.LookupURL == "" && d.isForeign:
 		w.cancelCall(d, foreignScopeReason)

@@ -43,6 +43,8 @@ type Executor struct {
 	// stallTime is the elapsed time at which the latest stall ended.
 	stallTime time.Duration
 
+	lease sendLease
+
 	// trustedTime is the latest reading after which the clock was found trusted.
 	trustedTime instant
 

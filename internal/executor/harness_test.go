@@ -274,6 +274,9 @@ type testLeader struct {
 	node     *testNode
 	loop     loop.Loop
 	executor *executor.Executor
+
+	isCutOff          bool
+	confirmationDelay time.Duration
 }
 
 func (p *testPartition) electLeader(node *testNode) {
@@ -356,6 +359,13 @@ func (l *testLeader) ProposeScopeChange(change *wire.ScopeChange) {
 		}
 		p.state.KeyScope, p.state.ForeignSequence = change.KeyScope, max(p.state.ForeignSequence, change.ForeignSequence)
 	})
+}
+
+// ConfirmLeadership confirms a deposed leader too unless it is cut off, so that tests can run two leaders at once.
+func (l *testLeader) ConfirmLeadership(done func(bool)) {
+	if !l.isCutOff {
+		l.loop.PostAfter(l.confirmationDelay, func() { done(true) })
+	}
 }
 
 func (l *testLeader) proposeChange(apply func(*testPartition)) {

@@ -3,6 +3,7 @@ package executor
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -43,6 +44,9 @@ type verdict struct {
 
 // classifyReply resolves d only by an answer that states the outcome and names no other key.
 func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, isLookup bool) verdict {
+	if errors.Is(reply.Err, ErrSendLeaseExpired) {
+		return verdict{isCancelled: true}
+	}
 	result := verdict{status: reply.Status, retryAfter: reply.RetryAfter, signal: signalFailure}
 	stated := parseAnswer(outcome, reply.Body, d.key)
 	switch status := reply.Status; {

@@ -88,7 +88,11 @@ func (w *window) getSendLimit(state *wire.OutboxState) uint64 {
 func (w *window) startCalls(state *wire.OutboxState) {
 	e := w.executor
 	isScopeRecorded := w.scopes.recordScope(e.outbox, state, e.dispatcher.config.Client.GetScope(w.limiter.gateway))
-	if !isScopeRecorded || state.Paused || state.PendingCount == 0 || !e.isClockTrusted() {
+	hasWork := !state.Paused && state.PendingCount > 0
+	if hasWork {
+		e.renewSendLease()
+	}
+	if !isScopeRecorded || !hasWork || !e.hasSendLease() || !e.isClockTrusted() {
 		if w.hasBacklog {
 			w.limiter.acquirePermits(&w.consumer, 0, 0, 0)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -21,9 +22,9 @@ const (
 	maxBodyBytes = 2 << 20
 )
 
-// GetSettlingTime returns the time after which every call that has begun is past its Not-After.
+// GetSettlingTime returns the time after which every call of a deposed leader is past its Not-After.
 func GetSettlingTime(gateway *config.Gateway) time.Duration {
-	return time.Duration(gateway.RequestTimeout) + clockSkewMargin
+	return executor.SendLeaseDuration + time.Duration(gateway.RequestTimeout) + clockSkewMargin
 }
 
 // Statement is one page of a gateway's listing, or a whole listing that an operator supplies.

@@ -50,6 +50,7 @@ type leader struct {
 	// released describes the last released entry. It has no AuditRoot until the first release in the term.
 	released         core.Summary
 	releasedOutboxes []*wire.OutboxState
+	releaseWaiters   []releaseWaiter
 	barrier          readBarrier
 	// reads wait for a round that begins after their arrival: the next entry or, without one, a ReadIndex request.
 	reads                  []heldAnswer

@@ -66,3 +66,29 @@ func (l *leader) ProposeReservation(gateway string, sequence uint64) {
 		l.addInternalItem(item)
 	}
 }
+
+// releaseWaiter is a ConfirmLeadership call that waits for the release of the entry at index.
+type releaseWaiter struct {
+	index uint64
+	done  func(isConfirmed bool)
+}
+
+// ConfirmLeadership implements executor.Outbox.
+func (l *leader) ConfirmLeadership(done func(isConfirmed bool)) {
+	l.config.Replica.ConfirmRead(func(isConfirmed bool) {
+		if !isConfirmed || l.isStopped() {
+			done(false)
+			return
+		}
+		l.releaseWaiters = append(l.releaseWaiters, releaseWaiter{l.outputs.getExecutedIndex(), done})
+		l.wakeReleaseWaiters()
+	})
+}
+
+func (l *leader) wakeReleaseWaiters() {
+	for len(l.releaseWaiters) > 0 && l.releaseWaiters[0].index <= l.released.Position.Index {
+		waiter := l.releaseWaiters[0]
+		l.releaseWaiters = l.releaseWaiters[1:]
+		waiter.done(true)
+	}
+}

@@ -171,6 +171,7 @@ func (l *leader) releaseEntry(entry *executedEntry) {
 		l.releasedOutboxes = entry.outboxes
 	}
 	l.updatePaymentHolds(entry.paymentHolds)
+	l.wakeReleaseWaiters()
 	if l.executor != nil {
 		l.executor.Notify()
 	}

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +24,12 @@ const reloadPeriod = time.Second
 
 // Client is a pool of connections, at most as large as the count of concurrent calls.
 type Client struct {
+	// GetUnixNanos reads the wall clock of Call.SendByUnixNanos. Replace it only before the first call.
+	GetUnixNanos func() int64
+	// MaxConnectionCount is divided equally among the gateways, and then among their URLs. Set it before AddGateways.
+	MaxConnectionCount int
+	gatewayCount       int
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -41,7 +49,10 @@ type job struct {
 // New returns a Client without connections.
 func New() *Client {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Client{ctx: ctx, cancel: cancel, profiles: map[string]*profile{}}
+	return &Client{
+		GetUnixNanos: func() int64 { return time.Now().UnixNano() }, MaxConnectionCount: math.MaxInt,
+		ctx: ctx, cancel: cancel, profiles: map[string]*profile{},
+	}
 }
 
 // Close aborts the calls in flight and closes every connection.
@@ -55,6 +66,7 @@ func (c *Client) Close() {
 // AddGateways reads the files of gateways, and reads them again until Close. A
 // file that later becomes unreadable or invalid leaves its last content in use.
 func (c *Client) AddGateways(gateways []config.Gateway, logger *slog.Logger) error {
+	c.gatewayCount = len(gateways)
 	for index := range gateways {
 		gateway := &gateways[index]
 		if _, err := c.reloadProfile(gateway); err != nil {
@@ -92,7 +104,7 @@ func (c *Client) reloadProfile(gateway *config.Gateway) (isChanged bool, err err
 	if current := c.getProfile(gateway); err != nil || current != nil && current.files == files {
 		return false, err
 	}
-	created, err := newProfile(gateway, files)
+	created, err := newProfile(gateway, files, c.MaxConnectionCount/c.gatewayCount)
 	if err != nil {
 		return false, err
 	}
@@ -120,6 +132,9 @@ func (c *Client) StartCall(call executor.Call, done func(executor.Reply)) {
 }
 
 func (c *Client) assignJob(next job) error {
+	if strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }) {
+		return errors.New("idempotency key has a character outside visible ASCII")
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err := c.ctx.Err(); err != nil {

@@ -170,3 +170,20 @@ func BenchmarkPayouts(b *testing.B) {
 	senders.Wait()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "calls/s")
 }
+
+func TestCallIsNotTransmittedAfterItsSendLease(t *testing.T) {
+	url := startServer(t, func(http.ResponseWriter, *http.Request) { t.Error("the call was transmitted") })
+	call := newSend(url, "key")
+	call.SendByUnixNanos = time.Now().UnixNano()
+	require.Equal(t, executor.Reply{NotSent: true, Err: executor.ErrSendLeaseExpired}, makeCall(newClient(t, url), call))
+}
+
+func TestCallsAcceptNoContentCoding(t *testing.T) {
+	url := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, request.Header.Get("Accept-Encoding"))
+	})
+	client := newClient(t, url)
+	for _, call := range []executor.Call{newSend(url, "key"), newLookup(url, "key")} {
+		require.Equal(t, "identity", string(makeCall(client, call).Body))
+	}
+}

@@ -33,10 +33,13 @@ type endpoint struct {
 	commonHeaders string
 
 	// Client.mutex guards the remaining fields. idle is a stack, so that surplus connections time out.
+	// Each of its workers has a connection.
 	idle []*worker
-	// waiting is oldest first. It is empty unless idle is empty and newWorkerCount is maxNewWorkers.
-	waiting        []job
-	newWorkerCount int
+	// waiting is oldest first. It is empty unless idle is empty and dialCount or workerCount is at its limit.
+	waiting []job
+	// dialCount counts the workers that have not yet returned from openConnection.
+	dialCount                   int
+	workerCount, maxWorkerCount int
 }
 
 // parseEndpoint takes headers as lines that each end in CRLF.
@@ -47,13 +50,18 @@ func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, er
 		return nil, errors.New("gateway URL is not an absolute http or https URL")
 	}
 	parsed.RawQuery = parsed.Query().Encode()
+	if !strings.Contains("\n"+headers, "\nAccept-Encoding:") {
+		// A request without this header accepts any content coding (RFC 9110, section 12.5.3).
+		headers += "Accept-Encoding: identity\r\n"
+	}
 	result := &endpoint{
 		address:       net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
 		target:        parsed.RequestURI(),
 		commonHeaders: " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: quorate\r\n" + headers,
 	}
 	if parsed.Scheme == "https" {
-		result.tlsConfig = tlsConfig
+		result.tlsConfig = tlsConfig.Clone()
+		result.tlsConfig.ServerName = parsed.Hostname()
 	}
 	parsed.RawQuery = strings.TrimPrefix(parsed.RawQuery+"&idempotency_key=", "&")
 	result.lookupTarget = parsed.RequestURI()
@@ -92,15 +100,15 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 	return append(request, call.Body...)
 }
 
-// worker owns at most one connection.
+// worker dials once, for its first job, and ends with that connection.
 type worker struct {
 	client   *Client
 	endpoint *endpoint
 	jobs     chan job
-	// isNew means that the worker counts in endpoint.newWorkerCount.
-	isNew bool
 
+	// connection is socket, or a TLS connection over it.
 	connection net.Conn
+	socket     *pollableSocket
 	// stopAbort unregisters the function that closes connection when the client closes.
 	stopAbort     func() bool
 	limitedReader io.LimitedReader
@@ -111,10 +119,7 @@ type worker struct {
 
 // prepareCall leaves w with a connection, unless next must not be sent.
 func (w *worker) prepareCall(ctx context.Context, next *job) error {
-	defer w.finishFirstDial()
 	switch {
-	case strings.ContainsFunc(next.call.Key, func(character rune) bool { return character <= ' ' || character > '~' }):
-		return errors.New("idempotency key has a character outside visible ASCII")
 	case w.connection == nil:
 		return w.openConnection(ctx, next.deadline)
 	case time.Now().After(next.deadline):
@@ -128,6 +133,9 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 		return executor.Reply{NotSent: true, Err: err}
 	}
 	w.request = w.endpoint.appendRequest(w.request[:0], &next.call)
+	if next.call.IsSendLeaseExpired(w.client.GetUnixNanos()) {
+		return executor.Reply{NotSent: true, Err: executor.ErrSendLeaseExpired}
+	}
 	// A write after the deadline fails, so a call that a pause has delayed is not transmitted.
 	err := w.connection.SetDeadline(next.deadline)
 	if err == nil {
@@ -141,19 +149,31 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 		w.closeConnection()
 		return executor.Reply{Err: err}
 	}
+	if mayPrecedeAnotherResponse(&reply, next.call.Key) {
+		w.closeConnection()
+	}
 	return reply
 }
 
+// openConnection makes the dial that dispatchJobs has counted for w.
 func (w *worker) openConnection(ctx context.Context, deadline time.Time) error {
-	dialer := &net.Dialer{Deadline: deadline}
-	dial := dialer.DialContext
-	if w.endpoint.tlsConfig != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: w.endpoint.tlsConfig}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", w.endpoint.address)
+	defer w.finishDial()
+	dialContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	socket, err := dialSocket(dialContext, w.endpoint.address)
 	if err != nil {
 		return err
 	}
+	var connection net.Conn = socket
+	if w.endpoint.tlsConfig != nil {
+		secured := tls.Client(socket, w.endpoint.tlsConfig)
+		if err := secured.HandshakeContext(dialContext); err != nil {
+			_ = socket.Close()
+			return err
+		}
+		connection = secured
+	}
+	w.socket = socket
 	w.connection, w.limitedReader.R = connection, connection
 	w.reader = bufio.NewReaderSize(&w.limitedReader, 1024)
 	w.stopAbort = context.AfterFunc(ctx, func() { _ = connection.Close() })
@@ -191,8 +211,7 @@ func (w *worker) readReply(receiveLines func([]byte)) (executor.Reply, error) {
 	if err != nil {
 		return executor.Reply{}, redactReadError(err)
 	}
-	// Unsolicited bytes would be read as the answer to the next call.
-	if response.Close || w.reader.Buffered() > 0 {
+	if response.Close {
 		w.closeConnection()
 	}
 	return reply, nil

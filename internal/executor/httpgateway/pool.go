@@ -10,9 +10,10 @@ import (
 // common servers, because a call on a closed connection has an unknown outcome.
 const idleTimeout = 4 * time.Second
 
-// maxNewWorkers bounds an endpoint's workers that are in their first dial. A burst of calls thus reuses connections
-// as they become free. With one dial for each call, bursts of look-ups exhausted a node's ports (journal/large-state.md).
-const maxNewWorkers = 32
+// maxDialCount bounds an endpoint's concurrent dials. A burst of calls thus reuses connections
+// as they become free. With one dial for each call, bursts of look-ups exhausted a node's ports
+// (journal/large-state.md).
+const maxDialCount = 32
 
 // dispatchJobs gives the waiting jobs of target to idle or new workers. The caller holds c.mutex.
 func (c *Client) dispatchJobs(target *endpoint) {
@@ -21,9 +22,10 @@ func (c *Client) dispatchJobs(target *endpoint) {
 		switch lastIndex := len(target.idle) - 1; {
 		case lastIndex >= 0:
 			w, target.idle = target.idle[lastIndex], target.idle[:lastIndex]
-		case target.newWorkerCount < maxNewWorkers:
-			target.newWorkerCount++
-			w = &worker{client: c, endpoint: target, jobs: make(chan job, 1), isNew: true}
+		case target.dialCount < maxDialCount && target.workerCount < target.maxWorkerCount:
+			target.dialCount++
+			target.workerCount++
+			w = &worker{client: c, endpoint: target, jobs: make(chan job, 1)}
 			c.running.Go(w.runJobs)
 		default:
 			return
@@ -34,21 +36,17 @@ func (c *Client) dispatchJobs(target *endpoint) {
 	}
 }
 
-// finishFirstDial lets another worker start, if w is new.
-func (w *worker) finishFirstDial() {
-	if !w.isNew {
-		return
-	}
-	w.isNew = false
+// finishDial lets another worker start.
+func (w *worker) finishDial() {
 	w.client.mutex.Lock()
 	defer w.client.mutex.Unlock()
-	w.endpoint.newWorkerCount--
+	w.endpoint.dialCount--
 	w.client.dispatchJobs(w.endpoint)
 }
 
-// runJobs serves calls until the worker has been idle for idleTimeout or the client closes.
+// runJobs serves calls until the worker has no connection, has been idle for idleTimeout, or the client closes.
 func (w *worker) runJobs() {
-	defer w.closeConnection()
+	defer w.exitPool()
 	// A context of its own keeps the workers from contending for one channel's lock.
 	ctx, cancel := context.WithCancel(w.client.ctx)
 	defer cancel()
@@ -57,7 +55,15 @@ func (w *worker) runJobs() {
 	for {
 		select {
 		case next := <-w.jobs:
+			if w.connection != nil && !w.isConnectionIdle() {
+				w.returnJob(next)
+				return
+			}
 			reply := w.makeCall(ctx, &next)
+			if w.connection == nil {
+				next.done(reply)
+				return
+			}
 			w.client.mutex.Lock()
 			w.endpoint.idle = append(w.endpoint.idle, w)
 			w.client.dispatchJobs(w.endpoint)
@@ -72,6 +78,22 @@ func (w *worker) runJobs() {
 			return
 		}
 	}
+}
+
+// returnJob makes next, of which nothing was sent, the oldest waiting job. exitPool must follow.
+func (w *worker) returnJob(next job) {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	w.endpoint.waiting = slices.Insert(w.endpoint.waiting, 0, next)
+}
+
+// exitPool closes the connection of w, which is not idle, and lets another worker start.
+func (w *worker) exitPool() {
+	w.closeConnection()
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	w.endpoint.workerCount--
+	w.client.dispatchJobs(w.endpoint)
 }
 
 // leavePool returns false if the worker has already been assigned a job.

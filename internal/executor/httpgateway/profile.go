@@ -82,7 +82,7 @@ func readTextFile(path string) (string, error) {
 	return text, err
 }
 
-func newProfile(gateway *config.Gateway, files credentialFiles) (*profile, error) {
+func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCount int) (*profile, error) {
 	headers, err := files.formatHeaders()
 	if err != nil {
 		return nil, err
@@ -95,10 +95,15 @@ func newProfile(gateway *config.Gateway, files credentialFiles) (*profile, error
 	// Calls to equal URLs share their connections.
 	endpoints := map[string]*endpoint{}
 	for _, rawURL := range []string{gateway.URL, gateway.LookupURL, gateway.ListURL, gateway.BulkURL} {
-		if endpoints[rawURL], err = parseEndpoint(cmp.Or(rawURL, gateway.URL), headers, tlsConfig); err != nil {
+		rawURL = cmp.Or(rawURL, gateway.URL)
+		if endpoints[rawURL], err = parseEndpoint(rawURL, headers, tlsConfig); err != nil {
 			return nil, err
 		}
 	}
+	for _, target := range endpoints {
+		target.maxWorkerCount = max(maxConnectionCount/len(endpoints), 1)
+	}
+	endpoints[""] = endpoints[gateway.URL]
 	created.sendEndpoint, created.lookupEndpoint = endpoints[gateway.URL], endpoints[gateway.LookupURL]
 	created.listEndpoint, created.bulkEndpoint = endpoints[gateway.ListURL], endpoints[gateway.BulkURL]
 	created.scope, err = computeScope(gateway, headers, tlsConfig)
