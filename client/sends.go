@@ -13,6 +13,8 @@ type SendQueue struct {
 	// QueuedCount includes the timers, also cancelled ones until they are due.
 	QueuedCount uint64 `json:"queued_count"`
 	QueuedBytes uint64 `json:"queued_bytes"`
+	// NextDue is a time before which no queued command is due for its first run. It is zero if none is queued.
+	NextDue time.Time `json:"next_due,omitzero"`
 	// DiscardedCount are the blocked and failed commands that an operator has dropped.
 	DiscardedCount uint64 `json:"discarded_count"`
 	// BlockedCount are the queued commands that no deployed version can run yet.

@@ -169,7 +169,10 @@ type effectsEndReconciliationCommand struct{ operationFlags }
 
 func (c *effectsEndReconciliationCommand) Run(ctx context.Context) error {
 	err := c.useClient(func(clusterClient *client.Client) error {
-		return waitForUnaidedRelease(ctx, clusterClient, c.Gateway)
+		if err := waitForUnaidedRelease(ctx, clusterClient, c.Gateway); err != nil {
+			return err
+		}
+		return waitForOverdueSends(ctx, clusterClient.GetStatus)
 	})
 	if err != nil && c.Partition == nil {
 		return err

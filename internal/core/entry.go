@@ -4,6 +4,9 @@ import "github.com/nivara-health/quorate/internal/audit"
 
 // entryState describes the entry that is being applied, and after Apply the last one.
 type entryState struct {
+	// lastLeafCauseUnixNanos is the result of getCauseUnixNanos for the newest leaf.
+	lastLeafCauseUnixNanos int64
+
 	index   uint64
 	applied Applied
 	seed    []byte

@@ -67,6 +67,7 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	if l.changes.isRecording {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
+	l.entry.lastLeafCauseUnixNanos = input.getCauseUnixNanos()
 	return l.tree.Append(&leaf)
 }
 

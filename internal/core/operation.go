@@ -49,7 +49,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation) 
 		outbox := o.outboxes.changeOutbox(operation.Gateway)
 		outbox.Paused, outbox.FirstPausedSequence = false, 0
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
-		o.outboxes.changeOutbox(operation.Gateway).ReconcileSinceUnixNanos = 0
+		o.outboxes.endReconciliation(operation.Gateway)
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
 		if refusal := o.sends.discardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {
@@ -85,6 +85,7 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 	case needsReview && operation.Action == wire.EffectAction_EFFECT_ACTION_RESEND && o.outboxes.HasKeyScopes():
 		o.outboxes.removeIntent(intent)
 		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
+		intent.ReconcileSinceUnixNanos = 0
 		o.outboxes.addIntent(intent, intent.CodeHash, intent.LeafIndex)
 	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED &&
 		operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:

@@ -24,6 +24,8 @@ type delivery struct {
 	body                []byte
 	isMalformed         bool
 	createdTime         instant
+	// reconcileSinceUnixNanos is that of the wire.Intent.
+	reconcileSinceUnixNanos int64
 
 	// mayBeApplied is true once a send by any leader may have had an effect.
 	mayBeApplied bool
@@ -74,9 +76,10 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	e, gateway := w.executor, w.limiter.gateway
 	e.readClocks()
-	d.isForeign = w.scopes.isForeign(d, state)
+	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
+	d.isForeign = w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
-	call.Timeout = w.getSendTimeout(d, state.ReconcileSinceUnixNanos)
+	call.Timeout = w.getSendTimeout(d, reconcileSinceUnixNanos)
 	switch {
 	case !e.hasSendLease() || !e.isClockTrusted():
 		w.limiter.releasePermit(&callReport{})

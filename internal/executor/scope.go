@@ -89,12 +89,11 @@ func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {
 func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sentSequence, sequence) }
 
 // isForeign reports whether d may have been applied in a scope other than the current one.
-func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState) bool {
+func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState, reconcileSinceUnixNanos int64) bool {
 	if d.mayBeApplied && d.scope != t.current {
 		return true
 	}
 	// Under reconciliation, a lost command may have sent any key in the scope of that time.
-	since := state.ReconcileSinceUnixNanos
 	isChangeUnrecorded := state.KeyScope == wire.ScopeUnrecorded && t.current != t.initial
-	return since != 0 && (state.ScopeChangedUnixNanos >= since || isChangeUnrecorded)
+	return reconcileSinceUnixNanos != 0 && (state.ScopeChangedUnixNanos >= reconcileSinceUnixNanos || isChangeUnrecorded)
 }

@@ -139,7 +139,7 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	w.lastLeafIndex = max(w.lastLeafIndex, intent.LeafIndex)
 	loaded := &delivery{
 		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
-		entity:      strings.Clone(intent.Entity),
+		entity: strings.Clone(intent.Entity), reconcileSinceUnixNanos: intent.ReconcileSinceUnixNanos,
 		createdTime: now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
 	if intent.Sequence <= w.scopes.inheritedSequence {

@@ -135,6 +135,9 @@ func (l *leader) refuseForMatching(r *request) bool {
 			"the payments of gateway %s have not been matched yet",
 			operation.Gateway,
 		)
+	case action == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && l.wouldEndForPendingIntents(operation.Gateway):
+		l.requests.refuse(r, wire.Code_CODE_INVALID_REQUEST, "gateway %s has pending intents that lost history may have "+
+			"paid; repeat this once they are settled, or after 'quorate cluster finalize-upgrade'", operation.Gateway)
 	case action == wire.EffectAction_EFFECT_ACTION_MATCH && l.getProtocolVersion() < version.Second:
 		l.requests.refuse(
 			r,
@@ -147,4 +150,13 @@ func (l *leader) refuseForMatching(r *request) bool {
 		return false
 	}
 	return true
+}
+
+// wouldEndForPendingIntents reports whether ending the reconciliation of gateway
+// would let pending intents be sent without a look-up, as it does before protocol 3.
+func (l *leader) wouldEndForPendingIntents(gateway string) bool {
+	return max(l.getProtocolVersion(), l.machine.GetProtocolVersion()) < version.Third &&
+		slices.ContainsFunc(l.machine.GetOutboxes().ListOutboxes(), func(outbox *wire.OutboxState) bool {
+			return outbox.Gateway == gateway && outbox.ReconcileSinceUnixNanos != 0 && outbox.PendingCount > 0
+		})
 }

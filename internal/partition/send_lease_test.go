@@ -16,6 +16,8 @@ func TestIsolatedFormerLeaderStopsCallingTheGateway(t *testing.T) {
 	g := c.groups[0]
 	c.gateway.Bank.Settings.Down = true
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(time.Second)
+	require.NotEmpty(t, c.gateway.Log.Calls)
 	g.getLeader().isIsolated = true
 	g.elect(2, false)
 	c.RunFor(time.Second)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -123,6 +124,7 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 			QueuedCount: sends.QueuedCount, BlockedCount: sends.BlockedCount, BlockedReason: sends.BlockedReason,
 			ExecutedCount: sends.ExecutedCount, RejectedCount: sends.RejectedCount,
 			QueuedBytes: sends.QueuedBytes, DiscardedCount: sends.DiscardedCount, FailedCount: sends.FailedCount,
+			NextDue: findNextDueTime(sends),
 		}
 	}
 	for _, last := range report.GatewayErrors {
@@ -134,6 +136,19 @@ func convertPartitionStatus(report *wire.PartitionStatus) client.PartitionStatus
 		status.ActiveCodeHashes[module] = convertHash(codeHash)
 	}
 	return status
+}
+
+func findNextDueTime(sends *wire.SendQueueState) time.Time {
+	dueUnixNanos := sends.NextDueUnixNanos
+	for _, subqueue := range sends.Subqueues {
+		if !subqueue.IsRetry {
+			dueUnixNanos = min(dueUnixNanos, subqueue.FirstDueUnixNanos)
+		}
+	}
+	if sends.QueuedCount == 0 || dueUnixNanos == math.MaxInt64 {
+		return time.Time{}
+	}
+	return convertTime(dueUnixNanos)
 }
 
 func convertOutbox(outbox *wire.OutboxState) client.Outbox {

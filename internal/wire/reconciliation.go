@@ -1,0 +1,31 @@
+package wire
+
+// FindReconciliationStart returns the earliest time at which lost history may have sent the key of the intent with
+// sequence, or 0 if it is under no reconciliation. intentSinceUnixNanos is its Intent.ReconcileSinceUnixNanos.
+func (s *OutboxState) FindReconciliationStart(sequence uint64, intentSinceUnixNanos int64) int64 {
+	since := selectEarlierStart(s.GetReconcileSinceUnixNanos(), intentSinceUnixNanos)
+	for _, ended := range s.GetEndedReconciliations() {
+		if sequence <= ended.LastSequence {
+			since = selectEarlierStart(since, ended.SinceUnixNanos)
+		}
+	}
+	return since
+}
+
+// FindEndedReconciliationStart returns the earliest start of a reconciliation that ended after causeUnixNanos, or 0.
+func (s *OutboxState) FindEndedReconciliationStart(causeUnixNanos int64) (since int64) {
+	for _, ended := range s.GetEndedReconciliations() {
+		if causeUnixNanos < ended.EndUnixNanos {
+			since = selectEarlierStart(since, ended.SinceUnixNanos)
+		}
+	}
+	return since
+}
+
+// selectEarlierStart treats 0 as no start.
+func selectEarlierStart(a, b int64) int64 {
+	if a == 0 || b != 0 && b < a {
+		return b
+	}
+	return a
+}
