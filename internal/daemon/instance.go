@@ -100,6 +100,8 @@ func (i *instance) run(ctx context.Context) (err error) {
 	})
 	i.transport = i.createTransport()
 	i.gatewayClient = httpgateway.New()
+	// The connections of a replaced credential can double their count for a while.
+	i.gatewayClient.GetUnixNanos, i.gatewayClient.MaxConnectionCount = i.runtime.GetUnixNanos, getConnectionLimit()/4
 	defer func() { err = i.closeComponents(err) }()
 	if err := i.gatewayClient.AddGateways(i.config.Cluster.Gateways, i.logger); err != nil {
 		return err
