@@ -79,5 +79,5 @@ func (r *Replica) collectApplied() {
 		}
 	}
 	q.batches = slices.Delete(q.batches, 0, appliedCount)
-	r.allowCompaction()
+	r.config.Log.AllowCompaction(r.applied.Index)
 }

@@ -84,7 +84,7 @@ func (r *Replica) endLeadership() {
 	}
 	r.member.leadership = nil
 	l.reads.refuseReads()
-	l.sender.SetPeers(nil)
+	r.member.transfers.retireSender(l.sender)
 }
 
 // getPeer returns nil for the leader's own machine.
@@ -144,7 +144,6 @@ func (r *Replica) tickLeader(m *member) {
 		if peer.laggingTicks < currentTicks {
 			currentNodes = append(currentNodes, peer.node)
 		}
-		l.sender.TickPeer(peer.node, isCurrent, peer.silentTicks)
 		if !membership.HasMachine(m.configuration, peer.node) {
 			r.recovery.InviteMachine(peer.node)
 		}
@@ -152,6 +151,7 @@ func (r *Replica) tickLeader(m *member) {
 	if slices.Sort(currentNodes); !slices.Equal(currentNodes, l.currentNodes) {
 		l.currentNodes = append([]group.NodeID(nil), currentNodes...)
 	}
+	l.sender.Tick(len(currentNodes))
 	r.postDigests(m, true)
 	m.node.Tick()
 }

@@ -59,6 +59,7 @@ type member struct {
 	election   *election.Timer
 	leadership *leadership // Set while node is the leader.
 	receiver   *snapshot.Receiver
+	transfers  transferState
 	recorder   recovery.Recorder
 	// catchUp is nil unless the member was resumed.
 	catchUp *recovery.CatchUp
@@ -72,6 +73,7 @@ func newMember(r *Replica, configuration *replicapb.Configuration, resumed *repl
 	m.recorder = r.recovery.NewRecorder(resumed)
 	m.election = election.NewTimer(r.config.NodeID, r.config.RaftLoop, &r.health, electionHost{r, m})
 	m.receiver = snapshot.NewReceiver(&r.snapshotConfig, transferHost{r, m})
+	m.transfers.retention.Config = &r.snapshotConfig
 	m.setConfiguration(configuration)
 	return m
 }
@@ -116,6 +118,8 @@ func (r *Replica) suspendNode() {
 		m.term, m.vote = status.GetTerm(), status.GetVote()
 	}
 	r.endLeadership()
+	m.transfers.endUploads()
+	m.transfers.retention.ReleaseLog()
 	r.endSpeculation(m)
 	m.election.Reset()
 	m.node, m.leaderID, m.isCaughtUp = nil, 0, false
@@ -238,15 +242,6 @@ func (r *Replica) deliverResponses(node *raft.RawNode, responses []*raftpb.Messa
 	r.queueReady()
 }
 
-// allowCompaction releases the applied entries that no snapshot's receiver will need.
-func (r *Replica) allowCompaction() {
-	index := r.applied.Index
-	if r.member != nil && r.member.leadership != nil {
-		index = r.member.leadership.sender.LimitCompaction(index)
-	}
-	r.config.Log.AllowCompaction(index)
-}
-
 // raftStorage adapts the log to raft.Storage.
 type raftStorage struct {
 	*storage.Log
@@ -261,9 +256,6 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a position. The resulting MsgSnap starts an upload.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	if l := s.replica.member.leadership; l != nil && !l.sender.CanStartUpload(len(l.currentNodes)) {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
 	position := s.replica.dispatched
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &position.Index, Term: &position.Term}}, nil
 }
@@ -314,10 +306,11 @@ func (r *Replica) tickMember() {
 	if m.leadership != nil {
 		r.tickLeader(m)
 	} else {
-		m.receiver.Tick(m.term)
+		m.receiver.Tick()
 		m.election.Tick()
 	}
-	r.allowCompaction()
+	m.tickTransfers()
+	r.config.Log.AllowCompaction(r.applied.Index)
 	m.isApplyCurrent = r.applied.Index >= m.commitIndexAtLastTick
 	m.commitIndexBeforeLastTick, m.commitIndexAtLastTick = m.commitIndexAtLastTick, m.commitIndex
 }

@@ -52,9 +52,7 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	case isForMember && envelope.SnapshotChunk != nil:
 		m.receiver.HandleChunk(envelope.From, envelope.SnapshotChunk)
 	case isForMember && envelope.SnapshotAck != nil:
-		if l := m.leadership; l != nil && l.sender.HandleAck(from, envelope.SnapshotAck) {
-			l.getPeer(from).silentTicks = 0
-		}
+		m.handleSnapshotAck(from, envelope.SnapshotAck)
 	case isForMember && envelope.Resignation.GetTerm() == m.term:
 		r.suspectNode(from)
 	case envelope.DigestReport != nil:
@@ -84,6 +82,7 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 	for index, message := range messages {
 		if message.GetType() == raftpb.MsgSnap && m.leadership != nil {
 			m.leadership.sender.StartUpload(message.GetTo())
+			m.transfers.retention.ObserveIndex(m.leadership.sender.GetRetainedIndex())
 		}
 		lane, isForPeer := getLane(message.GetType())
 		if !isForPeer || message.GetTo() == m.raftID || isSuperseded(message, messages[index+1:]) ||
@@ -96,6 +95,10 @@ func (r *Replica) sendRaftMessages(m *member, messages []*raftpb.Message) {
 				continue
 			}
 		}
+		if message.GetType() == raftpb.MsgHeartbeatResp && m.transfers.installedIndex != 0 {
+			// A leader that has not sent the snapshot would otherwise react to message with another one.
+			r.sendRaftMessage(m, lane, m.transfers.newInstallAck(message.GetTo(), message.GetTerm()))
+		}
 		r.sendRaftMessage(m, lane, message)
 	}
 }
@@ -105,6 +108,7 @@ func (r *Replica) sendRaftMessage(m *member, lane network.Lane, message *raftpb.
 	defer buffer.releaseMemory()
 	envelope := buffer.wrapMessage(message)
 	envelope.Raft.AcceptsLeadership = r.acceptsLeadership(m)
+	m.describeTransfers(envelope.Raft)
 	isAck := message.GetType() == raftpb.MsgAppResp && !message.GetReject()
 	if s := m.speculation; s != nil && isAck && message.GetTerm() == s.term {
 		envelope.ExecutedEntry = s.takeDigest(message.GetIndex())
@@ -152,9 +156,13 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 		if isCurrent {
 			m.election.ObserveLeaderContact()
 		}
+		if isCurrent && message.GetIndex() == m.transfers.installedIndex {
+			m.transfers.installedIndex = 0
+		}
 	case raftpb.MsgHeartbeat:
 		m.lastAckIndex = 0
 		if isCurrent {
+			m.transfers.retention.ObserveIndex(envelope.Raft.RetainedIndex, envelope.Raft.DownloadBytes)
 			m.election.ObserveLeaderContact()
 		}
 	case raftpb.MsgPreVote:
@@ -174,6 +182,8 @@ func (r *Replica) handleRaftMessage(m *member, envelope *replicapb.Envelope) {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if m.leadership != nil && message.GetTerm() == m.term {
 			m.leadership.recordResponse(envelope.From, envelope.Raft.AcceptsLeadership)
+			m.leadership.sender.ObserveDownload(
+				membership.GetNodeID(envelope.From), envelope.Raft.DownloadIndex, envelope.Raft.DownloadBytes)
 		}
 	default:
 	}

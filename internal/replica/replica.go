@@ -112,6 +112,9 @@ type Details struct {
 	Complete bool
 	// Required is false if the replica is known to hold no vote.
 	Required bool
+	// HasAppliedBacklog is true once the replica has caught up, and has then also applied what was committed
+	// meanwhile. Until then it confirms no new entry, so its group cannot spare another voter in its place.
+	HasAppliedBacklog bool
 }
 
 // Replica implements group.Replica. Its other exported methods are safe for concurrent use.
@@ -120,6 +123,7 @@ type Replica struct {
 	logger  *slog.Logger
 	tasks   guardedLoop
 	applier applier
+	commits commitMonitor
 	details atomic.Pointer[Details]
 	// voterGate and speculator are nil unless the application is one.
 	voterGate  group.VoterGate
@@ -160,7 +164,7 @@ func New(config Config) *Replica {
 		NodeID: config.NodeID, RaftLoop: config.RaftLoop, ApplyLoop: config.ApplyLoop,
 		SnapshotLoop: config.SnapshotLoop, DigestLoop: config.DigestLoop, State: config.State, Logger: r.logger,
 		ChunkBytes: config.SnapshotChunkBytes, UploadLimit: config.UploadLimit,
-		Host: snapshotHost{r}, Applier: &r.applier,
+		Log: config.Log, MaxRetainedBytes: snapshot.DefaultMaxRetainedBytes, Host: snapshotHost{r}, Applier: &r.applier,
 	}
 	r.comparer = snapshot.NewComparer(&r.snapshotConfig)
 	r.applier.initialize(r)
@@ -249,6 +253,7 @@ func (r *Replica) handleTick() {
 		return
 	}
 	r.checkHealth(now)
+	r.commits.observeTick(r.dispatched.Index)
 	r.collectApplied()
 	if r.member != nil && r.member.node != nil {
 		r.tickMember()
@@ -343,6 +348,8 @@ func (r *Replica) publishDetails() {
 	if m := r.member; m != nil {
 		details.Epoch, details.CommitIndex = m.epoch, max(m.commitIndex, r.dispatched.Index)
 		details.FirstIndex, _ = r.config.Log.FirstIndex() // Never fails.
+		details.HasAppliedBacklog = m.isCaughtUp && r.GetStatus().CaughtUp &&
+			(m.isApplyCurrent || r.details.Load().HasAppliedBacklog)
 	}
 	if details != *r.details.Load() {
 		changed := details

@@ -61,7 +61,7 @@ func (h transferHost) GetLeaderStatus() snapshot.LeaderStatus {
 	return snapshot.LeaderStatus{
 		Term: m.term, Configuration: m.configuration,
 		AppliedIndex: r.applied.Index, CommitIndex: m.commitIndex, LastIndex: r.config.Log.GetLastPosition().Index,
-		IsForced: r.recovery.IsForced(), IsHandingOver: m.leadership.handover != nil,
+		IsForced: r.recovery.IsForced(), IsHandingOver: m.leadership != nil && m.leadership.handover != nil,
 	}
 }
 
@@ -70,7 +70,13 @@ func (h transferHost) ReportSnapshot(raftID uint64, status raft.SnapshotStatus) 
 	h.replica.queueReady()
 }
 
-func (h transferHost) GetNeed(term uint64, position storage.Position) snapshot.Need {
+func (h transferHost) GetMatchIndex(node group.NodeID) (matchIndex uint64, hasCaughtUp bool) {
+	m := h.member
+	matchIndex = getMatchIndex(m.node, m.leadership.getPeer(node).raftID)
+	return matchIndex, matchIndex >= m.commitIndexAtLastTick
+}
+
+func (h transferHost) GetNeed(term uint64, position storage.Position, hasBegun bool) snapshot.Need {
 	r, m := h.replica, h.member
 	// The checks below read the log, so it must hold all that the RawNode has accepted.
 	r.drainReady(m)
@@ -79,7 +85,7 @@ func (h transferHost) GetNeed(term uint64, position storage.Position) snapshot.N
 		return snapshot.NeedUnknown
 	case m.node == nil:
 		return snapshot.NeedDeferred
-	case term != m.term:
+	case term > m.term, term < m.term && !hasBegun:
 		// The sender is deposed, or its heartbeat has yet to arrive and it will probe again.
 		return snapshot.NeedUnknown
 	case !r.verifyPrefix(m, position.Index, position.Term):
@@ -95,7 +101,8 @@ func (h transferHost) InstallSnapshot(s snapshot.Completed, acknowledge func()) 
 	r, m := h.replica, h.member
 	r.suspendNode()
 	r.recovery.LearnConfiguration(s.Configuration)
-	r.replaceState(s.Position, func(done func()) { r.config.State.FinishInstall(s.Install, s.Position, done) }, func() {
+	finishInstall := func(done func()) { r.config.State.FinishInstall(s.Install, s.Position, done) }
+	r.replaceState(s.Position, finishInstall, func() {
 		r.logger.Info("installed snapshot", "index", s.Position.Index)
 		if r.member != m {
 			return
@@ -110,10 +117,8 @@ func (h transferHost) InstallSnapshot(s snapshot.Completed, acknowledge func()) 
 		}
 		r.startNode()
 		acknowledge()
-		// This is what Raft itself answers to a MsgSnap; the leader resumes replication at once.
-		r.sendRaftMessages(m, []*raftpb.Message{
-			{Type: raftpb.MsgAppResp.Enum(), To: &s.SenderID, Term: &s.Term, Index: &s.Position.Index},
-		})
+		m.transfers.installedIndex = s.Position.Index
+		r.sendRaftMessages(m, []*raftpb.Message{m.transfers.newInstallAck(s.SenderID, s.Term)})
 	})
 }
 

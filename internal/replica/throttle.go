@@ -6,9 +6,11 @@ package replica
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/replica/snapshot"
+	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/replica/health"
 )
 
 const (
@@ -17,12 +19,11 @@ const (
 	speedInterval    = 200 * time.Millisecond
 	maxSpeed         = 32
 	speedResetPeriod = 5 * time.Second
-	// These are a node's bytes a second at speed 1. A node hashes for the uploads of several others.
-	uploadBytesPerSecond = 16 << 20
-	hashBytesPerSecond   = 48 << 20
-	// maxThrottledEntries after a snapshot's position end its throttling,
-	// well before the log that it needs is released.
-	maxThrottledEntries = snapshot.MaxRetainedEntries / 4
+	// floorBytesPerSecond is the rate at speed 1 of all the states that a node reads, to send or to hash them.
+	floorBytesPerSecond = 64 << 20
+	// A snapshot's least speed rises with the log that it retains, by
+	// maxAddedSpeed at the bound, so that it finishes before that log is released.
+	maxAddedSpeed = 4
 )
 
 // Throttle is shared by the replicas of a node, and is safe for concurrent use.
@@ -32,7 +33,7 @@ type Throttle struct {
 	// ReadIdleShare returns the idle share of the node's CPU time since its last call. Calls do not overlap.
 	ReadIdleShare func() float64
 
-	uploads, hashes chunkSchedule
+	schedule chunkSchedule
 
 	mutex      sync.Mutex
 	speed      int
@@ -63,15 +64,22 @@ func (t *Throttle) getSpeed(now time.Duration) int {
 	return t.speed
 }
 
-// getGroupSpeed is getSpeed for the group of m, which may be nil.
-func (t *Throttle) getGroupSpeed(m *member, now time.Duration) int {
-	if m == nil || m.commitIndex == m.commitIndexBeforeLastTick {
-		return 0
-	}
-	return t.getSpeed(now)
+// commitMonitor tells other loops whether the group has committed an entry within a lease.
+type commitMonitor struct {
+	isCommitting atomic.Bool
+	// index has been the commit index for idleTicks. Both belong to the raft loop.
+	index     uint64
+	idleTicks int
 }
 
-// chunkSchedule spaces the chunks of the states that a node reads for one purpose.
+func (c *commitMonitor) observeTick(commitIndex uint64) {
+	if c.idleTicks++; commitIndex != c.index {
+		c.index, c.idleTicks = commitIndex, 0
+	}
+	c.isCommitting.Store(c.idleTicks < health.LeaseTicks)
+}
+
+// chunkSchedule spaces the chunks of the states that a node reads.
 type chunkSchedule struct {
 	mutex    sync.Mutex
 	nextTime time.Duration
@@ -85,18 +93,15 @@ func (s *chunkSchedule) reserveDelay(now, spacing time.Duration) time.Duration {
 	return startTime - now
 }
 
-// ScheduleChunk calls start when the next chunk of the state at logIndex is due. Both run on the raft loop.
-func (h snapshotHost) ScheduleChunk(logIndex uint64, isUpload bool, start func()) {
-	r := h.replica
-	speed := r.config.Throttle.getGroupSpeed(r.member, r.config.RaftLoop.GetElapsed())
-	if speed == 0 || r.applied.Index > logIndex+maxThrottledEntries {
-		start()
+// ScheduleChunk does not involve the raft loop, whose queue on a busy node would hold the rate below the floor.
+func (h snapshotHost) ScheduleChunk(readLoop loop.Loop, logIndex uint64, read func()) {
+	r, now := h.replica, readLoop.GetElapsed()
+	speed := r.config.Throttle.getSpeed(now)
+	if speed == 0 || !r.commits.isCommitting.Load() {
+		readLoop.Post(read)
 		return
 	}
-	schedule, rate := &r.config.Throttle.hashes, hashBytesPerSecond
-	if isUpload {
-		schedule, rate = &r.config.Throttle.uploads, uploadBytesPerSecond
-	}
-	spacing := time.Second * time.Duration(r.snapshotConfig.ChunkBytes) / time.Duration(rate*speed)
-	r.config.RaftLoop.PostAfter(schedule.reserveDelay(r.config.RaftLoop.GetElapsed(), spacing), start)
+	speed = max(speed, 1+int(maxAddedSpeed*r.config.Log.GetRetainedBytes(logIndex)/r.snapshotConfig.MaxRetainedBytes))
+	spacing := time.Second * time.Duration(r.snapshotConfig.ChunkBytes) / floorBytesPerSecond / time.Duration(speed)
+	readLoop.PostAfter(r.config.Throttle.schedule.reserveDelay(now, spacing), read)
 }

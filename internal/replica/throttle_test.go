@@ -19,11 +19,11 @@ func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
 	c.RunFor(time.Second)
 	leader, receiver := c.machines[0], c.machines[3]
 	// A chunk is then due once in a tick.
-	leader.replica.snapshotConfig.ChunkBytes = int(uploadBytesPerSecond * tickPeriod / time.Second)
+	leader.replica.snapshotConfig.ChunkBytes = int(floorBytesPerSecond * tickPeriod / time.Second)
 	var startTimes []time.Duration
 	recordStart := func() { startTimes = append(startTimes, c.GetElapsed()) }
 	for range 3 {
-		snapshotHost{leader.replica}.ScheduleChunk(c.history.lastIndex, true, recordStart)
+		snapshotHost{leader.replica}.ScheduleChunk(leader.replica.config.SnapshotLoop, c.history.lastIndex, recordStart)
 	}
 	c.RunFor(time.Second)
 	require.InDelta(t, 2*tickPeriod, startTimes[2]-startTimes[0], float64(5*time.Millisecond))
@@ -39,6 +39,24 @@ func TestSnapshotOfABusyNodeIsSentAtTheFloorRate(t *testing.T) {
 	receiver.startProcess()
 	c.waitUntilHealthy()
 	require.Positive(t, chunkCount)
+}
+
+func TestRetainedLogRaisesTheFloor(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.isThrottled = true
+	startMachines(c.machines...)
+	c.waitUntilHealthy()
+	r, snapshotIndex := c.machines[0].replica, c.history.lastIndex
+	r.config.Log.RetainEntriesAfter(snapshotIndex)
+	c.RunFor(20 * time.Second)
+	r.snapshotConfig.ChunkBytes = floorBytesPerSecond
+	r.snapshotConfig.MaxRetainedBytes = r.config.Log.GetRetainedBytes(snapshotIndex)
+	readCount := 0
+	for range 20 {
+		snapshotHost{r}.ScheduleChunk(r.config.DigestLoop, snapshotIndex, func() { readCount++ })
+	}
+	c.RunFor(time.Second - tickPeriod)
+	require.Equal(t, 1+maxAddedSpeed, readCount)
 }
 
 func TestThrottleHalvesItsSpeedAndRestartsAtTheFloor(t *testing.T) {

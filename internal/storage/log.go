@@ -76,6 +76,7 @@ type Log struct {
 	// checkpointPosition locates a record with the current base, and metadata; 0 if none is known.
 	checkpointPosition uint64
 	compactionLimit    uint64
+	retainedIndex      uint64
 	isReleaseQueued    bool
 	// replayedFirstIndex is the index of slots[0] during Open.
 	replayedFirstIndex uint64
@@ -103,6 +104,7 @@ func (l *Log) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.loop, l.onSynced, l.completions, l.compactionLimit = nil, nil, nil, math.MaxUint64
+	l.retainedIndex = 0
 }
 
 // FirstIndex implements raft.Storage.

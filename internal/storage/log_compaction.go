@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"math"
 	"sort"
 
@@ -24,6 +25,26 @@ func (l *Log) AllowCompaction(index uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.compactionLimit = index
+}
+
+// RetainEntriesAfter overrides AllowCompaction for the entries after index, or for none if that is 0. It is for
+// a limited time, so they are not relocated: that copy would delay the appends of every group.
+func (l *Log) RetainEntriesAfter(index uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.retainedIndex = index
+}
+
+// GetRetainedBytes returns how far RetainEntriesAfter(index) holds the node's log above Limits.LogBytes.
+// It is safe for concurrent use.
+func (l *Log) GetRetainedBytes(index uint64) uint64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index = max(index, l.base.Index); index >= min(l.compactionLimit, l.getLastIndex()) {
+		return 0
+	}
+	limit := l.slots[index-l.base.Index].position + uint64(l.store.limits.LogBytes)
+	return max(l.store.wal.GetSyncedEnd(), limit) - limit
 }
 
 // Compact drops the entries up to index now, as far as the state is durable.
@@ -90,15 +111,16 @@ func (l *Log) requestRelease(walPosition, excessBytes uint64) bool {
 }
 
 func (l *Log) releaseRecords(walPosition, excessBytes uint64) (isReleased bool) {
+	limit := min(l.compactionLimit, cmp.Or(l.retainedIndex, math.MaxUint64))
 	if count := l.countSlotsBelow(walPosition); count > 0 {
-		target := min(l.base.Index+uint64(count), l.compactionLimit)
+		target := min(l.base.Index+uint64(count), limit)
 		l.compactPrefix(target)
 		if l.base.Index < target && l.state.forceFlush() {
 			stepForceStateFlush.Record()
 		}
 	}
 	if l.countSlotsBelow(walPosition) > 0 {
-		return l.relocateEntries(excessBytes)
+		return limit == l.compactionLimit && l.relocateEntries(excessBytes)
 	}
 	if l.checkpointPosition < walPosition {
 		l.writeRecord(&storagepb.LogRecord{Base: storagepb.LogRecord_BASE_COMPACTED}, nil)

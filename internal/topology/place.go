@@ -108,7 +108,23 @@ func (p *placer) balanceLeaders(isEligible func(id uint32) bool) {
 	}
 }
 
-// PlaceReplicas sets the replicas of each group of a new cluster, which must have at least as many nodes as either count.
+// spreadSuccessors divides each node's partitions among their other replicas. The second replica of a target
+// campaigns first, so one that is second in all of them would take the whole load of a failed leader.
+func spreadSuccessors(partitions []*wire.GroupPlacement) {
+	pairCounts := map[[2]uint32]int{}
+	for _, placement := range partitions {
+		leader, followers := placement.Target[0], placement.Target[1:]
+		slices.SortStableFunc(followers, func(a, b uint32) int {
+			return cmp.Compare(pairCounts[[2]uint32{leader, a}], pairCounts[[2]uint32{leader, b}])
+		})
+		if len(followers) > 0 {
+			pairCounts[[2]uint32{leader, followers[0]}]++
+		}
+	}
+}
+
+// PlaceReplicas sets the replicas of each group of a new cluster, which must have at least as many nodes as
+// either count.
 func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount int) {
 	t := ConvertConfig(cluster)
 	p, partitionCount := newPlacer(t, acceptAnyNode), cluster.Placement.PartitionCount
@@ -141,6 +157,7 @@ func PlaceReplicas(cluster *config.Cluster, replicaCount, controlReplicaCount in
 		zoneLeaderCounts[FindNode(t, placement.Target[0]).Zone]++
 	}
 	p.balanceLeaders(acceptAnyNode)
+	spreadSuccessors(t.Groups[:partitionCount])
 	cluster.PartitionReplicas = make([][]group.NodeID, partitionCount)
 	for index := range partitionCount {
 		cluster.PartitionReplicas[index] = DecodeNodeIDs(t.Groups[index].Target)

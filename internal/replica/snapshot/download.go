@@ -45,8 +45,8 @@ type Completed struct {
 
 // Follower is the member that owns a Receiver.
 type Follower interface {
-	// GetNeed judges the snapshot at position, which the leader of term sends.
-	GetNeed(term uint64, position storage.Position) Need
+	// GetNeed judges the snapshot at position, which the leader of term sends. hasBegun means that it is being received.
+	GetNeed(term uint64, position storage.Position, hasBegun bool) Need
 	// InstallSnapshot calls acknowledge once Raft runs on the new state, or else ends the membership.
 	InstallSnapshot(completed Completed, acknowledge func())
 }
@@ -74,11 +74,14 @@ func (r *Receiver) GetProgress() (transferID, receivedCount uint64) {
 // download is the receipt of one snapshot.
 type download struct {
 	term, transferID uint64
-	configuration    *replicapb.Configuration
+	// index is the snapshot's position.
+	index         uint64
+	configuration *replicapb.Configuration
 	// install belongs to the snapshot loop. It is nil once the apply loop has taken it over.
 	install *storage.Install
 	// acceptedCount chunks were posted to the snapshot loop, which has written receivedCount of them.
 	acceptedCount, receivedCount uint64
+	receivedBytes                uint64
 	// isWritten is true once the last chunk is among those.
 	isWritten   bool
 	silentTicks int
@@ -97,10 +100,10 @@ func (r *Receiver) Abort() {
 	r.download = nil
 }
 
-// Tick abandons a download that is silent, or not of term.
-func (r *Receiver) Tick(term uint64) {
+// Tick abandons a download that is silent.
+func (r *Receiver) Tick() {
 	if d := r.download; d != nil {
-		if d.silentTicks++; d.silentTicks > transferTimeoutTicks || d.term != term {
+		if d.silentTicks++; d.silentTicks > transferTimeoutTicks {
 			r.Abort()
 		}
 	}
@@ -109,7 +112,7 @@ func (r *Receiver) Tick(term uint64) {
 // HandleChunk takes a chunk or a probe from the Raft ID from.
 func (r *Receiver) HandleChunk(from uint64, chunk *replicapb.SnapshotChunk) {
 	ack := &replicapb.SnapshotAck{Term: chunk.Term, TransferId: chunk.TransferId, ProbeId: chunk.ProbeId}
-	switch r.follower.GetNeed(chunk.Term, getPosition(chunk)) {
+	switch r.follower.GetNeed(chunk.Term, getPosition(chunk), r.download.matchesChunk(chunk)) {
 	case NeedUnknown:
 		return
 	case NeedDeferred:
@@ -153,7 +156,7 @@ func (r *Receiver) storeChunk(from uint64, chunk *replicapb.SnapshotChunk) bool 
 		stepBeginDownload.Record()
 		r.download = &download{
 			term: chunk.Term, transferID: chunk.TransferId, configuration: chunk.Configuration,
-			install: r.config.State.BeginInstall(),
+			index: chunk.SnapshotIndex, install: r.config.State.BeginInstall(),
 		}
 	}
 	d := r.download
@@ -198,6 +201,7 @@ func (r *Receiver) finishChunk(from uint64, chunk *replicapb.SnapshotChunk, writ
 		return
 	}
 	r.download.receivedCount, r.download.isWritten = chunk.Sequence, chunk.IsLast
+	r.download.receivedBytes += uint64(len(chunk.Data))
 	r.HandleChunk(from, chunk)
 }
 

@@ -23,8 +23,11 @@ type Config struct {
 	// SnapshotLoop reads and writes chunks, and DigestLoop hashes states.
 	RaftLoop, ApplyLoop, SnapshotLoop, DigestLoop loop.Loop
 	State                                         *storage.State
+	Log                                           *storage.Log
 	Logger                                        *slog.Logger
 	ChunkBytes                                    int
+	// MaxRetainedBytes, plus the bytes that its receiver has, bound the Log.GetRetainedBytes of a snapshot.
+	MaxRetainedBytes uint64
 	// UploadLimit is shared by the replicas of a node; nil is no limit.
 	UploadLimit *UploadLimit
 	Host        Host
@@ -42,8 +45,9 @@ type Host interface {
 	// GetCommitPosition is called only on a leader.
 	GetCommitPosition() storage.Position
 	Send(node group.NodeID, lane network.Lane, envelope *replicapb.Envelope)
-	// ScheduleChunk calls start when the next chunk of the state at logIndex may be read.
-	ScheduleChunk(logIndex uint64, isUpload bool, start func())
+	// ScheduleChunk posts read to readLoop when the next chunk of the state at logIndex is due.
+	// It is safe for concurrent use.
+	ScheduleChunk(readLoop loop.Loop, logIndex uint64, read func())
 	// Post runs task on the raft loop, unless the replica has failed. It is safe for concurrent use.
 	Post(task func())
 	Fail(err error)

@@ -84,10 +84,7 @@ func (r *Comparer) hashState(c *comparison) {
 			stepHashState.Record()
 			r.config.Host.Post(func() { r.setOwnReport(c, statusHashed, snapshot.GetDigest()) })
 		case !c.isRemoved.Load():
-			r.config.RaftLoop.Post(func() {
-				postChunk := func() { r.config.DigestLoop.Post(hashChunk) }
-				r.config.Host.ScheduleChunk(snapshot.Position.Index, false, postChunk)
-			})
+			r.config.Host.ScheduleChunk(r.config.DigestLoop, snapshot.Position.Index, hashChunk)
 			return
 		}
 		snapshot.Close()

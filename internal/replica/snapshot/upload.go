@@ -31,8 +31,6 @@ const (
 	transferTimeoutTicks = 100
 	// comparisonWarningTicks is the period of the warning that a snapshot lacks its confirmation.
 	comparisonWarningTicks = 100
-	// MaxRetainedEntries bounds the log that is kept from compaction for a snapshot's receiver.
-	MaxRetainedEntries = 1 << 20
 )
 
 var (
@@ -50,14 +48,16 @@ type LeaderStatus struct {
 	IsHandingOver bool
 }
 
-// Leader is the member that owns a Sender.
+// Leader is the member that owns a Sender. After Sender.EndLeadership, only GetLeaderStatus is called.
 type Leader interface {
 	GetLeaderStatus() LeaderStatus
 	// ReportSnapshot tells Raft the outcome of a transfer.
 	ReportSnapshot(raftID uint64, status raft.SnapshotStatus)
+	// GetMatchIndex returns the last index that node holds, and whether that covers what was committed at the last tick.
+	GetMatchIndex(node group.NodeID) (matchIndex uint64, hasCaughtUp bool)
 }
 
-// Sender holds the uploads of one leader in one term.
+// Sender holds the uploads that one leader has begun in one term.
 type Sender struct {
 	config   *Config
 	comparer *Comparer
@@ -66,13 +66,23 @@ type Sender struct {
 	peers          []*peer
 	lastTransferID uint64
 	commitStall    commitStall
+	// minorityTicks counts the consecutive ticks at which the current replicas were no majority.
+	minorityTicks int
+	// isFormer is true after EndLeadership.
+	isFormer bool
 }
 
 type peer struct {
 	node   group.NodeID
 	upload *upload
-	// retainedIndex is the position of a snapshot after which the peer still needs the log, or 0.
+	// isDownloading is true while the peer receives a snapshot from a former leader.
+	isDownloading bool
+	// retainedIndex is the index after which the receiver of a snapshot needs the log. While it is 0, so is the rest.
 	retainedIndex uint64
+	permit        *UploadPermit
+	// receivedBytes of the snapshot were acknowledged. idleTicks have passed since the last chunk or entry was.
+	receivedBytes uint64
+	idleTicks     int
 }
 
 // NewSender returns a Sender without peers.
@@ -89,6 +99,7 @@ func (s *Sender) SetPeers(nodes []group.NodeID) {
 	for _, previous := range s.peers {
 		if !slices.Contains(nodes, previous.node) {
 			previous.closeUpload()
+			previous.endRetention()
 		}
 	}
 	s.peers = peers
@@ -118,14 +129,9 @@ func (s *Sender) GetProgress(node group.NodeID) (ackedCount uint64, isReading bo
 	return u.ackedCount, !u.hasReadAll
 }
 
-// LimitCompaction lowers index to keep the entries that a snapshot's receiver will need.
-func (s *Sender) LimitCompaction(index uint64) uint64 {
-	for _, peer := range s.peers {
-		if peer.retainedIndex != 0 {
-			index = min(index, peer.retainedIndex)
-		}
-	}
-	return index
+// HasUpload reports whether any upload is running.
+func (s *Sender) HasUpload() bool {
+	return slices.ContainsFunc(s.peers, func(p *peer) bool { return p.upload != nil })
 }
 
 // upload is the transfer of one snapshot to one peer.
@@ -135,10 +141,10 @@ type upload struct {
 	// snapshot is nil until the apply loop has opened it. Only readLoop reads and closes it.
 	snapshot *storage.Snapshot
 	readLoop loop.Loop
-	// readCount and hasReadEnded belong to readLoop. The latter
-	// makes it skip the reads that follow the last chunk.
-	readCount    uint64
-	hasReadEnded bool
+	// requestedCount, readCount and hasReadEnded belong to readLoop. The last
+	// makes it skip the reads that follow the last chunk, or the close of snapshot.
+	requestedCount, readCount uint64
+	hasReadEnded              bool
 	// readingCount is the number of chunks that readLoop has yet to return.
 	readingCount int
 	isClosed     bool
@@ -157,18 +163,20 @@ type upload struct {
 	probeID     uint64
 	silentTicks int
 	hasProgress bool
-	// limit is nil once the upload is inactive. idleTicks counts the ticks since a chunk was acknowledged.
-	limit     *UploadLimit
-	idleTicks int
 }
 
 // StartUpload sends a snapshot to the Raft ID to, unless one is on its way.
+// If the upload must wait, Raft asks again after the next heartbeat.
 func (s *Sender) StartUpload(to uint64) {
 	peer, status := s.getPeer(membership.GetNodeID(to)), s.leader.GetLeaderStatus()
 	if peer == nil || peer.upload != nil && peer.upload.raftID == to {
 		return
 	}
 	s.finishUpload(peer, raft.SnapshotFailure)
+	if !s.admitUpload(peer, status) {
+		s.leader.ReportSnapshot(to, raft.SnapshotFailure)
+		return
+	}
 	stepSendSnapshot.Record()
 	s.lastTransferID++
 	u := &upload{
@@ -176,7 +184,6 @@ func (s *Sender) StartUpload(to uint64) {
 		comparison: s.comparer.addOwnComparison(),
 	}
 	peer.upload, peer.retainedIndex = u, status.AppliedIndex
-	u.markActive(s.config.UploadLimit)
 	u.comparison.onChange = func() { s.sendHeldChunk(u) }
 	u.comparison.onPosition = func() {
 		snapshot := s.config.Applier.OpenSnapshot()
@@ -198,18 +205,27 @@ func (s *Sender) StartUpload(to uint64) {
 func (p *peer) closeUpload() {
 	if u := p.upload; u != nil {
 		u.isClosed = true
-		u.markInactive()
 		u.comparison.releaseOwnership()
 		if u.snapshot != nil {
-			u.readLoop.Post(u.snapshot.Close)
+			u.readLoop.Post(func() {
+				u.hasReadEnded = true
+				u.snapshot.Close()
+			})
 		}
 	}
 	p.upload = nil
 }
 
 func (s *Sender) finishUpload(peer *peer, status raft.SnapshotStatus) {
-	if u := peer.upload; u != nil {
-		peer.closeUpload()
+	u := peer.upload
+	if u == nil {
+		return
+	}
+	peer.closeUpload()
+	if peer.idleTicks = 0; status == raft.SnapshotFailure || s.isFormer {
+		peer.endRetention()
+	}
+	if !s.isFormer {
 		s.leader.ReportSnapshot(u.raftID, status)
 	}
 }
@@ -232,24 +248,24 @@ func (s *Sender) sendChunk(u *upload, chunk *replicapb.SnapshotChunk) {
 	s.config.sendToRaftID(u.raftID, network.LaneBulk, &replicapb.Envelope{SnapshotChunk: chunk})
 }
 
-// TickPeer runs at each tick for each peer. silentTicks have passed since its last Raft message.
-func (s *Sender) TickPeer(node group.NodeID, isCurrent bool, silentTicks int) {
-	peer, status := s.getPeer(node), s.leader.GetLeaderStatus()
-	u := peer.upload
-	hasSettled := u == nil && (isCurrent || silentTicks > transferTimeoutTicks)
-	if hasSettled || status.AppliedIndex-peer.retainedIndex > MaxRetainedEntries {
-		peer.retainedIndex = 0
+// Tick takes the number of current replicas, this one included.
+func (s *Sender) Tick(currentCount int) {
+	if s.minorityTicks++; 2*currentCount > len(s.peers)+1 {
+		s.minorityTicks = 0
 	}
-	if u == nil {
-		return
+	for _, peer := range s.peers {
+		if s.tickRetention(peer); peer.upload != nil {
+			s.tickUpload(peer)
+		}
 	}
-	if u.idleTicks++; u.idleTicks > ActiveUploadTicks {
-		u.markInactive()
-	}
+}
+
+func (s *Sender) tickUpload(peer *peer) {
+	u, status := peer.upload, s.leader.GetLeaderStatus()
 	u.isForced = u.isForced || status.IsForced
 	switch outcome := s.comparer.evaluateComparison(u.comparison, s.needsSnapshot); {
 	case !u.comparison.isOwned() || u.isForced:
-	case outcome == outcomeMissed:
+	case outcome == outcomeMissed, outcome == outcomeBlocked && s.isFormer:
 		s.finishUpload(peer, raft.SnapshotFailure)
 		return
 	case outcome == outcomeBlocked && u.comparison.ageTicks%comparisonWarningTicks == 0:
@@ -259,7 +275,7 @@ func (s *Sender) TickPeer(node group.NodeID, isCurrent bool, silentTicks int) {
 	if u.snapshot == nil {
 		return
 	}
-	if u.silentTicks++; u.silentTicks > transferTimeoutTicks ||
+	if u.silentTicks++; u.silentTicks > transferTimeoutTicks || s.isFormer && peer.idleTicks > StuckUploadTicks ||
 		!membership.HasRaftID(status.Configuration, u.raftID) {
 		s.finishUpload(peer, raft.SnapshotFailure)
 		return
@@ -270,12 +286,12 @@ func (s *Sender) TickPeer(node group.NodeID, isCurrent bool, silentTicks int) {
 	u.hasProgress = false
 }
 
-// HandleAck reports whether ack has completed an upload.
-func (s *Sender) HandleAck(node group.NodeID, ack *replicapb.SnapshotAck) (isFinished bool) {
+// HandleAck ignores the acknowledgements of other Senders' uploads.
+func (s *Sender) HandleAck(node group.NodeID, ack *replicapb.SnapshotAck) {
 	peer := s.getPeer(node)
 	if !s.needsSnapshot(node) || peer.upload.term != ack.Term || peer.upload.id != ack.TransferId ||
 		peer.upload.snapshot == nil {
-		return false
+		return
 	}
 	switch {
 	case ack.Finished:
@@ -284,16 +300,17 @@ func (s *Sender) HandleAck(node group.NodeID, ack *replicapb.SnapshotAck) (isFin
 		// In the second case the receiver has restarted, and lost chunks that this sender no longer holds.
 		s.finishUpload(peer, raft.SnapshotFailure)
 	default:
-		s.advanceUpload(peer.upload, ack)
+		s.advanceUpload(peer, ack)
 	}
-	return ack.Finished
 }
 
-func (s *Sender) advanceUpload(u *upload, ack *replicapb.SnapshotAck) {
+func (s *Sender) advanceUpload(peer *peer, ack *replicapb.SnapshotAck) {
+	u := peer.upload
 	u.silentTicks = 0
 	for len(u.window) > 0 && u.ackedCount < ack.ReceivedCount {
+		peer.receivedBytes += uint64(len(u.window[0].Data))
 		u.window[0] = nil
-		u.window, u.hasProgress, u.idleTicks = u.window[1:], true, 0
+		u.window, u.hasProgress, peer.idleTicks = u.window[1:], true, 0
 		u.ackedCount++
 	}
 	if ack.ProbeId == u.probeID {
@@ -308,11 +325,18 @@ func (s *Sender) advanceUpload(u *upload, ack *replicapb.SnapshotAck) {
 func (s *Sender) readChunks(u *upload) {
 	for !u.hasReadAll && len(u.window)+u.readingCount < snapshotWindowChunks {
 		u.readingCount++
-		s.config.Host.ScheduleChunk(u.snapshot.Position.Index, true, func() {
-			if !u.isClosed {
-				u.readLoop.Post(func() { s.readNextChunk(u) })
+		u.readLoop.Post(func() {
+			if u.requestedCount++; u.requestedCount == u.readCount+1 {
+				s.scheduleRead(u)
 			}
 		})
+	}
+}
+
+// scheduleRead runs on readLoop. One read at a time is scheduled, so an upload gets the same share as a hash.
+func (s *Sender) scheduleRead(u *upload) {
+	if !u.hasReadEnded && u.readCount < u.requestedCount {
+		s.config.Host.ScheduleChunk(u.readLoop, u.snapshot.Position.Index, func() { s.readNextChunk(u) })
 	}
 }
 
@@ -330,6 +354,7 @@ func (s *Sender) readNextChunk(u *upload) {
 			s.addChunk(u, chunk)
 		}
 	})
+	s.scheduleRead(u)
 }
 
 // readChunk runs on readLoop.
@@ -351,7 +376,6 @@ func (u *upload) readChunk(maxBytes int) (chunk *replicapb.SnapshotChunk, err er
 func (s *Sender) addChunk(u *upload, chunk *replicapb.SnapshotChunk) {
 	if u.readingCount--; chunk.IsLast {
 		u.heldChunk, u.hasReadAll = chunk, true
-		u.markInactive()
 		s.comparer.setOwnReport(u.comparison, statusHashed, chunk.StateDigest)
 		return
 	}
