@@ -86,11 +86,10 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
 // IsReady reports whether the hosted voters have caught up and apply entries, every group's
-// leader is known, and the node has a catalog and a token lease.
+// leader is known and past its fence, and the node has a catalog and a token lease.
 func (n *Node) IsReady() bool {
 	for _, entry := range n.directory {
-		hosted := entry.hosted.Load()
-		if entry.getLeader() == 0 || hosted != nil && hosted.replica.GetDetails().Required && !hosted.isReady() {
+		if !entry.isReady() {
 			return false
 		}
 	}
@@ -102,7 +101,8 @@ const maxReadyApplyDelay = 5 * time.Second
 
 func (h *hostedGroup) isReady() bool {
 	return h.replica.GetApplyDelay() < maxReadyApplyDelay && !h.entry.hasMissedColdStart() &&
-		h.entry.status.Load().CaughtUp && (h.partition == nil || h.partition.IsReady())
+		h.entry.status.Load().CaughtUp && h.replica.GetDetails().HasAppliedBacklog &&
+		(h.partition == nil || h.partition.IsReady())
 }
 
 // GetUnixNanos returns the time that clients should follow, or 0 while the clock is untrusted.
