@@ -62,7 +62,7 @@ func TestSetFeesOnReleasedDataNeedsTheUpgrade(t *testing.T) {
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
 	connection := f.connect(addresses[:3], f.startNodes(executable, addresses[:3], "http://"+addresses[3])[0])
 	f.waitForLedgers(connection, releasedLedgers)
-	f.verifyTodaysClaimsModule(connection)
+	f.verifyTodaysClaimsModule(connection, firstRelease)
 	setFees := client.Command{Module: "claims", Name: "set_fees", Request: formatFees(7, 0)}
 	result, err := connection.Submit(t.Context(), setFees)
 	require.NoError(t, err)

@@ -1,13 +1,15 @@
 package e2e
 
-// The fixture holds a cluster of three nodes and two partitions, with its archive, a backup and its gateway's
-// call log, as the first release wrote them. released_fixture_writer_test.go has its history.
+// Each fixture holds a cluster of three nodes and two partitions, with its archive, a backup and its gateway's
+// call log, as a release wrote them. released_fixture_writer_test.go has its history.
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -23,7 +25,29 @@ import (
 	"github.com/nivara-health/quorate/internal/workload/model"
 )
 
-const releasedFixturePath = "testdata/formats/replicated/10794c2.tar.zst"
+// release is a commit whose stored data every later build must open.
+type release struct {
+	commit          string
+	protocolVersion uint32
+	// The fixture's claim of 50,000 cents. The first release accepted an ID with a space, and had no fee for a code with a modifier.
+	largeClaimID, largeClaimCode string
+}
+
+var (
+	firstRelease        = release{"10794c2", version.First, "X1 ", "99213-25"}
+	secondRelease       = release{"fc25118", version.Second, "X1", "TEST-25"}
+	releasedFixturePath = firstRelease.getFixturePath()
+)
+
+func (r release) getFixturePath() string {
+	return "testdata/formats/replicated/" + r.commit + ".tar.zst"
+}
+
+func runForEachRelease(t *testing.T, test func(*testing.T, release)) {
+	for _, source := range []release{firstRelease, secondRelease} {
+		t.Run(source.commit, func(t *testing.T) { test(t, source) })
+	}
+}
 
 // releasedLedgers are the ledgers of r00/P and r01/P at the end of the fixture's history.
 var releasedLedgers = [2]model.Ledger{
@@ -49,6 +73,9 @@ func (f fixtureCluster) startBinary(binaryPath string, arguments ...string) *bac
 
 // startNodes moves the nodes to addresses and the gateway to gatewayURL, and keeps the configs' other fields as they are.
 func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewayURL string) (processes []*backgroundProcess) {
+	const faultFlag = "--allow-fault-injection" // The first release lacks it.
+	help, err := exec.CommandContext(f.Context(), binaryPath, "node", "--help").Output()
+	require.NoError(f, err)
 	dialAddresses, cacheDirectory := map[int]string{}, f.TempDir()
 	for index, address := range addresses {
 		dialAddresses[index+1] = address
@@ -62,8 +89,10 @@ func (f fixtureCluster) startNodes(binaryPath string, addresses []string, gatewa
 		fields["wall_offset_file"], fields["use_huge_pages"] = "offset", false
 		gateway := fields["cluster"].(map[string]any)["gateways"].([]any)[0].(map[string]any)
 		arguments := []string{"node", "--config", path}
+		if bytes.Contains(help, []byte(faultFlag)) {
+			arguments = append(arguments, faultFlag)
+		}
 		if binaryPath == executable {
-			arguments = append(arguments, "--allow-fault-injection")
 			// The node's first start on the unedited config, whose ports may be in use, would record this.
 			node, err := config.LoadNode(path)
 			require.NoError(f, err)
@@ -138,7 +167,7 @@ func (f fixtureCluster) verifyTokens(addresses []string) {
 }
 
 // verifyTodaysClaimsModule deploys it, and applies its rules to the claims that the released one stored.
-func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client) {
+func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client, source release) {
 	artifact, err := modulebuild.BuildClaims(f.Context())
 	require.NoError(f, err)
 	_, err = connection.Deploy(f.Context(), execution.CompressArtifact(artifact))
@@ -150,14 +179,19 @@ func (f fixtureCluster) verifyTodaysClaimsModule(connection *client.Client) {
 		require.NotNil(f, result.Rejection, claimID)
 		require.Equal(f, "duplicate_claim", result.Rejection.Code, claimID)
 	}
-	submitAccepted(f.T, connection, "claims", "reverse_claim", `{"claim_id": "X1 ", "member_id": "r00/M", "provider_id": "r01/P"}`)
+	submitAccepted(f.T, connection, "claims", "reverse_claim",
+		fmt.Sprintf(`{"claim_id": %q, "member_id": "r00/M", "provider_id": "r01/P"}`, source.largeClaimID))
 	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("n1", "r01/P", "99213-25", 50000))
 	submitAccepted(f.T, connection, "claims", "submit_claim", formatFixtureClaim("N2", "r00/P", "TEST", 50))
 }
 
 func TestReleasedClusterOpensAndContinues(t *testing.T) {
 	t.Parallel()
-	f, receipts := unpackFormatFixture(t, releasedFixturePath)
+	runForEachRelease(t, verifyClusterOpensAndContinues)
+}
+
+func verifyClusterOpensAndContinues(t *testing.T, source release) {
+	f, receipts := unpackFormatFixture(t, source.getFixturePath())
 	require.NoError(t, f.replayArchive(f.readRoots()))
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
 	nodeAddresses, gatewayAddress := addresses[:3], addresses[3]
@@ -166,7 +200,7 @@ func TestReleasedClusterOpensAndContinues(t *testing.T) {
 	f.verifyTokens(nodeAddresses)
 
 	waitUntil(t, func() error { return connection.RaiseProtocolVersion(t.Context(), version.Supported.Newest) })
-	f.verifyTodaysClaimsModule(connection)
+	f.verifyTodaysClaimsModule(connection, source)
 	f.startBinary(executable, "gateway-stub", "--listen", gatewayAddress, "--data-dir", f.getPath("gateway"))
 	require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
 		Partition: 1, Gateway: "bank", Sequence: reviewed.Sequence, Key: reviewed.Key, Action: client.EffectResolveDeclined,
@@ -189,17 +223,21 @@ func TestReleasedClusterOpensAndContinues(t *testing.T) {
 		paidClaimIDs = append(paidClaimIDs, claim.ClaimID)
 		return err
 	}))
-	require.ElementsMatch(t, []string{"aB1", "X1 ", "R1", "LOST_REPLY", "UNSENT", "N2"}, paidClaimIDs)
+	require.ElementsMatch(t, []string{"aB1", source.largeClaimID, "R1", "LOST_REPLY", "UNSENT", "N2"}, paidClaimIDs)
 	f.verifyReceipts(connection, receipts)
 	f.waitForArchive(connection)
 }
 
 func TestReleasedBackupRestores(t *testing.T) {
 	t.Parallel()
-	f, receipts := unpackFormatFixture(t, releasedFixturePath)
+	runForEachRelease(t, verifyBackupRestores)
+}
+
+func verifyBackupRestores(t *testing.T, source release) {
+	f, receipts := unpackFormatFixture(t, source.getFixturePath())
 	addresses := listLoopbackAddresses(reserveBasePort(t), 2)
 	restored := f.restoreBackup("--node-url", "http://"+addresses[0])
 	connection := restored.connect(addresses[:1], restored.startNodes(executable, addresses[:1], "http://"+addresses[1])[0])
 	restored.verifyReleasedState(connection, receipts)
-	restored.verifyTodaysClaimsModule(connection)
+	restored.verifyTodaysClaimsModule(connection, source)
 }

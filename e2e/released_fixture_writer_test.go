@@ -27,7 +27,7 @@ import (
 	"github.com/nivara-health/quorate/internal/workload/model"
 )
 
-var releaseDirectory = flag.String("release", "", "a checkout of the release, with its binary as ./quorate")
+var releaseDirectory = flag.String("release", "", "a checkout of the release that -run selects, with its binary as ./quorate")
 
 // startGatewayProxy selects each payout's outcome by its claim ID. It removes Not-After, which log time puts in the past.
 func startGatewayProxy(t *testing.T, stubAddress string, isLostReplyPaid *atomic.Bool) string {
@@ -56,6 +56,7 @@ func startGatewayProxy(t *testing.T, stubAddress string, isLostReplyPaid *atomic
 // fixtureWriter drives the release's binary.
 type fixtureWriter struct {
 	fixtureCluster
+	source     release
 	binaryPath string
 	connection *client.Client
 	receipts   []fixtureReceipt
@@ -85,7 +86,7 @@ func (w *fixtureWriter) writeAnsweredPayouts(stubURL string) {
 		w.submitCommand("provider:"+id, "claims", "register_provider", fmt.Sprintf(`{"provider_id": %q, "bank_account": "A"}`, id))
 	}
 	w.submitClaim("aB1", "r00/P", "TEST", 3000)
-	w.submitClaim("X1 ", "r01/P", "99213-25", 50000)
+	w.submitClaim(w.source.largeClaimID, "r01/P", w.source.largeClaimCode, 50000)
 	w.submitClaim("R1", "r01/P", "TEST", 700)
 	w.submitClaim("REVIEW", "r01/P", "TEST", 500)
 	ledgers := [2]model.Ledger{
@@ -128,8 +129,12 @@ func TestWriteReleasedFixture(t *testing.T) {
 	if *releaseDirectory == "" {
 		t.Skip("-release is not set")
 	}
-	require.NoFileExists(t, releasedFixturePath, "a fixture is never replaced")
-	w := &fixtureWriter{fixtureCluster: fixtureCluster{t, t.TempDir()}, binaryPath: filepath.Join(*releaseDirectory, "quorate")}
+	runForEachRelease(t, writeReleasedFixture)
+}
+
+func writeReleasedFixture(t *testing.T, source release) {
+	require.NoFileExists(t, source.getFixturePath(), "a fixture is never replaced")
+	w := &fixtureWriter{fixtureCluster: fixtureCluster{t, t.TempDir()}, source: source, binaryPath: filepath.Join(*releaseDirectory, "quorate")}
 	addresses := listLoopbackAddresses(reserveBasePort(t), 4)
 	nodeAddresses, stubAddress := addresses[:3], addresses[3]
 	var isLostReplyPaid atomic.Bool
@@ -162,6 +167,6 @@ func TestWriteReleasedFixture(t *testing.T) {
 	for _, process := range append(nodes, stub) {
 		process.stopWithSignal(syscall.SIGKILL)
 	}
-	require.NoError(t, os.MkdirAll(filepath.Dir(releasedFixturePath), 0o755))
-	w.packFixture(releasedFixturePath, w.receipts, roots)
+	require.NoError(t, os.MkdirAll(filepath.Dir(source.getFixturePath()), 0o755))
+	w.packFixture(source.getFixturePath(), w.receipts, roots)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -16,17 +17,17 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/workload"
 )
 
-// releasedCommit implements only protocol version 1.
-const releasedCommit = "10794c2"
+func buildReleasedCommit(t *testing.T) string { return buildRelease(t, firstRelease) }
 
-// buildReleasedCommit requires a clone with full history.
-func buildReleasedCommit(t *testing.T) string {
+// buildRelease returns the path of a binary in the root of its source. It requires a clone with full history.
+func buildRelease(t *testing.T, source release) string {
 	directory := t.TempDir()
 	for _, arguments := range [][]string{
-		{"git", "-C", "..", "archive", "--output", filepath.Join(directory, "source.tar"), releasedCommit},
+		{"git", "-C", "..", "archive", "--output", filepath.Join(directory, "source.tar"), source.commit},
 		{"tar", "-C", directory, "-xf", filepath.Join(directory, "source.tar")},
 		{"go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "-o", "released", "./cmd/quorate"},
 	} {
@@ -44,10 +45,14 @@ func installBinary(t *testing.T, sourcePath, installedPath string) {
 	require.NoError(t, os.Rename(installedPath+".new", installedPath))
 }
 
-// The released binary writes the configs, builds the claims module and runs the gateway stub.
 func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
+	runForEachRelease(t, verifyUpgradeUnderLoad)
+}
+
+// The released binary writes the configs, builds the claims module and runs the gateway stub.
+func verifyUpgradeUnderLoad(t *testing.T, source release) {
 	const operationsPerPhase = 1000
-	released, installedPath, directory := buildReleasedCommit(t), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
+	released, installedPath, directory := buildRelease(t, source), filepath.Join(t.TempDir(), "quorate"), t.TempDir()
 	installBinary(t, released, installedPath)
 	cluster, connection := startDevBinary(t, installedPath, directory, "--base-port", strconv.Itoa(reserveBasePort(t)))
 
@@ -88,22 +93,23 @@ func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
 		}
 	}
 
-	runPhase(1, 1, 1, 1, 1)
+	old, newest := source.protocolVersion, version.Supported.Newest
+	runPhase(old, old, old, old, old)
 	restartNodes(executable, "n1", "n2")
-	runPhase(2, 2, 1, 1, 1)
+	runPhase(newest, newest, old, old, old)
 	restartNodes(executable, "n3", "n4")
-	runPhase(2, 2, 2, 2, 1)
-	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, "stays at protocol version 1")
+	runPhase(newest, newest, newest, newest, old)
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("stays at protocol version %d", old))
 	restartNodes(executable, "n5")
-	runPhase(2, 2, 2, 2, 2)
+	runPhase(newest, newest, newest, newest, newest)
 	restartNodes(released, "n1")
-	runPhase(1, 2, 2, 2, 2)
+	runPhase(old, newest, newest, newest, newest)
 	installBinary(t, executable, installedPath)
 	cluster.runClientCommand(t, 0, "cluster", "restart")
-	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, "from 1 to 2")
-	runPhase(2, 2, 2, 2, 2)
+	require.Contains(t, cluster.runClientCommand(t, 0, "cluster", "finalize-upgrade").stdout, fmt.Sprintf("from %d to %d", old, newest))
+	runPhase(newest, newest, newest, newest, newest)
 	cluster.runClientCommand(t, 0, "module", "deploy", "../examples/claims")
-	runPhase(2, 2, 2, 2, 2)
+	runPhase(newest, newest, newest, newest, newest)
 
 	isFinished.Store(true)
 	require.NoError(t, <-loadErr)
@@ -115,6 +121,21 @@ func TestUpgradeFromReleasedBuildUnderLoad(t *testing.T) {
 	require.Positive(t, report.CrossPartitionClaimCount)
 	require.Equal(t, localcluster.DefaultPartitionCount*len(cluster.Nodes), report.ReplicaCount)
 	fixtureCluster{t, directory}.waitForArchive(connection)
+	requireNoRebuild(t, directory)
+}
+
+// requireNoRebuild reads the logs of a dev cluster. Equal roots do not suffice: a replica whose output digest
+// differs is rebuilt from the majority, and then has their root.
+func requireNoRebuild(t *testing.T, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "logs", "n*.log"))
+	require.NoError(t, err)
+	require.Len(t, paths, localcluster.DefaultNodeCount)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotEmpty(t, content, path)
+		require.Empty(t, regexp.MustCompile(`.*(diverged|rebuil[dt]).*`).FindString(string(content)), path)
+	}
 }
 
 // startDevBinary runs the dev command of the binary at binaryPath, and connects to its cluster.
