@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -102,7 +103,9 @@ func (c *clusterCreateCommand) createCluster(options daemon.ClusterOptions) erro
 	}
 	var gatewayURL string
 	if len(options.Gateways) > 0 {
-		gatewayURL = options.Gateways[0].URL
+		// Other people get this file, and every other part of the URL may hold a secret. CreateCluster has validated it.
+		parsed, _ := url.Parse(options.Gateways[0].URL)
+		gatewayURL = parsed.Scheme + "://" + parsed.Host
 	}
 	return writeClusterFile(c.Directory, created, gatewayURL)
 }

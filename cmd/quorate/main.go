@@ -81,7 +81,7 @@ func runCommandLine(arguments []string) (exitCode int) {
 	}
 	invocation, err := parser.Parse(arguments)
 	if err == nil {
-		err = checkCreationFlags(invocation)
+		err = checkFlags(invocation)
 	}
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "quorate: %v\nAdd --help for usage.\n", err)
@@ -108,5 +108,5 @@ func getStopSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
-// catchBrokenPipe keeps a closed standard output from ending the process before it has stopped its children.
+// catchBrokenPipe keeps a closed standard output or error from ending the process.
 func catchBrokenPipe() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

@@ -27,24 +27,29 @@ var decimalMapper = kong.KindMapper(reflect.Int, kong.MapperFunc(func(ctx *kong.
 	return nil
 }))
 
-// checkCreationFlags refuses the flags for which one of creatingCommands would choose a value silently:
-// the last of several, or the default for an empty one.
-func checkCreationFlags(invocation *kong.Context) error {
+// optionalTextFlags may be empty: their value is a free text, or an earlier answer that a first call lacks.
+var optionalTextFlags = []string{"note", "after", "session-token"}
+
+// checkFlags refuses the flags for which a command would choose a value silently: the default for an empty one, as
+// from an unset shell variable, or in one of creatingCommands the last of several.
+func checkFlags(invocation *kong.Context) error {
 	command, _, _ := strings.Cut(invocation.Command(), " <")
-	if !slices.Contains(creatingCommands, command) {
-		return nil
-	}
 	isSeen := map[*kong.Flag]bool{}
 	for _, element := range invocation.Path {
 		switch flag := element.Flag; {
-		case flag == nil || flag.IsCumulative():
-		case isSeen[flag]:
+		case flag == nil:
+		case isSeen[flag] && !flag.IsCumulative() && slices.Contains(creatingCommands, command):
 			return fmt.Errorf("--%s is repeated, expected it once", flag.Name)
-		case flag.Target.Kind() == reflect.String && flag.Target.String() == "":
+		case isFlagEmpty(flag) && !slices.Contains(optionalTextFlags, flag.Name):
 			return fmt.Errorf("--%s is empty, expected a value", flag.Name)
 		default:
 			isSeen[flag] = true
 		}
 	}
 	return nil
+}
+
+func isFlagEmpty(flag *kong.Flag) bool {
+	kind := flag.Target.Kind()
+	return (kind == reflect.String || kind == reflect.Slice) && flag.Target.Len() == 0
 }

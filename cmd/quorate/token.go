@@ -20,13 +20,16 @@ type tokenCommand struct {
 }
 
 type newTokenFlags struct {
-	ExpiresIn time.Duration `placeholder:"DURATION" help:"Lifetime of the new token; by default it does not expire."`
+	ExpiresIn *time.Duration `placeholder:"DURATION" help:"Lifetime of the new token; by default it does not expire."`
 	clientFlags
 }
 
 func (f *newTokenFlags) createToken(ctx context.Context, request client.TokenRequest) error {
-	if f.ExpiresIn != 0 {
-		request.ExpiresAt = time.Now().Add(f.ExpiresIn)
+	if f.ExpiresIn != nil {
+		if *f.ExpiresIn <= 0 {
+			return newUsageError("--expires-in is %s, expected a positive duration; omit it for a token that does not expire", *f.ExpiresIn)
+		}
+		request.ExpiresAt = time.Now().Add(*f.ExpiresIn)
 	}
 	return f.useClient(func(clusterClient *client.Client) error {
 		secret, token, err := clusterClient.CreateToken(ctx, request)
