@@ -25,6 +25,7 @@ type nodeCommand struct {
 func (c *nodeCommand) Run(ctx context.Context) error {
 	// A hangup or a request to reload must not cost a voter. Certificates are reloaded without a signal.
 	signal.Ignore(syscall.SIGHUP)
+	catchBrokenPipe()
 	// Unlike os.Executable, this does not resolve a symbolic link, which an upgrade may change.
 	executable, _ := exec.LookPath(os.Args[0])
 	logger := c.newLogger()

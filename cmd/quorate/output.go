@@ -3,11 +3,14 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"strings"
 	"text/tabwriter"
 	"unicode"
+
+	"github.com/nivara-health/quorate/internal/logqueue"
 )
 
 // printJSON prints value as one line.
@@ -44,10 +47,20 @@ type logFlags struct {
 	LogFormat string     `default:"text" enum:"text,json" env:"QUORATE_LOG_FORMAT" help:"Format of log lines: text or json."`
 }
 
+func newLogQueue(output *os.File, logger *slog.Logger) io.Writer {
+	return logqueue.NewWriter(output, func(lineCount int64) {
+		logger.Warn("dropped log lines while their reader was stalled", "output", output.Name(), "line_count", lineCount)
+	})
+}
+
 func (f logFlags) newLogger() *slog.Logger {
+	return f.newLoggerTo(newLogQueue(os.Stderr, f.newLoggerTo(os.Stderr)))
+}
+
+func (f logFlags) newLoggerTo(output io.Writer) *slog.Logger {
 	options := &slog.HandlerOptions{Level: f.LogLevel}
 	if f.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		return slog.New(slog.NewJSONHandler(output, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	return slog.New(slog.NewTextHandler(output, options))
 }

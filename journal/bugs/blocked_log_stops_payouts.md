@@ -1,0 +1,13 @@
+# A stalled log reader stopped payouts
+
+**Found by:** An independent model tester (`contracts/blocked_log_stops_payouts`).
+
+**How it showed:** With one node's log pipe full, 3 of 120 payouts stayed unsent after a gateway outage, while every node was ready.
+
+**Cause:** The logger wrote synchronously, on whichever loop logged.
+
+**Fix:** `internal/logqueue` writes on its own goroutine. A caller waits up to 100 ms for its line, so a crash loses none while the reader works.
+After that, lines are queued without a wait, up to 4,096; further ones are dropped, and their count is logged once the reader returns. The last error
+message of a failing process, and the opt-in `--handler-log` file, are still written directly.
+
+**Test:** `TestNodeServesWithoutALogReader/stalled` in `e2e`, and the test of `internal/logqueue`.
