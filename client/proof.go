@@ -84,6 +84,9 @@ func trimByteOrderMark(document []byte) []byte { return bytes.TrimPrefix(documen
 // leaf names the receipt's command, position and code hash. It checks no
 // signature; TrustRoot.VerifyReceipt does both.
 func (p *Proof) Verify(receipt Receipt) error {
+	if receipt.Partition != p.Partition || p.Partition != int(uint32(p.Partition)) {
+		return fmt.Errorf("the receipt has partition %d and the proof %d, expected the same partition of the cluster", receipt.Partition, p.Partition)
+	}
 	return audit.VerifyProof(p.convertToWire(), &wire.Receipt{
 		CommandId: receipt.CommandID[:], Partition: uint32(receipt.Partition), Epoch: receipt.Epoch,
 		LogIndex: receipt.LogIndex, LeafIndex: receipt.LeafIndex, TreeSize: receipt.TreeSize,

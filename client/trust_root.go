@@ -109,13 +109,21 @@ func (v *VerifiedProof) ConfirmContent(request, result []byte) (commandName stri
 	if err != nil || result == nil {
 		return handler.GetName(), err
 	}
+	// A result may itself have a field with the name "result", so it is tried first.
+	resultErr := v.confirmOutcome(handler, result, nil)
+	if resultErr == nil {
+		return handler.Name, nil
+	}
 	var response struct {
 		Result    jsontext.Value `json:"result"`
 		Rejection *Rejection     `json:"rejection"`
 		Receipt   *Receipt       `json:"receipt"`
+		// The leaf binds neither of these. Any other key makes the document a result.
+		SessionToken string `json:"session_token"`
+		Line         int    `json:"line"`
 	}
-	if json.Unmarshal(trimByteOrderMark(result), &response) != nil || response.Result == nil && response.Rejection == nil {
-		return handler.Name, v.confirmOutcome(handler, result, nil)
+	if json.Unmarshal(trimByteOrderMark(result), &response, json.RejectUnknownMembers(true)) != nil || response.Result == nil && response.Rejection == nil {
+		return handler.Name, resultErr
 	}
 	var rejection *wire.Rejection
 	if response.Rejection != nil {

@@ -40,6 +40,13 @@ func testAuditCommands(t *testing.T, cluster *devCluster) {
 	var answer struct{ Result, Receipt json.RawMessage }
 	require.NoError(t, json.Unmarshal([]byte(response), &answer))
 	verify(0, proof, request, string(answer.Result))
+	verify(1, proof, request, `{"plan_paid_cents": 999999, "result": `+string(answer.Result)+`}`)
+	var receipt client.Receipt
+	require.NoError(t, json.Unmarshal(answer.Receipt, &receipt))
+	receipt.Partition += 1 << 32
+	altered, err := json.Marshal(map[string]any{"result": answer.Result, "receipt": receipt})
+	require.NoError(t, err)
+	require.Contains(t, verify(1, proof, request, string(altered)).stderr, "the receipt has partition")
 	require.JSONEq(t, string(answer.Receipt), cluster.runClientCommand(t, 0, "audit", "receipt", "--id", id, "--home", "member:r21/M1").stdout)
 	verify(0, cluster.runClientCommand(t, 0, "audit", "proof", "--id", id, "--home", "member:r21/M1").stdout, request, response)
 	require.Contains(t, cluster.runClientCommand(t, 1, "audit", "receipt", "--id", id, "--home", "member:r21/M2").stderr, "not_found")
