@@ -24,7 +24,7 @@ const reloadInterval = time.Second
 type Store struct {
 	files     config.TLS
 	clusterID string
-	nodeID    group.NodeID
+	node      Node
 
 	current         atomic.Pointer[material]
 	hasReloadFailed atomic.Bool
@@ -35,11 +35,13 @@ type material struct {
 	nodePEM, authorityPEM []byte
 	certificate           tls.Certificate
 	authorities           *x509.CertPool
+	// clientErr is why a client refuses the certificate at the host of the node's URL.
+	clientErr error
 }
 
 // Load reads the files, which must hold a valid certificate of the given node.
-func Load(files config.TLS, clusterID string, nodeID group.NodeID) (*Store, error) {
-	store := &Store{files: files, clusterID: clusterID, nodeID: nodeID}
+func Load(files config.TLS, clusterID string, node Node) (*Store, error) {
+	store := &Store{files: files, clusterID: clusterID, node: node}
 	if _, err := store.reload(); err != nil {
 		return nil, err
 	}
@@ -83,7 +85,14 @@ func (s *Store) reload() (isChanged bool, err error) {
 		chain, err = x509.ParseCertificates(slices.Concat(next.certificate.Certificate...))
 	}
 	if err == nil {
-		err = next.verifyNode(chain, s.clusterID, s.nodeID)
+		err = next.verifyNode(chain, s.clusterID, s.node.ID)
+	}
+	if err == nil {
+		// Clients may reach the node under another name, so only a reload that would lose the host is refused.
+		next.clientErr = next.verifyChain(chain, x509.ExtKeyUsageServerAuth, s.node.Host)
+		if current := s.current.Load(); current != nil && current.clientErr == nil {
+			err = next.clientErr
+		}
 	}
 	if err != nil {
 		return false, fmt.Errorf("tls.certificate_file %s: %w", s.files.CertificateFile, err)
@@ -92,15 +101,20 @@ func (s *Store) reload() (isChanged bool, err error) {
 	return true, nil
 }
 
-func (m *material) verifyNode(chain []*x509.Certificate, clusterID string, id group.NodeID) error {
+func (m *material) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage, host string) error {
 	if len(chain) == 0 {
 		return errors.New("no certificate was presented")
 	}
-	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{Roots: m.authorities, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}, DNSName: host}
 	for _, intermediate := range chain[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}
-	if _, err := chain[0].Verify(options); err != nil {
+	_, err := chain[0].Verify(options)
+	return err
+}
+
+func (m *material) verifyNode(chain []*x509.Certificate, clusterID string, id group.NodeID) error {
+	if err := m.verifyChain(chain, x509.ExtKeyUsageClientAuth, ""); err != nil {
 		return err
 	}
 	expected := formatIdentity(clusterID, id).String()

@@ -74,7 +74,9 @@ func loadCertificates(node *config.Node) (*certificate.Store, error) {
 	if !node.TLS.IsEnabled() {
 		return nil, nil
 	}
-	return certificate.Load(node.TLS, node.Cluster.ID, node.ID)
+	self, _ := node.Cluster.GetPeer(node.ID)
+	host, _, _ := net.SplitHostPort(self.GetAddress())
+	return certificate.Load(node.TLS, node.Cluster.ID, certificate.Node{ID: node.ID, Host: host})
 }
 
 // openListener relies on config.Node.Validate, which allows only loopback addresses without TLS.

@@ -19,7 +19,7 @@ func issueCertificate(t *testing.T, directory, clusterID string, id group.NodeID
 	require.NoError(t, certificate.Issue(directory, clusterID, []certificate.Node{{ID: id, Host: "127.0.0.1"}}, time.Hour))
 	store, err := certificate.Load(config.TLS{
 		CertificateFile: filepath.Join(directory, certificate.GetNodeFileName(id)), AuthorityFile: filepath.Join(directory, certificate.AuthorityFileName),
-	}, clusterID, id)
+	}, clusterID, certificate.Node{ID: id, Host: "127.0.0.1"})
 	require.NoError(t, err)
 	return store
 }
