@@ -5,11 +5,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"sync"
 	"time"
 )
 
@@ -101,36 +99,6 @@ func (c *Client) RevokeToken(ctx context.Context, nodeURL, tokenID string) (revo
 	path := "/v1/tokens/" + url.PathEscape(tokenID) + "/revoke"
 	err = c.callHTTP(ctx, httpCall{method: http.MethodPost, nodeURL: nodeURL, path: path, id: c.NewCommandID()}, &revocation)
 	return revocation, err
-}
-
-// RevokeTokenEverywhere revokes a token through the control group or, while that is down,
-// at each node. Its error then names the nodes that may still accept the token.
-func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
-	revocation, err := c.RevokeToken(ctx, "", tokenID)
-	if err != nil {
-		return err
-	}
-	status, err := c.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	// Half of the nodes keep their token lease without the control group, so they must reach it, or be told.
-	if revocation.Replicated && status.Control.Leader != "" && 2*status.CountDownNodes() < len(status.Nodes) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	failures := make([]error, len(status.Nodes))
-	var requests sync.WaitGroup
-	for index, member := range status.Nodes {
-		requests.Go(func() {
-			if _, err := c.RevokeToken(ctx, member.URL, tokenID); err != nil {
-				failures[index] = fmt.Errorf("node %s may accept the token until the control group returns: %w", member.ID, err)
-			}
-		})
-	}
-	requests.Wait()
-	return errors.Join(failures...)
 }
 
 // ListOperatorActions returns up to 1,000 actions, oldest first, that follow afterID. afterID may be empty.

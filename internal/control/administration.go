@@ -11,14 +11,6 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const (
-	// MaxActionListLimit bounds one page of operator actions.
-	MaxActionListLimit = 1000
-	actionPrefix       = 'j'
-)
-
-func getActionKey(actionID []byte) []byte { return append([]byte{actionPrefix}, actionID...) }
-
 // administration is a proposed AdministrationRequest that somebody awaits.
 type administration struct {
 	encoded []byte
@@ -135,7 +127,7 @@ func (m *machine) applyAdministration(encoded []byte) error {
 	case *wire.AdministrationRequest_MergeCredentials:
 		m.catalog.Credentials, _ = access.Merge(m.catalog.Credentials, operation.MergeCredentials.Credentials)
 	case *wire.AdministrationRequest_RecordAction:
-		m.store.Set(getActionKey(operation.RecordAction.Id), wire.Marshal(operation.RecordAction))
+		m.storeAction(operation.RecordAction)
 	case *wire.AdministrationRequest_RaiseProtocolVersion:
 		m.catalog.ProtocolVersion = max(m.catalog.ProtocolVersion, operation.RaiseProtocolVersion)
 	default:
@@ -151,16 +143,4 @@ func (m *machine) checkProtocolVersion() error {
 		return nil
 	}
 	return version.CheckSupported(m.catalog.ProtocolVersion)
-}
-
-func (m *machine) listActions(request *wire.ListActionsRequest) (*wire.OperatorActionList, error) {
-	list := &wire.OperatorActionList{}
-	var err error
-	m.store.Scan(append(getActionKey(request.AfterId), 0), []byte{actionPrefix + 1}, func(_, value []byte) bool {
-		action := &wire.OperatorAction{}
-		err = action.UnmarshalVT(value)
-		list.Actions = append(list.Actions, action)
-		return err == nil && len(list.Actions) < int(min(request.Limit, MaxActionListLimit))
-	})
-	return list, errors.Join(err, m.store.Err())
 }

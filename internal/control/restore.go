@@ -64,6 +64,10 @@ func RestoreState(options RestoreOptions) error {
 	if m.catalog.Topology = nil; !options.KeepTokens {
 		m.catalog.Credentials = nil
 	}
+	// The token in the old nodes' configs ends with those configs.
+	m.catalog.Credentials = slices.DeleteFunc(m.catalog.Credentials, func(credential *wire.Credential) bool {
+		return credential.CreatedUnixNanos == 0 && credential.ExpiresUnixNanos == 0 && !credential.Revoked
+	})
 	m.state.Catalog = wire.Marshal(m.catalog)
 	m.store.Set(stateKey, wire.Marshal(m.state))
 	return m.store.Err()

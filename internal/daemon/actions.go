@@ -16,11 +16,14 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
 	maxSpooledActionCount = 10000
+	// reservedActionCount is the further room for administrators, so that no other role can block a revocation or a recovery.
+	reservedActionCount = 1000
 	// actionFileSuffix carries the version of the files' format.
 	actionFileSuffix = ".v1"
 )
@@ -57,8 +60,12 @@ func (s *actionSpool) listActionFiles() (paths []string, err error) {
 }
 
 // BeginAction implements server.Host.
-func (s *actionSpool) BeginAction(action *wire.OperatorAction) error {
-	if paths, _ := s.listActionFiles(); len(paths) >= maxSpooledActionCount {
+func (s *actionSpool) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
+	limit := maxSpooledActionCount
+	if isAdmin {
+		limit += reservedActionCount
+	}
+	if paths, _ := s.listActionFiles(); len(paths) >= limit {
 		return fmt.Errorf("%d actions in %s wait for partition 0 and the control group", len(paths), s.directory)
 	}
 	if err := os.Mkdir(s.directory, 0o700); !errors.Is(err, fs.ErrExist) {
@@ -114,8 +121,21 @@ func (h *host) forwardAction(ctx context.Context, action *wire.OperatorAction) e
 		action.LeafIndex = new(response.Receipt.GetLeafIndex())
 		h.EndAction(action)
 	}
+	if err := h.recordProtocolVersion(ctx); err != nil {
+		return err
+	}
 	if err := h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RecordAction{RecordAction: action}}); err != nil {
 		return fmt.Errorf("store the action in the control group: %w", err)
 	}
 	return os.Remove(h.getPath(action))
+}
+
+// recordProtocolVersion tells the control group the version with which the cluster was created, since it
+// orders actions by version and may not read a node's config.
+func (h *host) recordProtocolVersion(ctx context.Context) error {
+	active, current := h.GetProtocolVersion(), h.GetCatalog()
+	if active < version.Third || current != nil && current.GetWireCatalog().GetProtocolVersion() >= active {
+		return nil
+	}
+	return h.administer(ctx, &wire.AdministrationRequest{Operation: &wire.AdministrationRequest_RaiseProtocolVersion{RaiseProtocolVersion: active}})
 }

@@ -83,7 +83,7 @@ func (f *credentialFile) SaveCredentials() error {
 }
 
 // synchronizeCredentials stores the catalog's credentials, and gives the control group those that it
-// lacks: revocations made while it was down, and whatever it lost by returning to old disks.
+// lacks: the token of this node's config, revocations made while it was down, and whatever it lost by returning to old disks.
 func (h *host) synchronizeCredentials(ctx context.Context) error {
 	current := h.GetCatalog()
 	if current == nil {
@@ -91,7 +91,7 @@ func (h *host) synchronizeCredentials(ctx context.Context) error {
 	}
 	h.registry.Merge(current.GetCredentials())
 	err := h.SaveCredentials()
-	if _, missing := access.Merge(current.GetCredentials(), h.registry.GetSet()); len(missing) > 0 {
+	if _, missing := access.Merge(current.GetCredentials(), h.registry.List()); len(missing) > 0 {
 		merge := &wire.AdministrationRequest_MergeCredentials{MergeCredentials: &wire.CredentialSet{Credentials: missing}}
 		err = errors.Join(err, h.administer(ctx, &wire.AdministrationRequest{Operation: merge}))
 	}

@@ -38,7 +38,7 @@ func (s *Server) auditEndpoint(serve endpoint) endpoint {
 			Id: id[:], UnixNanos: time.Now().UnixNano(), Node: uint32(s.nodeID),
 			TokenId: access.GetTokenID(credential), TokenName: credential.Name, Request: truncateText(r.Method + " " + r.URL.EscapedPath()),
 		}
-		if err := s.host.BeginAction(action); err != nil {
+		if err := s.host.BeginAction(action, access.HasRole(credential, access.RoleAdmin)); err != nil {
 			return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "node %v cannot record the action: %v", s.nodeID, err)
 		}
 		defer s.host.EndAction(action)

@@ -17,7 +17,7 @@ import (
 // Host is the process around a Server. Its methods are safe for concurrent use, and may block on the disk.
 type Host interface {
 	// BeginAction returns once action is durable.
-	BeginAction(action *wire.OperatorAction) error
+	BeginAction(action *wire.OperatorAction, isAdmin bool) error
 	// EndAction adds the detail and the status to an action that has begun.
 	EndAction(action *wire.OperatorAction)
 	// SaveCredentials returns once Config.Credentials is durable.

@@ -10,9 +10,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
-	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -22,7 +20,7 @@ const (
 	requestTimeout  = 10 * time.Second
 	bodyReadTimeout = 30 * time.Second
 	// maxReservedBytes bounds the memory of unfinished HTTP requests; each is
-	// charged its body, or the limit if its length is unknown, and requestOverheadBytes.
+	// charged its body, or its route's limit if its length is unknown, and requestOverheadBytes.
 	maxReservedBytes     = 512 << 20
 	requestOverheadBytes = 32 << 10
 	// maxDiscardBytes of an oversized body are read, so that a client that is
@@ -30,25 +28,43 @@ const (
 	maxDiscardBytes = 16 << 20
 )
 
+// reservedBody is a request's body, with the share of maxReservedBytes that the request holds until it ends.
+type reservedBody struct {
+	io.ReadCloser
+	server    *Server
+	byteCount int64
+}
+
+func (b *reservedBody) reserveBytes(byteCount int64) *problem {
+	b.byteCount += byteCount
+	if b.server.reservedBytes.Add(byteCount) > maxReservedBytes {
+		return newProblem(wire.Code_CODE_OVERLOADED, "node %v has too many unfinished HTTP requests", b.server.nodeID)
+	}
+	return nil
+}
+
 func (s *Server) limitMemory(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		cost := min(r.ContentLength, execution.MaxCompressedArtifactBytes)
-		if cost < 0 && r.Pattern == modulesPath {
-			cost = execution.MaxCompressedArtifactBytes
-		} else if cost < 0 {
-			cost = schema.MaxPayloadBytes
-		}
-		cost += requestOverheadBytes
-		defer s.reservedBytes.Add(-cost)
-		if s.reservedBytes.Add(cost) > maxReservedBytes {
-			newProblem(wire.Code_CODE_OVERLOADED, "node %v has too many unfinished HTTP requests", s.nodeID).write(w)
+		limited, body := *r, &reservedBody{ReadCloser: r.Body, server: s}
+		limited.Body = body
+		defer func() { s.reservedBytes.Add(-body.byteCount) }()
+		if failure := body.reserveBytes(requestOverheadBytes); failure != nil {
+			failure.write(w)
 			return
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, &limited)
 	})
 }
 
+// readBody requires a request that has passed through limitMemory.
 func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, *problem) {
+	cost := maxBytes
+	if r.ContentLength >= 0 {
+		cost = min(cost, r.ContentLength)
+	}
+	if failure := r.Body.(*reservedBody).reserveBytes(cost); failure != nil {
+		return nil, failure
+	}
 	// Only test recorders lack deadlines.
 	controller := http.NewResponseController(w)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyReadTimeout))

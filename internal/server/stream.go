@@ -27,6 +27,8 @@ const (
 	maxQueuedResponseBytes = 64 << 20
 	// Past maxQueuedResponses a stream reads no requests until its client reads responses.
 	maxQueuedResponses = 2 * maxStreamRequests
+	// A stream refuses requests as soon as its token is invalid. It ends invalidTokenTimeout later, so that those in flight get that refusal.
+	invalidTokenTimeout = 5 * time.Second
 )
 
 type batchStream = connect.BidiStream[wire.RequestBatch, wire.ResponseBatch]
@@ -217,6 +219,7 @@ func (s *stream) sendBatches(ctx context.Context) error {
 	heartbeat := time.NewTicker(protocol.HeartbeatInterval)
 	defer heartbeat.Stop()
 	var responses []*wire.Response
+	lastValidTime := time.Now()
 	for isHeartbeat := true; ; {
 		var stopReason error
 		if responses, stopReason = s.takeResponses(responses); isHeartbeat || len(responses) > 0 {
@@ -239,6 +242,11 @@ func (s *stream) sendBatches(ctx context.Context) error {
 			isHeartbeat = true
 		case <-heartbeat.C:
 			isHeartbeat = true
+			if s.server.authorizer.findValidCredential(s.tokenHash) != nil {
+				lastValidTime = time.Now()
+			} else if time.Since(lastValidTime) > invalidTokenTimeout {
+				s.stop(connect.NewError(connect.CodeUnauthenticated, errors.New("the token has expired or been revoked")))
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -19,7 +19,7 @@ type Host struct {
 }
 
 // BeginAction implements server.Host.
-func (h *Host) BeginAction(*wire.OperatorAction) error {
+func (h *Host) BeginAction(*wire.OperatorAction, bool) error {
 	if h.IsDiskFull.Load() {
 		return errors.New("the disk is full")
 	}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// RevokeTokenEverywhere revokes a token through the control group. Unless more than half of the nodes then
+// confirm it, it tells each node. Its error names the nodes that may still accept the token.
+func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
+	revocation, err := c.RevokeToken(ctx, "", tokenID)
+	if err != nil {
+		return err
+	}
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if revocation.Replicated && c.isRevokedOnMajority(ctx, status, tokenID) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	failures := make([]error, len(status.Nodes))
+	var requests sync.WaitGroup
+	for index, member := range status.Nodes {
+		requests.Go(func() {
+			if _, err := c.RevokeToken(ctx, member.URL, tokenID); err != nil {
+				failures[index] = fmt.Errorf("node %s may accept the token until it reaches the control group: %w", member.ID, err)
+			}
+		})
+	}
+	requests.Wait()
+	return errors.Join(failures...)
+}
+
+// isRevokedOnMajority asks the nodes, because their liveness lags behind a split. Half of the nodes keep their
+// token lease without the control group, and every such half overlaps a majority.
+func (c *Client) isRevokedOnMajority(ctx context.Context, status *Status, tokenID string) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	majority := int64(len(status.Nodes)/2 + 1)
+	var confirmationCount atomic.Int64
+	var requests sync.WaitGroup
+	for _, member := range status.Nodes {
+		requests.Go(func() {
+			list, err := fetchDocument[struct{ Tokens []Token }](ctx, c, member.URL, "/v1/tokens")
+			isRevoked := err == nil && slices.ContainsFunc(list.Tokens, func(token Token) bool { return token.ID == tokenID && token.Revoked })
+			if isRevoked && confirmationCount.Add(1) == majority {
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+	return confirmationCount.Load() >= majority
+}

@@ -1,0 +1,43 @@
+package client_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+)
+
+// The status lists all four nodes as up, as it does in the first seconds of a split.
+func TestRevocationSucceedsOnlyIfAMajorityOfNodesConfirmsIt(t *testing.T) {
+	for confirmingCount, expectsSuccess := range map[int]bool{2: false, 3: true} {
+		var nodes []map[string]string
+		for index := range 4 {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if index >= confirmingCount {
+					w.Header().Set("Content-Type", "application/problem+json")
+					w.WriteHeader(http.StatusForbidden)
+					fmt.Fprint(w, `{"code": "forbidden"}`)
+					return
+				}
+				_ = json.NewEncoder(w).Encode(map[string]any{
+					"replicated": true, "control": map[string]string{"leader": "n1"}, "nodes": nodes, "tokens": []client.Token{{ID: "leaked", Revoked: true}},
+				})
+			}))
+			t.Cleanup(server.Close)
+			nodes = append(nodes, map[string]string{"id": fmt.Sprint("n", index+1), "url": server.URL, "liveness": "up"})
+		}
+		connection, err := client.New(client.Config{URLs: []string{nodes[0]["url"]}, Token: "admin", DisableDirectRouting: true})
+		require.NoError(t, err)
+		t.Cleanup(connection.Close)
+		if err = connection.RevokeTokenEverywhere(t.Context(), "leaked"); expectsSuccess {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "node n3 may accept the token")
+		}
+	}
+}
