@@ -4,40 +4,59 @@
 /** @import {Api} from "./api.js" */
 import { createAlert, createButton, createElement, createNote } from "./dom.js";
 
+/** The second click of a double click must not reach Confirm, which may open under the pointer. */
+const CONFIRM_DELAY_MS = 1000;
+const MAX_NOTE_BYTES = 256;
+
 /**
  * @typedef {object} Action
  * @property {string} title
  * @property {Child[]} description
  * @property {boolean} [hasNote]
- * @property {(operationId: string, note: string) => Promise<unknown>} perform Gets the same arguments on a retry.
+ * @property {boolean} [isIdempotent] A retry then gets a new ID, and so also applies where another operator has since undone the action.
+ * @property {(operationId: string, note: string) => Promise<unknown>} perform Otherwise gets the same arguments on a retry.
  */
 
 /** @param {Api} api @param {Action} action */
 export function confirmAction(api, action) {
   let operationId = "";
-  const note = createElement("input", { maxLength: 200, autocomplete: "off" });
+  const note = createElement("input", { autocomplete: "off" });
+  note.oninput = () => {
+    const byteCount = new TextEncoder().encode(note.value).length;
+    note.setCustomValidity(byteCount > MAX_NOTE_BYTES ? `The note has ${byteCount} bytes, expected at most ${MAX_NOTE_BYTES}.` : "");
+  };
   const outcome = createElement("div");
   const submit = createElement("button", { className: "primary" }, "Confirm");
   const cancel = createButton("Cancel", "", () => dialog.close());
   const onsubmit = async (/** @type {SubmitEvent} */ event) => {
     event.preventDefault();
-    operationId ||= api.createOperationId();
+    if (!operationId || action.isIdempotent) {
+      operationId = api.createOperationId();
+    }
     note.disabled = submit.disabled = true;
     cancel.textContent = cancel.ariaLabel = "Close"; // The request cannot be cancelled any more.
     try {
       await action.perform(operationId, note.value);
       dialog.close();
     } catch (error) {
-      outcome.replaceChildren(createAlert(error), createNote("A retry keeps the operation's ID, so it takes effect at most once."));
+      outcome.replaceChildren(createAlert(error), createNote(
+        action.isIdempotent ? "A retry repeats the action on every partition." : "A retry keeps the operation's ID, so it takes effect at most once."));
       submit.textContent = "Retry";
-      submit.disabled = false;
+      showDialog(); // The operator may have closed it meanwhile.
     }
   };
-  const dialog = createElement("dialog", { ariaLabel: action.title, onclose: () => dialog.remove() },
+  const dialog = createElement("dialog", { ariaLabel: action.title, onclose: () => dialog.open || dialog.remove() },
     createElement("form", { onsubmit }, createElement("h2", {}, action.title), ...action.description,
       action.hasNote && createElement("label", {}, "Note, which the callback receives as its detail", note),
       outcome, createElement("div", { className: "buttons" }, cancel, submit)));
-  document.body.append(dialog);
-  dialog.showModal();
-  cancel.focus();
+  const showDialog = () => {
+    submit.disabled = true;
+    setTimeout(() => (submit.disabled = false), CONFIRM_DELAY_MS);
+    if (!dialog.open) {
+      document.body.append(dialog);
+      dialog.showModal();
+      cancel.focus();
+    }
+  };
+  showDialog();
 }

@@ -66,13 +66,13 @@ async function searchNextPage(api, search) {
 }
 
 /** Returns one row for each intent, which may have several results. @param {Search} search */
-function listEffectRows({ partition, intents, results }) {
+function listEffectRows({ partition, intents, results, next_leaf_index, tree_size }) {
   const completedPrefixes = results.map((result) => result.key_prefix).filter((prefix) => !intents.some((intent) => intent.key.startsWith(prefix)));
   return [...intents.map((intent) => intent.key), ...new Set(completedPrefixes)].map((key) => {
     const intent = intents.find((intent) => intent.key === key);
     // A deferred or repeated callback records its outcome again, without another call to the gateway.
     const history = results.filter((result) => key.startsWith(result.key_prefix)).filter((result, index, all) => result.outcome !== all[index - 1]?.outcome);
-    const finalOutcome = history.find((result) => result.outcome !== "needs_review")?.outcome ?? "resolved_in_a_newer_leaf";
+    const finalOutcome = history.find((result) => result.outcome !== "needs_review")?.outcome ?? (next_leaf_index < tree_size ? "resolved_in_a_newer_leaf" : "unknown");
     return [
       createCode(intent ? key : `${key}…`),
       intent ? createLink(String(partition), buildPath`#outbox/${partition}/${intent.gateway}`) : String(partition),

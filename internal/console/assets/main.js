@@ -19,6 +19,7 @@ import { createSignInForm } from "./sign_in.js";
  */
 
 const POLL_INTERVAL_MS = 2000;
+const OUTDATED_TIMEOUT_MS = 3000;
 const TOKEN_STORAGE_KEY = "quorate.token";
 const PAGES = new Map([["Overview", openOverview], ["Locks", openLocks], ["Outbox", openOutbox], ["Deployments", openDeployments], ["Command", openCommand]]);
 
@@ -76,6 +77,8 @@ async function runConsole(api) {
     // A new container keeps a late response for the previous page out of this one.
     const previous = container;
     previous.replaceWith((container = createElement("div", { className: "page" })));
+    document.querySelectorAll("dialog").forEach((dialog) => dialog.close());
+    renderPage = () => updateChildren(container, createAlert("The address is not valid.")); // Remains if the arguments cannot be decoded.
     renderPage = (PAGES.get(selected?.text ?? "") ?? openOverview)(container, api, pageArguments.map(decodeURIComponent));
     if (snapshot) {
       await renderPage(snapshot, samples);
@@ -85,6 +88,7 @@ async function runConsole(api) {
   await openPage().catch(showError);
 
   for (;;) {
+    const outdatedTimer = setTimeout(() => showError(`${location.host} has not answered yet.`), OUTDATED_TIMEOUT_MS);
     try {
       const current = await fetchSnapshot(api);
       samples = snapshot ? [...samples, computeSample(snapshot, current)].filter((sample) => sample.timeMs >= current.timeMs - HISTORY_MS) : [];
@@ -95,6 +99,7 @@ async function runConsole(api) {
     } catch (error) {
       showError(error);
     }
+    clearTimeout(outdatedTimer);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
@@ -102,7 +107,9 @@ async function runConsole(api) {
 const storedSecret = sessionStorage.getItem(TOKEN_STORAGE_KEY);
 if (storedSecret) {
   signIn(storedSecret).catch((error) => {
-    sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+    if (error instanceof ApiError && error.code === "unauthenticated") {
+      sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+    }
     document.body.replaceChildren(createSignInForm(signIn, error));
   });
 } else {

@@ -88,8 +88,10 @@ async function createReviewQueue(api, outboxes, isPartial) {
 async function createOutboxPage(api, outbox, firstSequence) {
   const intents = await fetchIntents(api, outbox, false, firstSequence);
   const last = intents[PAGE_SIZE - 1];
+  const isFirstPage = firstSequence === "0";
   return [
-    createIntentTable(api, intents, "No intent waits for an operator."),
+    createIntentTable(api, intents, isFirstPage ? "No intent waits for an operator." : "This page is empty. Earlier pages may have intents."),
+    ...(isFirstPage ? [] : [createNote(createLink("First page", buildPath`#outbox/${outbox.partition}/${outbox.gateway}`))]),
     ...(last ? [createNote(createLink("Next page", buildPath`#outbox/${outbox.partition}/${outbox.gateway}/${last.sequence + 1}`))] : []),
   ];
 }
@@ -161,6 +163,7 @@ function createGatewayTable(api, status, allOutboxes) {
     const createActionButton = (action, text, description) => createButton(text, gateway, () => confirmAction(api, {
       title: `${text}: ${gateway}`,
       description: [createElement("p", {}, description)],
+      isIdempotent: action === "pause" || action === "resume",
       perform: (operationId) => operateEveryPartition(api, status, operationId, { action, gateway }),
     }));
     return [
@@ -176,7 +179,7 @@ function createGatewayTable(api, status, allOutboxes) {
 }
 
 /**
- * Each partition deduplicates operationId for itself, so a retry acts only on those that have failed.
+ * Each partition deduplicates operationId for itself, so a retry with the same ID acts only on those that have failed.
  * @param {Api} api @param {Status} status @param {string} operationId @param {object} operation
  */
 async function operateEveryPartition(api, { partitions }, operationId, operation) {

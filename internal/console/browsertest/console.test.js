@@ -229,6 +229,69 @@ test("each token gets only what its role allows", async (t) => {
   assert.equal(queryLedger("r01/confidential").payout_settled_cents, 1234);
 });
 
+test("a double click confirms nothing, and a failure after Close is reported", async (t) => {
+  const key = await createIntentForReview("double-click");
+  const page = await openConsole(t);
+  await openPage(page, "Outbox");
+  const request = new Promise((resolve) => void page.route("**/v1/partitions/1/effects", resolve, { times: 1 }));
+  await page.getByRole("button", { name: `Resolve as applied ${key}` }).evaluate((/** @type {HTMLElement} */ button) => {
+    button.click();
+    /** @type {HTMLElement} */ (document.querySelector("dialog .primary")).click();
+  });
+  assert.equal(await page.getByRole("button", { name: "Cancel" }).count(), 1);
+  await page.getByLabel("Note").fill("é".repeat(129));
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByLabel("Note").fill("é".repeat(128));
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByRole("button", { name: "Close" }).click();
+  await (await request).abort();
+  await page.getByRole("dialog").getByRole("alert").filter({ hasText: "no_response" }).waitFor();
+  assert.equal(queryLedger("r01/double-click").payout_settled_cents, 0);
+  await page.getByRole("button", { name: "Retry" }).click();
+  await waitUntil(async () => queryLedger("r01/double-click").payout_settled_cents === 1234);
+});
+
+test("a retried pause is in force although another operator has resumed", async (t) => {
+  t.after(() => runQuorate("effects", "resume"));
+  submitCommand("submit_claim", prepareClaim("retried-pause"));
+  const page = await openConsole(t);
+  await openPage(page, "Outbox");
+  await page.route("**/v1/partitions/2/effects", (route) => route.abort(), { times: 1 });
+  await page.getByRole("button", { name: "Pause bank" }).click();
+  await page.getByRole("button", { name: "Confirm" }).click();
+  await page.getByRole("alert").filter({ hasText: "Not confirmed by partitions 2" }).waitFor();
+  runQuorate("effects", "resume");
+  await page.getByRole("button", { name: "Retry" }).click();
+  await page.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual(listAnswered((await fetchStatus()).partitions).map((partition) => partition.outboxes[0]?.paused), [true, true, true]);
+});
+
+test("an empty later page does not call the review queue empty", async (t) => {
+  submitCommand("submit_claim", prepareClaim("later-page"));
+  const page = await openConsole(t);
+  await waitForText(page, "Partitions", "serving");
+  await page.goto(`${nodeUrl}/console/#outbox/1/bank/1000000`);
+  await waitForText(page, "Review queue", /intent/);
+  assert.equal(await page.getByText("No intent waits").count(), 0);
+  await page.getByRole("link", { name: "First page" }).click();
+  await page.waitForURL(/#outbox\/1\/bank$/);
+});
+
+test("a silent node and an invalid address are reported, and a failed request keeps the token", async (t) => {
+  const page = await openConsole(t);
+  await waitForText(page, "Partitions", "serving");
+  await page.route("**/v1/token", (route) => route.abort(), { times: 1 });
+  await page.reload();
+  await page.getByRole("alert").filter({ hasText: "no_response" }).waitFor();
+  assert.equal(await page.evaluate(() => sessionStorage.length), 1);
+  await page.reload();
+  await waitForText(page, "Partitions", "serving");
+  await page.goto(`${nodeUrl}/console/#command/%`);
+  await page.getByRole("alert").filter({ hasText: "The address is not valid" }).waitFor();
+  await page.route("**/v1/status", () => {});
+  await page.getByRole("alert").filter({ hasText: "has not answered yet" }).waitFor();
+});
+
 test("an earlier version is activated", async (t) => {
   const page = await openConsole(t);
   await openPage(page, "Deployments");
