@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -27,8 +28,8 @@ type recordingBackend struct {
 	// routingClient sends to leaders, and nodeClients[i] only to node i.
 	routingClient *client.Client
 	nodeClients   []*client.Client
-	// replicas holds the nodes of each partition. It changes only while no load runs.
-	replicas [][]*localcluster.Node
+	// replicas holds the nodes of each partition.
+	replicas atomic.Pointer[[][]*localcluster.Node]
 }
 
 // connect creates the clients. Call close even if it fails.
@@ -55,7 +56,7 @@ func (b *recordingBackend) readReplicas(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("get the cluster's status: %w", err)
 	}
-	b.replicas = make([][]*localcluster.Node, len(status.Partitions))
+	replicas := make([][]*localcluster.Node, len(status.Partitions))
 	for index, partition := range status.Partitions {
 		if len(partition.Replicas) == 0 {
 			return fmt.Errorf("the status lists no replica of partition %d: %s", index, partition.Error)
@@ -65,14 +66,18 @@ func (b *recordingBackend) readReplicas(ctx context.Context) error {
 			if node == nil {
 				return fmt.Errorf("partition %d has a replica on %s, which the cluster file does not list", index, name)
 			}
-			b.replicas[index] = append(b.replicas[index], node)
+			replicas[index] = append(replicas[index], node)
 		}
 	}
+	b.replicas.Store(&replicas)
 	return nil
 }
 
+func (b *recordingBackend) getReplicas() [][]*localcluster.Node { return *b.replicas.Load() }
+
 func (b *recordingBackend) drawReplica(partition int) *localcluster.Node {
-	return b.replicas[partition][rand.IntN(len(b.replicas[partition]))]
+	nodes := b.getReplicas()[partition]
+	return nodes[rand.IntN(len(nodes))]
 }
 
 func (b *recordingBackend) close() {
@@ -136,20 +141,26 @@ func (b *recordingBackend) VerifyProof(ctx context.Context, receipt client.Recei
 	return nil
 }
 
-// ReadRoots implements workload.Backend. Every replica must answer.
+// ReadRoots implements workload.Backend. Every replica must answer. A failure refreshes the list of replicas, since one may have moved.
 func (b *recordingBackend) ReadRoots(ctx context.Context, partition int, treeSize uint64) (map[string]client.Hash, error) {
 	roots, greatestSize := map[string]client.Hash{}, treeSize
-	for _, node := range b.replicas[partition] {
-		record := &RootRecord{Node: node.Name, Partition: partition}
-		err := retryUntilRecovered(ctx, func() (err error) {
-			record.Root, err = b.cluster.Client.GetRoot(ctx, node.URL, partition, treeSize)
-			return err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("read the root of partition %d at tree size %d on %s: %w", partition, treeSize, node.Name, err)
+	err := retryUntilRecovered(ctx, func() error {
+		for _, node := range b.getReplicas()[partition] {
+			if _, isRead := roots[node.Name]; isRead {
+				continue
+			}
+			root, err := b.cluster.Client.GetRoot(ctx, node.URL, partition, treeSize)
+			if err != nil {
+				err = fmt.Errorf("read the root of partition %d at tree size %d on %s: %w", partition, treeSize, node.Name, err)
+				return errors.Join(err, b.readReplicas(ctx))
+			}
+			appendRecord(b.recorder, &b.recorder.history.Roots, &RootRecord{Node: node.Name, Partition: partition, Root: root})
+			roots[node.Name], greatestSize = root.AuditRoot, max(greatestSize, root.TreeSize)
 		}
-		appendRecord(b.recorder, &b.recorder.history.Roots, record)
-		roots[node.Name], greatestSize = record.AuditRoot, max(greatestSize, record.TreeSize)
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	if treeSize == 0 && greatestSize != 0 {
 		return b.ReadRoots(ctx, partition, greatestSize)

@@ -3,11 +3,9 @@ package checker
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/client"
 )
@@ -224,8 +222,12 @@ func (x *index) checkReceipts(result *CheckResult) {
 
 // mayHaveExpired reports whether the attempt's ID had outlived the dedup retention on some permitted clock.
 func (x *index) mayHaveExpired(attempt *Attempt) bool {
-	stamp := time.UnixMilli(int64(binary.BigEndian.Uint64(attempt.CommandID[:]) >> 16))
-	return x.Header.DedupRetention != 0 && x.Header.StartTime.Add(attempt.End).Sub(stamp) > x.Header.DedupRetention-maxClockLead
+	return x.Header.DedupRetention != 0 && x.Header.StartTime.Add(attempt.End).Sub(attempt.getIDTime()) > x.Header.DedupRetention-maxClockLead
+}
+
+// mayBeFenced reports whether a cold start explains too_old for the attempt's ID.
+func (x *index) mayBeFenced(attempt *Attempt) bool {
+	return x.Header.LatestFence == nil || !attempt.getIDTime().After(*x.Header.LatestFence)
 }
 
 // checkSingleRun checks that retries repeat the first answer. Each claim ID has
@@ -287,7 +289,7 @@ func (x *index) checkMinorityWrites(result *CheckResult) {
 func (x *index) checkErrorCodes(result *CheckResult) {
 	result.SubjectCount = len(x.Attempts)
 	for _, attempt := range x.Attempts {
-		isTooOld := attempt.Code == client.CodeTooOld && !attempt.isRead()
+		isTooOld := attempt.Code == client.CodeTooOld && !attempt.isRead() && (x.mayHaveExpired(attempt) || x.mayBeFenced(attempt))
 		if attempt.Code != "" && attempt.Code != codeNoAnswer && !isTooOld && !attempt.Code.IsRetryable() {
 			result.addViolation("%s at node %q got %s at %s: %s", attempt.Handler, attempt.Node, attempt.Code, attempt.End, attempt.Message)
 		}

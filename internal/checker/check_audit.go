@@ -73,7 +73,8 @@ func (x *index) checkRoots(result *CheckResult) {
 		}
 	}
 	for partition, nodes := range currentNodes {
-		if x.Header.IsComplete && len(nodes) != x.Header.ReplicaCount {
+		// A replica that moves between two reads answers on both of its nodes.
+		if x.Header.IsComplete && len(nodes) < x.Header.ReplicaCount {
 			result.addViolation("%d replicas of partition %d gave the root of its last receipt, expected %d", len(nodes), partition, x.Header.ReplicaCount)
 		}
 	}

@@ -6,6 +6,7 @@
 package checker
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -55,6 +56,8 @@ type Header struct {
 	RefusalTimeout time.Duration `json:"refusal_timeout_ns"`
 	// DedupRetention is 0 if it outlasts the run.
 	DedupRetention time.Duration `json:"dedup_retention_ns,omitempty"`
+	// LatestFence is the latest fence of any partition after the last fault: zero without a cold start, and nil if it was not read.
+	LatestFence *time.Time `json:"latest_fence,omitempty"`
 	// HasSends is set if the run had sends and timers, and SentCommandCount of them ran.
 	HasSends         bool `json:"sends,omitempty"`
 	SentCommandCount int  `json:"sent_commands,omitempty"`
@@ -99,6 +102,10 @@ type Attempt struct {
 	IsReplayed bool            `json:"replayed,omitempty"`
 	Rejection  string          `json:"rejection,omitempty"`
 	Result     json.RawMessage `json:"result,omitempty"`
+}
+
+func (a *Attempt) getIDTime() time.Time {
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(a.CommandID[:]) >> 16))
 }
 
 func (a *Attempt) isRead() bool { return a.CommandID.IsZero() }

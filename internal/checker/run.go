@@ -209,7 +209,7 @@ func (r *runner) setUp(ctx context.Context, onUnexpectedExit func(error)) (err e
 		return err
 	}
 	// A replica that moves is listed on both nodes.
-	r.recorder.history.Header.ReplicaCount = len(slices.MinFunc(r.backend.replicas, func(a, b []*localcluster.Node) int { return len(a) - len(b) }))
+	r.recorder.history.Header.ReplicaCount = len(slices.MinFunc(r.backend.getReplicas(), func(a, b []*localcluster.Node) int { return len(a) - len(b) }))
 	httpClient, err := r.ClusterFile.NewHTTPClient()
 	if err != nil {
 		return err
@@ -326,13 +326,15 @@ func (r *runner) recordFinalState(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// waitForReplicas waits until no replica is behind or moving, and notes where each is.
+// waitForReplicas waits until no replica is behind or moving, and notes where each is and the latest fence.
 func (r *runner) waitForReplicas(ctx context.Context) error {
 	return errors.Join(retryUntilRecovered(ctx, func() error {
 		status, err := r.cluster.Client.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
+		latest := slices.MaxFunc(status.Partitions, func(a, b client.PartitionStatus) int { return a.Fence.Compare(b.Fence) })
+		r.recorder.history.Header.LatestFence = &latest.Fence
 		for _, partition := range status.Partitions {
 			if expected := r.recorder.history.Header.ReplicaCount; len(partition.CurrentReplicas) != expected || len(partition.Replicas) != expected {
 				return fmt.Errorf("partition %d has the replicas %v, of which %v are current, expected %d", partition.ID, partition.Replicas, partition.CurrentReplicas, expected)
