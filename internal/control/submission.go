@@ -182,9 +182,9 @@ func (c *Control) verify(compressed []byte) (*wire.ModuleVersion, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest := &wire.Manifest{}
-	if err := manifest.UnmarshalVT(artifact.Manifest); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
+	manifest, err := schema.DecodeManifest(artifact.Manifest)
+	if err != nil {
+		return nil, err
 	}
 	if _, err := schema.Compile(manifest); err != nil {
 		return nil, fmt.Errorf("invalid manifest: %w", err)

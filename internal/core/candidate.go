@@ -36,9 +36,9 @@ type candidate struct {
 // module, as a callee too, with artifact, and report both. It changes no state. It is for
 // replays: the Loader must load artifact without reading it from the store.
 func (m *Machine) SetCandidate(artifact *wire.Artifact, report func(*Comparison)) error {
-	manifest := &wire.Manifest{}
-	if err := manifest.UnmarshalVT(artifact.Manifest); err != nil {
-		return fmt.Errorf("decode the candidate's manifest: %w", err)
+	manifest, err := schema.DecodeManifest(artifact.Manifest)
+	if err != nil {
+		return fmt.Errorf("candidate: %w", err)
 	}
 	module, err := schema.Compile(manifest)
 	if err != nil {

@@ -48,8 +48,8 @@ type Module struct {
 
 // Compile validates manifest, which must not change afterwards.
 func Compile(manifest *wire.Manifest) (*Module, error) {
-	if size := manifest.SizeVT(); size > MaxManifestBytes {
-		return nil, fmt.Errorf("manifest has %d bytes, expected at most %d", size, MaxManifestBytes)
+	if err := checkManifestSize(manifest.SizeVT()); err != nil {
+		return nil, err
 	}
 	if err := validateName(manifest.GetModule()); err != nil {
 		return nil, fmt.Errorf("module: %w", err)

@@ -13,6 +13,7 @@ import (
 	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -157,10 +158,10 @@ func (a *authorizer) authorizeArtifact(ctx context.Context, compressedArtifact [
 	if !access.IsScoped(credential) {
 		return nil
 	}
-	manifest := &wire.Manifest{}
+	var manifest *wire.Manifest
 	artifact, err := execution.DecompressArtifact(compressedArtifact)
 	if err == nil {
-		err = manifest.UnmarshalVT(artifact.Manifest)
+		manifest, err = schema.DecodeManifest(artifact.Manifest)
 	}
 	if err != nil {
 		return newInvalidRequest("%v", err)
