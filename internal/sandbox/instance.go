@@ -59,6 +59,8 @@ type instance struct {
 	arguments    [2]uint64
 	// pending is the last answer that did not fit the guest's buffer.
 	pending []byte
+	// hasOverflowedStack prevents reuse, since the engine keeps the stack.
+	hasOverflowedStack bool
 }
 
 // newInstance returns an instance with zeroed memory.
@@ -111,6 +113,11 @@ func (in *instance) call(export api.Function, invocation *execution.Invocation, 
 		return execution.Outcome{}, in.hostError
 	case in.failure != nil:
 		return execution.Outcome{Rejection: in.failure}, nil
+	case isStackOverflow(err):
+		// The fuel consumed until then depends on the CPU.
+		in.hasOverflowedStack, in.fuelReserve = true, 0
+		in.fuel.Set(0)
+		return execution.Outcome{Rejection: newCallDepthRejection()}, nil
 	case isTrap(err):
 		return execution.Outcome{Rejection: in.describeCrash("module trapped")}, nil
 	default:
@@ -118,17 +125,28 @@ func (in *instance) call(export api.Function, invocation *execution.Invocation, 
 	}
 }
 
-// isTrap reports whether the Wasm specification requires err. wazero does not
-// export its trap errors. Its own stack limit depends on the CPU, so it is a fault.
-func isTrap(err error) bool {
-	message := err.Error()
-	return strings.HasPrefix(message, "wasm error: ") && !strings.HasPrefix(message, "wasm error: stack overflow")
+// trapPrefix identifies the errors of a guest, which wazero does not export.
+const trapPrefix = "wasm error: "
+
+// isTrap reports whether the Wasm specification requires err, unless it is a stack overflow.
+func isTrap(err error) bool { return strings.HasPrefix(err.Error(), trapPrefix) }
+
+// isStackOverflow reports whether native frames, far larger than those of Go code, have reached the engine's
+// limit before the call depth limit. As a fault of the host, that would end every replica at each start.
+func isStackOverflow(err error) bool {
+	return strings.HasPrefix(strings.TrimPrefix(err.Error(), trapPrefix), "stack overflow")
+}
+
+func newCallDepthRejection() *wire.Rejection {
+	message := fmt.Sprintf("module exceeded the call depth limit of %d", rewrite.MaxCallDepth)
+	return &wire.Rejection{Code: execution.RejectionMemoryExhausted, Message: message}
 }
 
 // reset returns the instance to the image, and reports whether it can be reused.
 func (in *instance) reset() bool {
 	image := &in.module.image
-	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes || cap(in.pending)+cap(in.entity)+cap(in.encoded) > maxRetainedBytes {
+	if in.hasOverflowedStack || len(in.memory.guest) > len(image.memory)+maxRetainedBytes ||
+		cap(in.pending)+cap(in.entity)+cap(in.encoded) > maxRetainedBytes {
 		return false
 	}
 	if in.module.options.useFullReset {
@@ -184,7 +202,7 @@ func (in *instance) refillFuel() {
 
 func (in *instance) handleCheckpoint(stack []uint64) {
 	if remainingDepth := int64(stack[0]); remainingDepth < 0 {
-		in.abort(execution.RejectionMemoryExhausted, "module exceeded the call depth limit of %d", rewrite.MaxCallDepth)
+		in.abortWith(newCallDepthRejection())
 	}
 	// Only initialization has a context that can be cancelled.
 	in.abortOnError(in.Err())

@@ -31,7 +31,8 @@ type Options struct {
 	// WriteHandlerLog, if set, is called concurrently with the messages and
 	// panics of handlers, which may contain patient data.
 	WriteHandlerLog func(handlerlog.Record)
-	// MaxPrograms bounds the loaded programs; the least recently used is evicted.
+	// MaxPrograms bounds the loaded programs, and each module after the first adds one to it.
+	// The least recently used program is evicted, but never the most recently used one of a module.
 	MaxPrograms int
 
 	useInterpreter bool
@@ -95,6 +96,9 @@ func (l *Loader) Close() {
 
 // Verify loads artifact, which checks its code and that its manifest is the code's own.
 func (l *Loader) Verify(artifact *wire.Artifact) error {
+	if err := rewrite.CheckLocalCounts(artifact.Wasm); err != nil {
+		return newModuleError("%w", err)
+	}
 	_, err := l.waitForProgram(execution.ComputeCodeHash(artifact), func() (*wire.Artifact, error) { return artifact, nil }, false)
 	return err
 }
@@ -118,7 +122,12 @@ func (l *Loader) IsLoaded(codeHash execution.CodeHash) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	entry := l.entries[codeHash]
-	return entry != nil && entry.program != nil
+	if entry == nil {
+		return false
+	}
+	// Only an active version, or one that is being deployed, is asked for.
+	l.recordUse(entry)
+	return entry.program != nil
 }
 
 // Load implements execution.Loader. It calls readArtifact on the calling goroutine.
@@ -160,9 +169,14 @@ func (l *Loader) getOrCreateEntry(codeHash execution.CodeHash) (entry *loaderEnt
 		l.entries[codeHash] = entry
 		l.loads.Add(1)
 	}
+	l.recordUse(entry)
+	return entry, entry.program, isNew
+}
+
+// recordUse requires the mutex.
+func (l *Loader) recordUse(entry *loaderEntry) {
 	l.useCount++
 	entry.lastUse = l.useCount
-	return entry, entry.program, isNew
 }
 
 // shouldCompileInChild requires the mutex. Without a loaded program, compiling delays no command.
@@ -181,12 +195,12 @@ func (l *Loader) loadEntry(entry *loaderEntry, codeHash execution.CodeHash, read
 	loaded, err := l.loadProgram(entry.childContext, codeHash, readArtifact)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if err != nil {
+	if entry.program, entry.err = loaded, err; err != nil {
 		delete(l.entries, codeHash)
 	} else {
-		l.evictPrograms(l.options.MaxPrograms - 1)
+		l.recordUse(entry)
+		l.evictProgram()
 	}
-	entry.program, entry.err = loaded, err
 	close(entry.done)
 }
 
@@ -215,23 +229,24 @@ func (l *Loader) loadProgram(childContext context.Context, codeHash execution.Co
 	return newProgram(module), nil
 }
 
-// evictPrograms drops the least recently used programs until retainedCount remain.
-func (l *Loader) evictPrograms(retainedCount int) {
-	for {
-		var oldestHash execution.CodeHash
-		var oldest *loaderEntry
-		loadedCount := 0
-		for codeHash, entry := range l.entries {
-			if entry.program == nil {
-				continue
-			}
-			if loadedCount++; oldest == nil || entry.lastUse < oldest.lastUse {
-				oldestHash, oldest = codeHash, entry
-			}
+// evictProgram follows the load of one program, and requires the mutex.
+func (l *Loader) evictProgram() {
+	loadedCount, lastUseByModule := 0, map[string]uint64{}
+	for _, entry := range l.entries {
+		if entry.program != nil {
+			module := entry.program.pool.module.name
+			loadedCount, lastUseByModule[module] = loadedCount+1, max(lastUseByModule[module], entry.lastUse)
 		}
-		if loadedCount <= retainedCount {
-			return
-		}
-		delete(l.entries, oldestHash)
 	}
+	if loadedCount < l.options.MaxPrograms+len(lastUseByModule) {
+		return
+	}
+	var oldestHash execution.CodeHash
+	oldestUse := l.useCount
+	for codeHash, entry := range l.entries {
+		if entry.program != nil && entry.lastUse < min(oldestUse, lastUseByModule[entry.program.pool.module.name]) {
+			oldestHash, oldestUse = codeHash, entry.lastUse
+		}
+	}
+	delete(l.entries, oldestHash)
 }

@@ -51,6 +51,7 @@ type compiledModule struct {
 	memoryLimitPages uint32
 	fuelLimit        uint64
 	manifest         []byte
+	name             string
 	handlerNames     []string
 	image            image
 	// definitions holds the results of define_struct, whose arguments had definitionBytes.
@@ -200,6 +201,7 @@ func (m *compiledModule) captureImage(ctx context.Context, data []rewrite.DataSe
 	if err := manifest.UnmarshalVT(m.manifest); err != nil || len(m.manifest) == 0 {
 		return newModuleError("%s returned no valid manifest", exportDescribe)
 	}
+	m.name = manifest.Module
 	for _, handler := range manifest.Handlers {
 		m.handlerNames = append(m.handlerNames, manifest.Module+"."+handler.Name)
 	}

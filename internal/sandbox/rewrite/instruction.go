@@ -162,14 +162,18 @@ type function struct {
 	frameLocal, pinnedBytes int64
 }
 
-func (m *module) decodeFunction(r *reader, signature signature, buffer []instruction) *function {
-	f := &function{parameterCount: len(signature.parameters), instructions: buffer[:0]}
+func (f *function) decodeLocals(r *reader) {
 	r.readVector(maxLocals, "local", func() {
 		count := r.readIndex(maxLocals-len(f.localTypes)+1, "local count")
 		for valueType := r.readValueType(); count > 0; count-- {
 			f.localTypes = append(f.localTypes, valueType)
 		}
 	})
+}
+
+func (m *module) decodeFunction(r *reader, signature signature, buffer []instruction) *function {
+	f := &function{parameterCount: len(signature.parameters), instructions: buffer[:0]}
+	f.decodeLocals(r)
 	depth := 1
 	for depth > 0 && r.hasData() {
 		next := m.decodeInstruction(r, f, depth)

@@ -237,3 +237,5 @@ func writeOutOfBounds(int64) string {
 	*(*int64)(unsafe.Add(unsafe.Pointer(&callCount), 1<<30)) = 1
 	return ""
 }
+
+//quorate:allow-reset main
