@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/partition/channel"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/partition/flow"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -233,7 +234,8 @@ func makeItem(message *wire.Request) *corepb.Item {
 	return item
 }
 
-// proposeHousekeeping deletes acknowledged messages, scrubs, and lets an idle partition delete expired dedup records.
+// proposeHousekeeping deletes acknowledged messages, scrubs, and lets an idle
+// partition delete expired dedup records and adopt a finalized upgrade.
 func (l *leader) proposeHousekeeping() {
 	if l.status.HandingOver || l.machine.GetChannels().IsHalted() {
 		return
@@ -248,7 +250,9 @@ func (l *leader) proposeHousekeeping() {
 	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
 		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
-	if len(l.proposals) == 0 && (isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+	// The partition's protocol version rises only with an entry.
+	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
+	if len(l.proposals) == 0 && (isUpgradeDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }
