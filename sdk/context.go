@@ -8,10 +8,10 @@ import (
 )
 
 // Context gives a handler its rows, time and randomness. It is valid until the
-// handler returns, and is not safe for concurrent use.
+// handler returns, and is not safe for concurrent use. A copy is the same context.
 type Context struct {
-	// call is the only field: handlers receive a *guest.Call converted to *Context.
-	call guest.Call
+	// call is the only field: handlers receive the result of its GetContextAddress, converted to *Context.
+	call *guest.Call
 }
 
 // Now returns the command's log time in UTC. It is constant during a handler and equal on every replica.

@@ -57,7 +57,7 @@ func (e *Effect[Payload]) Callback(name string, function func(*Context, EffectRe
 		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&result)) {
 			return nil, errors.New("the intent's payload does not match the effect's payload type")
 		}
-		return nil, function((*Context)(unsafe.Pointer(call)), result)
+		return nil, function((*Context)(call.GetContextAddress()), result)
 	}
 	return Handler{compiled: guest.Handler{Name: name, Kind: guest.KindCallback, Run: run}, effectName: e.compiled.Name, err: err}
 }

@@ -60,7 +60,7 @@ func newHandler[Request, Result any](
 		if !guest.Decode(requestPlan, encoded, unsafe.Pointer(&request)) {
 			return nil, errors.New("the request does not match the handler's request type")
 		}
-		result, err := function((*Context)(unsafe.Pointer(call)), request)
+		result, err := function((*Context)(call.GetContextAddress()), request)
 		if err != nil {
 			return nil, err
 		}

@@ -117,6 +117,7 @@ func TestRecordDistinguishesEmptyFromAbsent(t *testing.T) {
 
 func TestRollbackErasesNoField(t *testing.T) {
 	type laterAccount struct {
+		sdk.UnknownFields
 		Account
 		Owner string `quorate:"2,owner"`
 	}
@@ -132,6 +133,6 @@ func TestRollbackErasesNoField(t *testing.T) {
 	harness.Deploy(laterModule)
 	runCommand(t, harness, func(ctx *sdk.Context) {
 		account, _ := laterAccounts.Get(ctx, "A")
-		require.Equal(t, laterAccount{Account{BalanceCents: 5}, "owner"}, account)
+		require.Equal(t, laterAccount{Account: Account{BalanceCents: 5}, Owner: "owner"}, account)
 	})
 }

@@ -39,7 +39,7 @@ func CompileWasm(ctx context.Context, directory string) ([]byte, error) {
 	}
 	hazards, err := analyzeHazards(ctx, directory)
 	if err == nil {
-		err = hazards.checkImportedState()
+		err = hazards.checkPackageState()
 	}
 	if err != nil {
 		return nil, err

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// allowResetDirective, with an import path, accepts that the package's state is reset after each command.
+	// allowResetDirective, with an import path or "main", accepts that the package's state is reset after each command.
 	allowResetDirective = "//quorate:allow-reset "
 	maxFindingCount     = 20
 )
@@ -27,7 +27,7 @@ const (
 // hazardReport is the static analysis of a module.
 type hazardReport struct {
 	findings []hazard.Finding
-	// resettablePaths holds the main package, whose state its author sees, and those that it exempts.
+	// resettablePaths holds the packages that the main package exempts.
 	resettablePaths []string
 }
 
@@ -56,13 +56,15 @@ func analyzeHazards(ctx context.Context, directory string) (*hazardReport, error
 	return report, imports.err
 }
 
-func listResettablePaths(main *hazard.Package) []string {
-	paths := []string{main.Types.Path()}
+func listResettablePaths(main *hazard.Package) (paths []string) {
 	for _, file := range main.Files {
 		for _, group := range file.Comments {
 			for _, comment := range group.List {
 				if path, found := strings.CutPrefix(comment.Text, allowResetDirective); found {
-					paths = append(paths, strings.TrimSpace(path))
+					if path = strings.TrimSpace(path); path == "main" {
+						path = main.Types.Path()
+					}
+					paths = append(paths, path)
 				}
 			}
 		}
@@ -70,8 +72,8 @@ func listResettablePaths(main *hazard.Package) []string {
 	return paths
 }
 
-// checkImportedState refuses an imported package that relies on state between commands.
-func (r *hazardReport) checkImportedState() error {
+// checkPackageState refuses a package that relies on state between commands.
+func (r *hazardReport) checkPackageState() error {
 	refused := slices.DeleteFunc(slices.Clone(r.findings), func(finding hazard.Finding) bool {
 		return finding.Kind != hazard.StateWrite || slices.Contains(r.resettablePaths, finding.PackagePath)
 	})

@@ -68,7 +68,7 @@ func writeKeyedModule(t *testing.T, importPath, declarations, body string) strin
 func TestBuildRefusesWhatPassesOnlyOutsideTheSandbox(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ importPath, declarations, body, expected string }{
-		"counter": {"strconv", "var count int", "count++; return strconv.Itoa(count)",
+		"counter": {"strconv", allowResetDirective + "main\nvar count int", "count++; return strconv.Itoa(count)",
 			"package example.com/external changes the package-level state example.com/external.count"},
 		"file": {"os", "", `text, _ := os.ReadFile("go.mod"); return string(text[:min(6, len(text))])`,
 			"package example.com/external uses os.ReadFile"},

@@ -116,7 +116,7 @@ func Call[Result, Request any](h *Harness, name string, request Request) (result
 // Run runs function as a command that declares no entity, to prepare or inspect rows.
 func (h *Harness) Run(function func(ctx *sdk.Context) error) error {
 	_, err := h.invoke(&guest.Handler{Kind: guest.KindCommand, Run: func(call *guest.Call, _ []byte) ([]byte, error) {
-		return nil, function((*sdk.Context)(unsafe.Pointer(call)))
+		return nil, function((*sdk.Context)(call.GetContextAddress()))
 	}}, declarations{}, nil)
 	return err
 }

@@ -78,6 +78,7 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 	}
 	forEachDeclaration(packages, a.addFunction)
 	a.findMutatedParameters()
+	a.findTimeZoneLookups(packages)
 	forEachDeclaration(packages, func(owner *Package, declaration ast.Decl) {
 		if declared, isFunction := declaration.(*ast.FuncDecl); !isFunction {
 			a.visitCode(visit{owner: owner, code: declaration})
@@ -89,6 +90,17 @@ func Find(positions *token.FileSet, packages []*Package) []Finding {
 		return cmp.Or(cmp.Compare(a.Position.Filename, b.Position.Filename),
 			cmp.Compare(a.Position.Offset, b.Position.Offset), cmp.Compare(a.String(), b.String()))
 	})
+}
+
+// findTimeZoneLookups includes code that seems unreachable: a needless database costs only size.
+func (a *analysis) findTimeZoneLookups(packages []*Package) {
+	for _, owner := range packages {
+		for name, object := range owner.Info.Uses {
+			if object.Name() == "LoadLocation" && getPackagePath(object) == "time" {
+				a.findings[Finding{TimeZoneLookup, a.positions.Position(name.Pos()), owner.Types.Path(), formatName(object)}] = true
+			}
+		}
+	}
 }
 
 func forEachDeclaration(packages []*Package, handle func(*Package, ast.Decl)) {

@@ -5,6 +5,7 @@ import (
 	"go/token"
 	"go/types"
 	"regexp"
+	"strings"
 )
 
 var (
@@ -14,6 +15,9 @@ var (
 		`crypto/rand\.|math/rand(/v2)?\.|hash/maphash\.MakeSeed)`)
 	// A function that runs once is initialization, although the sandbox repeats it in each command.
 	oncePattern = regexp.MustCompile(`^(\(\*sync\.Once\)\.Do|sync\.Once(Func|Value|Values))$`)
+	// implicitMethodPattern matches the methods of the standard library's interfaces.
+	implicitMethodPattern = regexp.MustCompile(`^(String|GoString|Format|Error|Unwrap|Is|As|(Marshal|Unmarshal|Append)(JSON|Text|Binary|XML)|` +
+		`Gob(En|De)code|Len|Less|Swap|Push|Pop|Read|Write|WriteString|ReadFrom|WriteTo|Int63|Uint64)$`)
 )
 
 // visit is code with the phase in which it may run. The zero phase is initialization.
@@ -45,6 +49,7 @@ func (a *analysis) visitCode(current visit) {
 		switch node := node.(type) {
 		case *ast.FuncLit:
 			use.owner, use.code = current.owner, node.Body
+			use.outlivesCreator = use.outlivesCreator || !current.isHandler && hasHandlerSignature(use.owner.Info.TypeOf(node))
 			if use.outlivesCreator {
 				use.code = node
 			}
@@ -55,6 +60,9 @@ func (a *analysis) visitCode(current visit) {
 			return false
 		case *ast.Ident:
 			a.visitName(current.owner, node, use.isHandler)
+			if used, isFunction := current.owner.Info.Uses[node].(*types.Func); isFunction && use.isHandler && !current.isHandler {
+				a.recordReceiverWrite(node, used)
+			}
 		default:
 			a.determinePhases(current, node, uses)
 		}
@@ -105,6 +113,9 @@ func (a *analysis) determineLocalClosurePhase(current visit, definition *ast.Ass
 
 func (a *analysis) visitName(owner *Package, name *ast.Ident, isHandler bool) {
 	object := owner.Info.Uses[name]
+	if typeName, isType := object.(*types.TypeName); isType {
+		a.visitImplicitMethods(typeName)
+	}
 	used, isFunction := object.(*types.Func)
 	for _, reached := range a.getImplementations(used) {
 		a.visitCode(visit{owner: reached.owner, code: reached.declaration.Body, isHandler: isHandler})
@@ -112,13 +123,39 @@ func (a *analysis) visitName(owner *Package, name *ast.Ident, isHandler bool) {
 	if _, isVariable := object.(*types.Var); !isFunction && !isVariable || !isPackageLevel(object) {
 		return
 	}
-	finding := Finding{AmbientRead, a.positions.Position(name.Pos()), owner.Types.Path(), formatName(object)}
-	if finding.Name == "time.LoadLocation" {
-		finding.Kind = TimeZoneLookup
-	} else if !ambientPattern.MatchString(finding.Name) {
+	if ambientPattern.MatchString(formatName(object)) {
+		a.findings[Finding{AmbientRead, a.positions.Position(name.Pos()), owner.Types.Path(), formatName(object)}] = true
+	}
+}
+
+// visitImplicitMethods visits the methods of a used type that the standard library may call through an interface.
+func (a *analysis) visitImplicitMethods(name *types.TypeName) {
+	named, isNamed := types.Unalias(name.Type()).(*types.Named)
+	if !isNamed {
 		return
 	}
-	a.findings[finding] = true
+	for method := range named.Methods() {
+		if reached := a.functions[method.Origin()]; reached != nil && implicitMethodPattern.MatchString(method.Name()) {
+			a.visitCode(visit{owner: reached.owner, code: reached.declaration.Body, isHandler: true})
+		}
+	}
+}
+
+// hasHandlerSignature reports whether functionType, which may be nil, takes an *sdk.Context first.
+func hasHandlerSignature(functionType types.Type) bool {
+	signature, isFunction := functionType.(*types.Signature)
+	return isFunction && signature.Params().Len() > 0 &&
+		strings.HasSuffix(signature.Params().At(0).Type().String(), "/quorate/sdk.Context")
+}
+
+// recordReceiverWrite takes a function that initialization uses as a value. If that is a handler, its receiver is package state.
+func (a *analysis) recordReceiverWrite(name *ast.Ident, used *types.Func) {
+	for _, reached := range a.getImplementations(used) {
+		if reached.declaration.Recv != nil && reached.isMutated[0] && hasHandlerSignature(used.Type()) {
+			receiverType := strings.TrimPrefix(reached.parameters[0].Type().String(), "*")
+			a.findings[Finding{StateWrite, a.positions.Position(name.Pos()), reached.owner.Types.Path(), receiverType}] = true
+		}
+	}
 }
 
 func (a *analysis) recordStateWrites(current visit) {

@@ -115,7 +115,7 @@ func buildPlan(structType reflect.Type, isRow bool, depth int) (*Plan, error) {
 		return nil, err
 	}
 	if isRow && !plan.hasUnknownFields {
-		return nil, errors.New("type " + structType.String() + " is stored in a row and must embed sdk.UnknownFields")
+		return nil, errors.New("type " + structType.String() + " is stored in a row and must embed sdk.UnknownFields directly")
 	}
 	return plan, nil
 }
@@ -130,7 +130,10 @@ func (p *Plan) addFields(structType reflect.Type, baseOffset uintptr, depth int)
 		switch {
 		case tag == "-":
 		case structField.Type == reflect.TypeFor[UnknownFields]():
-			p.hasUnknownFields, p.unknownOffset = true, offset
+			// That of an embedded struct is lost, or copied from another row, when the struct is assigned.
+			if structType == p.Type {
+				p.hasUnknownFields, p.unknownOffset = true, offset
+			}
 		case tag == "" && structField.Anonymous && structField.Type.Kind() == reflect.Struct:
 			err = p.addFields(structField.Type, offset, depth)
 		default:

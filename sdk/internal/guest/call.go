@@ -26,6 +26,14 @@ type Call struct {
 	// allocated, since decoded strings alias them. Arguments for the host are
 	// built in it without being allocated, which keeps the memory reset short.
 	free []byte
+	// context points to this Call.
+	context *Call
+}
+
+// GetContextAddress returns the address of an sdk.Context for c, without an allocation.
+func (c *Call) GetContextAddress() unsafe.Pointer {
+	c.context = c
+	return unsafe.Pointer(&c.context)
 }
 
 // Binding ties a table or an effect to its entity type and codec.
