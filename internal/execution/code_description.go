@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -35,9 +34,9 @@ func VerifyCodeDescription(description *wire.CodeDescription, codeHash CodeHash)
 	if !bytes.HasPrefix(preimage[min(manifestHashOffset, len(preimage)):], manifestHash[:]) {
 		return nil, errors.New("code.manifest is not the one under code_hash")
 	}
-	manifest, err := schema.DecodeManifest(description.Manifest)
-	if err != nil {
-		return nil, fmt.Errorf("code.manifest: %w", err)
+	manifest := &wire.Manifest{}
+	if err := manifest.UnmarshalVT(description.Manifest); err != nil {
+		return nil, fmt.Errorf("decode code.manifest: %w", err)
 	}
 	return manifest, nil
 }

@@ -94,6 +94,7 @@ const (
 	// A sent command ended in a panic, an error or an exhausted limit, which rejection describes. Nothing is committed.
 	OutcomeStatus_OUTCOME_STATUS_SEND_FAILED OutcomeStatus = 20
 	// The decider did not run the handler, or aborted it, because its module is throttled there.
+	// From protocol 3, with the reason in rejection: a partition on the route is overloaded.
 	OutcomeStatus_OUTCOME_STATUS_THROTTLED OutcomeStatus = 21
 	// The attempt's session token names history that a partition on the route has discarded.
 	OutcomeStatus_OUTCOME_STATUS_SESSION_LOST OutcomeStatus = 170
@@ -1585,11 +1586,13 @@ func (x *RunInputs) GetSeed() []byte {
 
 // Read is a point read of key or, if limit is not 0, a range read of [key, end).
 type Read struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Rows          []*Row                 `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Limit uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Rows  []*Row                 `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	// From protocol 3: no handler asked for this range. It answers the reads that it covers, and may lower its limit.
+	IsLookahead   bool `protobuf:"varint,90,opt,name=is_lookahead,json=isLookahead,proto3" json:"is_lookahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1650,6 +1653,13 @@ func (x *Read) GetRows() []*Row {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *Read) GetIsLookahead() bool {
+	if x != nil {
+		return x.IsLookahead
+	}
+	return false
 }
 
 // Row is a stored key and value. In a write, an empty value deletes the key.
@@ -1917,8 +1927,10 @@ type Metadata struct {
 	DedupRetentionNanos int64 `protobuf:"varint,90,opt,name=dedup_retention_nanos,json=dedupRetentionNanos,proto3" json:"dedup_retention_nanos,omitempty"`
 	// From protocol 3.
 	ForwardedSends []*ForwardedSends `protobuf:"bytes,91,rep,name=forwarded_sends,json=forwardedSends,proto3" json:"forwarded_sends,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 3: with its ID and home, this gives a command's handler its seed.
+	CommandSeed   []byte `protobuf:"bytes,92,opt,name=command_seed,json=commandSeed,proto3" json:"command_seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2108,6 +2120,13 @@ func (x *Metadata) GetDedupRetentionNanos() int64 {
 func (x *Metadata) GetForwardedSends() []*ForwardedSends {
 	if x != nil {
 		return x.ForwardedSends
+	}
+	return nil
+}
+
+func (x *Metadata) GetCommandSeed() []byte {
+	if x != nil {
+		return x.CommandSeed
 	}
 	return nil
 }
@@ -3433,12 +3452,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"j\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"\x8d\x01\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12(\n" +
-	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\"-\n" +
+	"\x04rows\x18\x04 \x03(\v2\x14.quorate.core.v1.RowR\x04rows\x12!\n" +
+	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xd8\x05\n" +
@@ -3461,7 +3481,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
-	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\xbf\b\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\xe2\b\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3488,7 +3508,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x04term\x18\xaa\x01 \x01(\rR\x04term\x12'\n" +
 	"\x0fterm_last_index\x18\xab\x01 \x01(\x04R\rtermLastIndex\x122\n" +
 	"\x15dedup_retention_nanos\x18Z \x01(\x03R\x13dedupRetentionNanos\x12H\n" +
-	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\"h\n" +
+	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\x12!\n" +
+	"\fcommand_seed\x18\\ \x01(\fR\vcommandSeed\"h\n" +
 	"\x0eForwardedSends\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
