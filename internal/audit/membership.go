@@ -95,6 +95,15 @@ func (m *Membership) GetVerifierKey(node group.NodeID) string {
 	return ""
 }
 
+// HasRepeatedKey reports whether two members have the same public key.
+func (m *Membership) HasRepeatedKey() bool {
+	publicKeys := map[string]bool{}
+	for _, member := range m.Members {
+		publicKeys[GetPublicKey(member.VerifierKey)] = true
+	}
+	return len(publicKeys) < len(m.Members)
+}
+
 // IsValidSignature reports whether signatureLine is exactly one signature of text by the member node.
 func (m *Membership) IsValidSignature(node group.NodeID, text, signatureLine string) bool {
 	verifier, err := note.NewVerifier(m.GetVerifierKey(node))
@@ -107,9 +116,13 @@ func (m *Membership) IsValidSignature(node group.NodeID, text, signatureLine str
 
 // verifyMajority returns the number of members that have signed signedNote, or an error if they are no majority.
 func (m *Membership) verifyMajority(signedNote string) (int, error) {
-	verifiers := make([]note.Verifier, len(m.Members))
+	var verifiers []note.Verifier
 	for index, member := range m.Members {
-		verifiers[index], _ = note.NewVerifier(member.VerifierKey) // ParseMembership has validated the key.
+		// Earlier releases could certify one key for two members. It counts once.
+		if !slices.ContainsFunc(m.Members[:index], func(earlier Member) bool { return earlier.VerifierKey == member.VerifierKey }) {
+			verifier, _ := note.NewVerifier(member.VerifierKey) // ParseMembership has validated the key.
+			verifiers = append(verifiers, verifier)
+		}
 	}
 	signatureCount, err := countSignatures(signedNote, verifiers...)
 	if err == nil && signatureCount < m.GetMajority() {

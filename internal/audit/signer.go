@@ -22,6 +22,8 @@ const signerKeyFieldCount = 5
 type Signer struct {
 	signer      note.Signer
 	verifierKey string
+	// previous are the keys that the node had before a rotation.
+	previous []*Signer
 }
 
 // GenerateAuthorityKey returns the private key that certifies a cluster's
@@ -50,7 +52,7 @@ func NewSigner(privateKey string) (*Signer, error) {
 	if verifier, err := note.NewVerifier(verifierKey); err != nil || verifier.KeyHash() != signer.KeyHash() {
 		return nil, fmt.Errorf("key %s is not an Ed25519 key", signer.Name())
 	}
-	return &Signer{signer, verifierKey}, nil
+	return &Signer{signer: signer, verifierKey: verifierKey}, nil
 }
 
 func trimFileContent(content string) string {
@@ -59,6 +61,21 @@ func trimFileContent(content string) string {
 
 // GetVerifierKey returns the public key. That of the audit authority is the trust root.
 func (s *Signer) GetVerifierKey() string { return s.verifierKey }
+
+// WithPreviousKeys returns s with the keys that it has replaced. They sign for the memberships that still list them.
+func (s *Signer) WithPreviousKeys(previous ...*Signer) *Signer {
+	return &Signer{signer: s.signer, verifierKey: s.verifierKey, previous: previous}
+}
+
+// ListKeys returns s, and then its previous keys.
+func (s *Signer) ListKeys() []*Signer { return append([]*Signer{s}, s.previous...) }
+
+// GetPublicKey returns verifierKey without its name and hash.
+func GetPublicKey(verifierKey string) string {
+	const fieldCount = 3
+	fields := strings.SplitN(verifierKey, "+", fieldCount)
+	return fields[len(fields)-1]
+}
 
 // Sign returns one signature line for text, which must end in a newline.
 func (s *Signer) Sign(text string) string {

@@ -12,7 +12,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/certificate"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
@@ -149,7 +148,7 @@ func (i *instance) startNode() error {
 	if cluster := &i.config.Cluster; len(cluster.AuditMemberships) != cluster.Placement.PartitionCount {
 		return fmt.Errorf("cluster.audit_memberships has %d entries, expected %d", len(cluster.AuditMemberships), cluster.Placement.PartitionCount)
 	}
-	signer, err := audit.NewSigner(i.config.SigningKey)
+	signer, err := i.loadSigner()
 	if err != nil {
 		return fmt.Errorf("signing_key: %w", err)
 	}

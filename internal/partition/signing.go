@@ -13,6 +13,7 @@ func (p *Partition) newVerifier() *checkpoint.Verifier {
 	configuration := checkpoint.Config{
 		NodeID: p.config.NodeID, Signer: p.config.Signer, Machine: p.machine, CheckMachine: p.checkMachine,
 		GetVoters: func() []group.NodeID { return p.status.Voters }, Send: p.sendReplicaMessage,
+		Logger: p.config.Logger.With("partition", p.config.ID),
 	}
 	if founding := p.config.Cluster.AuditMemberships; int(p.config.ID) < len(founding) {
 		configuration.FoundingMembership = founding[p.config.ID]

@@ -90,6 +90,9 @@ func (p *Partition) runIdleTick() {
 		return
 	}
 	p.digests.pollDigests(p.digests.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
+	if p.status.CaughtUp && p.machine != nil {
+		p.verifier.AnnounceKey(p.status.Leader)
+	}
 	if l := p.leader; l != nil {
 		if l.pacing.takeSample(l.released.Position.Index) {
 			l.selectAllFollowers()

@@ -108,8 +108,11 @@ func (c *Collector) beginRound(slot **signatureRound, text string, signers *cert
 	*slot, round.beginTime = round, c.config.Loop.GetElapsed()
 	c.config.OnRound()
 	c.requestSignatures(round)
-	if signers.GetVerifierKey(c.verifier.config.NodeID) == c.verifier.config.Signer.GetVerifierKey() {
-		round.addSignature(c.verifier.config.NodeID, c.verifier.config.Signer.Sign(text))
+	for _, signer := range c.verifier.config.Signer.ListKeys() {
+		if signers.GetVerifierKey(c.verifier.config.NodeID) == signer.GetVerifierKey() {
+			round.addSignature(c.verifier.config.NodeID, signer.Sign(text))
+			return
+		}
 	}
 }
 
@@ -123,6 +126,10 @@ func (c *Collector) requestSignatures(round *signatureRound) {
 }
 
 func (r *signatureRound) addSignature(node group.NodeID, line string) {
+	// Two members with one key, which earlier releases could certify, count once.
+	if slices.Contains(r.lines, line) {
+		return
+	}
 	r.lines[slices.IndexFunc(r.signers.Members, func(member audit.Member) bool { return member.Node == node })] = line
 	lines := slices.DeleteFunc(slices.Clone(r.lines), func(line string) bool { return line == "" })
 	if len(lines) >= r.signers.GetMajority() {
@@ -240,12 +247,16 @@ func (c *Collector) certifyVoters() {
 	}
 	membership := audit.Membership{Authority: parent.Authority, Partition: parent.Partition, Parent: parent.hash}
 	for _, node := range nodes {
-		key := cmp.Or(c.verifier.heardKeys[node], parent.GetVerifierKey(node))
+		key := cmp.Or(c.verifier.getUsableKey(node), parent.GetVerifierKey(node))
 		if key == "" {
 			c.verifier.requestSignature(node, "")
 			return
 		}
 		membership.Members = append(membership.Members, audit.Member{Node: node, VerifierKey: key})
+	}
+	if membership.HasRepeatedKey() {
+		c.membershipRound = nil
+		return
 	}
 	if text := membership.Format(); text != c.loggedMembership && (c.membershipRound == nil || c.membershipRound.text != text) {
 		c.beginRound(&c.membershipRound, text, parent, func(signedNote string) {

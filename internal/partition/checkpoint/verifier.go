@@ -3,6 +3,7 @@
 package checkpoint
 
 import (
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -50,7 +51,8 @@ type Config struct {
 	CheckMachine func() bool
 	GetVoters    func() []group.NodeID
 	// Send sends to another replica of the partition.
-	Send func(node group.NodeID, message *corepb.PeerMessage)
+	Send   func(node group.NodeID, message *corepb.PeerMessage)
+	Logger *slog.Logger
 }
 
 // Verifier is one replica's part in signing: it signs what the leader asks it to, if it has
@@ -65,6 +67,9 @@ type Verifier struct {
 	checkpoint Signed
 	// heardKeys holds the verifier key that each node has last named as its own.
 	heardKeys map[group.NodeID]string
+	// keyOwners holds, by public key, the first node for which it was certified.
+	keyOwners            map[string]group.NodeID
+	hasLoggedRepeatedKey bool
 
 	committedTreeSize uint64
 	// heldText, from heldNode, is a checkpoint beyond committedTreeSize, or is empty.
@@ -74,7 +79,7 @@ type Verifier struct {
 
 // NewVerifier requires that config.Machine is at a committed entry.
 func NewVerifier(config Config) *Verifier {
-	return &Verifier{config: config, machine: config.Machine, committedTreeSize: config.Machine.GetTree().GetSize()}
+	return &Verifier{config: config, machine: config.Machine, committedTreeSize: config.Machine.GetTree().GetSize(), keyOwners: map[string]group.NodeID{}}
 }
 
 // RecordCommit takes the tree size after a committed entry.
@@ -102,6 +107,7 @@ func (v *Verifier) addMembership(signedNote string) {
 	if membership, err := audit.ParseMembership(audit.GetNoteText(signedNote)); err == nil {
 		if parent := v.findMembership(membership.Parent[:]); parent != nil || len(v.memberships) == 0 {
 			v.memberships = append(v.memberships, &certifiedMembership{membership, membership.ComputeHash(), signedNote, parent})
+			v.recordKeyOwners(membership)
 		}
 	}
 }
@@ -118,10 +124,14 @@ func (v *Verifier) findMembership(hash []byte) *certifiedMembership {
 // findClosestMembership returns the certified membership that differs least from
 // nodes and their heard keys, the newest of equals, and the number of differences.
 func (v *Verifier) findClosestMembership(nodes []group.NodeID) (closest *certifiedMembership, leastDifference int) {
-	for _, membership := range v.loadMemberships() {
+	memberships, usableKeys := v.loadMemberships(), map[group.NodeID]string{}
+	for _, node := range nodes {
+		usableKeys[node] = v.getUsableKey(node)
+	}
+	for _, membership := range memberships {
 		difference := len(nodes) + len(membership.Members)
 		for _, member := range membership.Members {
-			if key, isHeard := v.heardKeys[member.Node]; slices.Contains(nodes, member.Node) && (!isHeard || key == member.VerifierKey) {
+			if key, isListed := usableKeys[member.Node]; isListed && (key == "" || key == member.VerifierKey) {
 				difference -= 2
 			}
 		}
@@ -171,12 +181,19 @@ func (v *Verifier) ReceiveRequest(from group.NodeID, text string) {
 		v.heldNode, v.heldText = from, text
 		return
 	}
-	reply := &corepb.SignatureReply{VerifierKey: v.config.Signer.GetVerifierKey()}
-	if v.IsOwnCheckpoint(text) || v.IsAcceptableMembership(text) {
-		reply.Text, reply.SignatureLine = text, v.config.Signer.Sign(text)
+	if !v.IsOwnCheckpoint(text) && !v.IsAcceptableMembership(text) {
+		v.sendReply(from, "", "")
+		return
 	}
+	for _, signer := range v.selectSigners(text) {
+		v.sendReply(from, text, signer.Sign(text))
+	}
+}
+
+func (v *Verifier) sendReply(to group.NodeID, text, signatureLine string) {
+	reply := &corepb.SignatureReply{VerifierKey: v.config.Signer.GetVerifierKey(), Text: text, SignatureLine: signatureLine}
 	if v.config.CheckMachine() {
-		v.config.Send(from, &corepb.PeerMessage{SignatureReply: reply})
+		v.config.Send(to, &corepb.PeerMessage{SignatureReply: reply})
 	}
 }
 
@@ -205,7 +222,7 @@ func (v *Verifier) IsOwnCheckpoint(text string) bool {
 // node added and one removed, and with no new key that its node has not confirmed.
 func (v *Verifier) IsAcceptableMembership(text string) bool {
 	membership, err := audit.ParseMembership(text)
-	if err != nil {
+	if err != nil || membership.HasRepeatedKey() {
 		return false
 	}
 	parent := v.findMembership(membership.Parent[:])
