@@ -57,7 +57,12 @@ type NodeList struct {
 	Moves []ReplicaMove   `json:"moves"`
 }
 
-// ListNodes returns the cluster's nodes and the moves in progress.
+// ListConfirmedNodes is ListNodes with every change that had succeeded before the call. It needs the control group.
+func (c *Client) ListConfirmedNodes(ctx context.Context) (*NodeList, error) {
+	return fetchDocument[NodeList](ctx, c, "", "/v1/nodes?confirmed=true")
+}
+
+// ListNodes returns the cluster's nodes and the moves in progress, as the answering node knows them.
 func (c *Client) ListNodes(ctx context.Context) (*NodeList, error) {
 	return fetchDocument[NodeList](ctx, c, "", "/v1/nodes")
 }

@@ -184,7 +184,10 @@ func (c *Client) buildWithRefresh(ctx context.Context, text []byte, build reques
 			return failure
 		}
 		var err error
-		home, err = build(c.router.topology.Load().catalog, text)
+		current := c.router.topology.Load()
+		if home, err = build(current.catalog, text); err != nil && current.isCatalogUnconfirmed {
+			return newError(CodeUnavailable, "the control group has not confirmed the catalog that refuses the request: %v", err)
+		}
 		if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 			return &Error{Code: Code(protocol.FormatCode(refusal.Code)), Message: refusal.Message}
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -32,7 +33,9 @@ const (
 type topology struct {
 	clusterID string
 	catalog   *catalog.Catalog
-	placement placement.Table
+	// isCatalogUnconfirmed is true if the last reload could not establish that catalog is current.
+	isCatalogUnconfirmed bool
+	placement            placement.Table
 	// routable lists the nodes that may receive requests, and nodesByID those of them with a known ID.
 	routable  []*node
 	nodesByID map[uint32]*node
@@ -128,10 +131,10 @@ func (c *Client) loadTopology() (failure *Error) {
 		if description == nil {
 			defer time.AfterFunc(silenceTimeout, cancel).Stop()
 		}
-		if description.GetCatalog() == nil {
+		if description.GetCatalog() == nil || description.IsCatalogUnconfirmed && !isOlderCatalog(reply.description.Catalog, description.Catalog) {
 			description = reply.description
 		}
-		if description.Catalog != nil && time.Since(time.Unix(0, reply.description.ServerUnixNanos)).Abs() < clockAgreement {
+		if description.Catalog != nil && !description.IsCatalogUnconfirmed && time.Since(time.Unix(0, reply.description.ServerUnixNanos)).Abs() < clockAgreement {
 			break
 		}
 	}
@@ -140,6 +143,10 @@ func (c *Client) loadTopology() (failure *Error) {
 	}
 	c.clock.updateOffset()
 	return c.publishTopology(description)
+}
+
+func isOlderCatalog(a, b *wire.Catalog) bool {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetLogIndex(), b.GetLogIndex())) < 0
 }
 
 func (c *Client) fetchDescription(ctx context.Context, source *node) describeReply {
@@ -193,6 +200,7 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 		replicas:  map[int][]*node{},
 		leaders:   make([]atomic.Uint32, description.PartitionCount),
 	}
+	next.isCatalogUnconfirmed = description.IsCatalogUnconfirmed
 	if previous := c.router.topology.Load(); previous != nil {
 		next.catalog, next.pacers = previous.catalog, previous.pacers
 	}
@@ -261,16 +269,16 @@ func (c *Client) runMonitor() {
 		}
 		c.clock.updateOffset()
 		if tickCount%int(time.Second/monitorInterval) == 0 && !c.config.DisableDirectRouting &&
-			c.router.topology.Load().hasUnknownLeader() {
+			c.router.topology.Load().hasUnreachableLeader() {
 			c.startRefresh()
 		}
 	}
 }
 
-// hasUnknownLeader reports whether a node that was added after t was loaded leads a partition. t may be nil.
-func (t *topology) hasUnknownLeader() bool {
+// hasUnreachableLeader reports whether a leader was added, or may have got another URL, after t was loaded. t may be nil.
+func (t *topology) hasUnreachableLeader() bool {
 	for index := 0; t != nil && index < len(t.leaders); index++ {
-		if leader := t.leaders[index].Load(); leader != 0 && t.nodesByID[leader] == nil {
+		if leader := t.leaders[index].Load(); leader != 0 && (t.nodesByID[leader] == nil || t.nodesByID[leader].isDown()) {
 			return true
 		}
 	}

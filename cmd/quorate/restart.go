@@ -34,19 +34,19 @@ type clusterRestartCommand struct {
 
 func (c *clusterRestartCommand) Run(ctx context.Context) error {
 	return c.useClient(func(clusterClient *client.Client) error {
-		status, err := clusterClient.GetStatus(ctx)
+		members, err := rolling.ListMembers(ctx, clusterClient)
 		if err != nil {
 			return err
 		}
 		for _, name := range slices.Concat(c.Node, c.Skip) {
-			if !slices.ContainsFunc(status.Nodes, func(node client.NodeStatus) bool { return node.ID == name }) {
+			if !slices.ContainsFunc(members, func(node client.NodeStatus) bool { return node.ID == name }) {
 				return newUsageError("node is %q, expected a node of the cluster, such as n1", name)
 			}
 		}
 		restarter := rolling.Restarter{
 			Client: clusterClient, NodeTimeout: c.NodeTimeout, Concurrency: int(c.Concurrency), ReportProgress: func(message string) { fmt.Println(message) },
 		}
-		return restarter.RestartNodes(ctx, slices.DeleteFunc(status.Nodes, func(node client.NodeStatus) bool {
+		return restarter.RestartNodes(ctx, slices.DeleteFunc(members, func(node client.NodeStatus) bool {
 			return slices.Contains(c.Skip, node.ID) || len(c.Node) > 0 && !slices.Contains(c.Node, node.ID)
 		}))
 	})

@@ -68,7 +68,7 @@ func (s *submission) respond(code wire.Code, message string) {
 // Handle implements group.Service.
 func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
 	if administration := request.GetAdministration(); administration != nil {
-		c.postRequest(respond, func(respond func(*wire.Response)) { c.administer(administration, respond) })
+		c.postRequest(respond, func(respond func(*wire.Response)) { c.administer(administration, c.addCatalogPosition(respond)) })
 		return
 	}
 	if change := request.GetChangeNode(); change != nil {
@@ -91,6 +91,16 @@ func (c *Control) Handle(request *wire.Request, respond func(*wire.Response)) {
 			respond(response)
 		})
 	})
+}
+
+// addCatalogPosition lets the node that asks for the status tell whether its own catalog is current.
+func (c *Control) addCatalogPosition(respond func(*wire.Response)) func(*wire.Response) {
+	return func(response *wire.Response) {
+		if response.GetPartitionStatus() != nil {
+			response.CatalogEpoch, response.CatalogLogIndex = c.machine.catalog.Epoch, c.machine.catalog.LogIndex
+		}
+		respond(response)
+	}
 }
 
 func validateDeployRequest(request *wire.DeployRequest) *wire.Response {

@@ -44,7 +44,10 @@ type GroupReport struct {
 	// Index is the group's index in Topology.Groups.
 	Index int
 	Term  uint64
-	tick  int
+	// SettledEpoch and SettledLogIndex name the catalog for which IsSettled holds. An earlier release reports none.
+	SettledEpoch, SettledLogIndex uint64
+	IsFromEarlierRelease          bool
+	tick                          int
 }
 
 // nodeChange is an operator's request that has not been answered.
@@ -56,6 +59,9 @@ type nodeChange struct {
 // placementState belongs to one term of leadership.
 type placementState struct {
 	tickCount int
+	// The topology has not changed since topologyLogIndex and topologyTick.
+	topologyLogIndex uint64
+	topologyTick     int
 	// reportTicks holds the tick of each node's last report.
 	reportTicks  map[uint32]int
 	groups       map[int]GroupReport
@@ -107,6 +113,7 @@ func (c *Control) getLiveness(id uint32) topology.Liveness {
 func (c *Control) advancePlacement() {
 	if c.placement == nil {
 		c.placement = &placementState{reportTicks: map[uint32]int{}, groups: map[int]GroupReport{}}
+		c.placement.topologyLogIndex = c.machine.catalog.LogIndex
 		c.placement.loads = topology.NewLoadHistory(cmp.Or(c.config.LoadSettleCount, topology.DefaultSettleCount))
 		c.schedulePlan(c.placement)
 	}
@@ -160,6 +167,7 @@ func (c *Control) planMoves(p *placementState) {
 	}
 	for index := range next.Groups {
 		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {
+			report.IsSettled = c.isSettled(report)
 			observation.Groups[index] = &report.GroupReport
 		}
 	}
@@ -186,6 +194,14 @@ func (c *Control) planMoves(p *placementState) {
 	}
 }
 
+// isSettled gives a leader of an earlier release, which cannot confirm a target, the lifetime of a report to adopt it.
+func (c *Control) isSettled(report GroupReport) bool {
+	if report.IsFromEarlierRelease {
+		return report.tick-c.placement.topologyTick > silentTicks
+	}
+	return report.SettledEpoch == c.machine.catalog.Epoch && report.SettledLogIndex >= c.placement.topologyLogIndex
+}
+
 func (c *Control) logMove(message string, move topology.Move) {
 	id := topology.GetGroupID(move.GroupIndex, c.config.Cluster.Placement.PartitionCount)
 	c.config.Logger.Info(message, "group", id,
@@ -205,6 +221,7 @@ func (c *Control) finishTopologyProposal() {
 			change.respond(&wire.Response{})
 		}
 		p.isProposing, p.proposedChanges = false, nil
+		p.topologyLogIndex, p.topologyTick = c.machine.catalog.LogIndex, p.tickCount
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 
 // AddNode registers a node and writes its config beside the cluster file. A repeat returns the same node.
 func AddNode(ctx context.Context, clusterClient *client.Client, clusterFilePath string, address client.NodeAddress) (client.ClusterNode, error) {
-	list, err := clusterClient.ListNodes(ctx)
+	list, err := clusterClient.ListConfirmedNodes(ctx)
 	if err != nil {
 		return client.ClusterNode{}, err
 	}
@@ -92,20 +92,24 @@ func chooseIdentity(list *client.NodeList, address client.NodeAddress) (self con
 // leaving. It calls onProgress with each new count of the replicas that remain.
 func WaitUntilEmpty(ctx context.Context, clusterClient *client.Client, names []string, onProgress func(replicaCount int)) error {
 	for previousCount := 0; ; {
-		list, err := clusterClient.ListNodes(ctx)
+		list, err := clusterClient.ListConfirmedNodes(ctx)
 		if err != nil {
 			return err
 		}
-		count, isLeaving := 0, false
+		// A node of an earlier release may answer with a list from before the request.
+		count, unfinished := 0, slices.Clone(names)
 		for _, node := range list.Nodes {
 			if slices.Contains(names, node.ID) {
-				count, isLeaving = count+node.ReplicaCount, isLeaving || node.State == client.NodeLeaving
+				count += node.ReplicaCount
+			}
+			if node.State == client.NodeDraining || node.State == client.NodeRemoved {
+				unfinished = slices.DeleteFunc(unfinished, func(name string) bool { return name == node.ID })
 			}
 		}
-		if count == 0 && !isLeaving {
+		if count == 0 && len(unfinished) == 0 {
 			return nil
 		}
-		if count != previousCount {
+		if count != previousCount && count > 0 {
 			previousCount = count
 			onProgress(count)
 		}

@@ -50,7 +50,7 @@ func waitUntilStopped(ctx context.Context, clusterClient *client.Client, changed
 		return node.ID == changed.ID.String() && node.URL != changed.URL && node.Liveness != client.LivenessDown
 	}
 	for deadline := time.Now().Add(stopDetectionTimeout); ; {
-		list, err := clusterClient.ListNodes(ctx)
+		list, err := clusterClient.ListConfirmedNodes(ctx)
 		if err != nil || len(list.Nodes) == 1 || !slices.ContainsFunc(list.Nodes, isRunning) || time.Now().After(deadline) {
 			return err
 		}

@@ -133,8 +133,7 @@ func (k *catalogKeeper) handleReply(from group.NodeID, reply *nodepb.CatalogRepl
 // refresh is safe for concurrent use. It asks every control replica for a newer
 // catalog, and calls done once their leader has replied, or all that can.
 func (k *catalogKeeper) refresh(done func()) {
-	if k.waiterCount.Add(1) > maxRefreshWaiterCount {
-		k.waiterCount.Add(-1)
+	if !k.admitWaiter() {
 		done()
 		return
 	}
@@ -142,6 +141,14 @@ func (k *catalogKeeper) refresh(done func()) {
 		k.nextWaiters = append(k.nextWaiters, done)
 		k.beginRound()
 	})
+}
+
+func (k *catalogKeeper) admitWaiter() bool {
+	isAdmitted := k.waiterCount.Add(1) <= maxRefreshWaiterCount
+	if !isAdmitted {
+		k.waiterCount.Add(-1)
+	}
+	return isAdmitted
 }
 
 func (k *catalogKeeper) beginRound() {

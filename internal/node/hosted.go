@@ -9,6 +9,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/node/nodepb"
 	"github.com/nivara-health/quorate/internal/partition"
 	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
@@ -26,8 +27,11 @@ type hostedGroup struct {
 	recorder *export.Recorder
 	// partition is nil for the control group.
 	partition *partition.Partition
-	// isIneligible belongs to the gossiper's loop.
+	// The remaining fields belong to the gossiper's loop.
 	isIneligible bool
+	// settledCatalog is nodepb.GroupReport.SettledCatalog during settledTerm.
+	settledCatalog *nodepb.CatalogPosition
+	settledTerm    uint64
 }
 
 // FormatGroupID returns a partition's number, or "control".

@@ -106,6 +106,8 @@ type Node struct {
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 
+	confirmations confirmationQueue
+
 	uncreatedCount atomic.Int32
 	// isStarted publishes hosted and dispatcher, whose loops may send before Start has stored them.
 	isStarted, isStopping atomic.Bool

@@ -78,6 +78,7 @@ func (n *Node) receiveForUnhostedGroup(id group.ID) {
 func (n *Node) reportPlacement() {
 	for hosted := range n.listHosted {
 		hosted.entry.isRetired.Store(hosted.replica.GetDetails().Phase == replica.PhaseRetired)
+		n.checkCancelledMoves(hosted)
 	}
 	// The offset spreads the reports of all nodes over the interval.
 	if (n.gossiper.beat+uint64(n.config.ID))%uint64(control.ReportInterval/gossipInterval) == 0 {
@@ -86,6 +87,23 @@ func (n *Node) reportPlacement() {
 	if n.gossiper.beat%uint64(standbyInterval/gossipInterval) == 1 {
 		n.openStandbyConnections()
 	}
+}
+
+// checkCancelledMoves asks the leader whether the destinations of its group's cancelled moves are out of it for good.
+func (n *Node) checkCancelledMoves(hosted *hostedGroup) {
+	if cancelled := hosted.entry.placement.Load().GetCancelledNodes(); len(cancelled) > 0 && hosted.entry.status.Load().Leading {
+		position := n.catalogs.getPosition()
+		hosted.replica.ConfirmAbsence(topology.DecodeNodeIDs(cancelled), func(term uint64) {
+			n.gossiper.loop.Post(func() { hosted.settledCatalog, hosted.settledTerm = position, term })
+		})
+	}
+}
+
+func (h *hostedGroup) getSettledCatalog(term uint64) *nodepb.CatalogPosition {
+	if h.settledTerm != term {
+		return &nodepb.CatalogPosition{}
+	}
+	return h.settledCatalog
 }
 
 // openStandbyConnections sends an empty message to each other replica on the lane of appends, which followers do
@@ -117,6 +135,7 @@ func (n *Node) sendReport(load *nodepb.LoadReport) {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
 				Group: uint32(hosted.entry.id), Term: status.Term,
 				Voters: topology.EncodeNodeIDs(status.Voters), CurrentNodes: topology.EncodeNodeIDs(status.CurrentNodes),
+				SettledCatalog: hosted.getSettledCatalog(status.Term),
 			})
 		}
 	}
@@ -133,6 +152,7 @@ func (n *Node) handleReport(from group.NodeID, report *nodepb.NodeReport) {
 		if entry := n.directory.findGroup(led.Group); entry != nil {
 			groups = append(groups, control.GroupReport{
 				Index: slices.Index(n.directory, entry), Term: led.Term,
+				IsFromEarlierRelease: led.SettledCatalog == nil, SettledEpoch: led.SettledCatalog.GetEpoch(), SettledLogIndex: led.SettledCatalog.GetLogIndex(),
 				GroupReport: topology.GroupReport{Leader: uint32(from), Voters: led.Voters, CurrentNodes: led.CurrentNodes},
 			})
 		}

@@ -127,6 +127,9 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 	p.workers.work.addItems(1, p.loop.GetElapsed()-startTime)
 	switch {
 	case !p.checkMachine():
+	case p.leader == nil && (result.Code == wire.Code_CODE_INVALID_REQUEST || result.Code == wire.Code_CODE_NOT_FOUND):
+		// This replica may not have applied the activation of a version that accepts the query.
+		p.requests.redirect(r)
 	case !isLocal:
 		stepProposeQuery.Record()
 		p.enqueue(r)

@@ -135,14 +135,28 @@ func (r *Restarter) waitForRetry(ctx context.Context, start time.Time, cause err
 	return context.Cause(ctx)
 }
 
+// ListMembers returns the nodes that have not been removed, as the control group confirms them.
+func ListMembers(ctx context.Context, clusterClient *client.Client) (members []client.NodeStatus, err error) {
+	list, err := clusterClient.ListConfirmedNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range list.Nodes {
+		if node.State != client.NodeRemoved {
+			members = append(members, client.NodeStatus{ID: node.ID, URL: node.URL, Liveness: node.Liveness})
+		}
+	}
+	return members, nil
+}
+
 // FinalizeUpgrade moves the cluster to the newest protocol version that every node implements. All must answer.
 func FinalizeUpgrade(ctx context.Context, clusterClient *client.Client) (previous, current uint32, err error) {
-	status, err := clusterClient.GetStatus(ctx)
+	members, err := ListMembers(ctx, clusterClient)
 	if err != nil {
 		return 0, 0, err
 	}
 	current = math.MaxUint32
-	for _, node := range status.Nodes {
+	for _, node := range members {
 		process, err := getProcess(ctx, clusterClient, node)
 		if err != nil {
 			return 0, 0, fmt.Errorf("every node must answer, so start or remove it: %w", err)

@@ -177,7 +177,10 @@ func (a *authorizer) authorizeCodeHash(ctx context.Context, codeHash []byte) *pr
 	}
 	version := a.backend.GetCatalog().GetVersion(codeHash)
 	if version == nil {
-		version = refreshCatalog(ctx, a.backend).GetVersion(codeHash)
+		if failure := confirmCatalog(ctx, a.backend); failure != nil {
+			return failure
+		}
+		version = a.backend.GetCatalog().GetVersion(codeHash)
 	}
 	if version == nil {
 		return a.authorizeModule(credential, "")

@@ -86,7 +86,10 @@ func (s *Server) authorizeTables(ctx context.Context, tables []*wire.ExportedTab
 	for _, table := range tables {
 		module := s.backend.GetCatalog().FindTableModule(table.EntityType, table.Name)
 		if module == "" {
-			module = refreshCatalog(ctx, s.backend).FindTableModule(table.EntityType, table.Name)
+			if failure := confirmCatalog(ctx, s.backend); failure != nil {
+				return failure
+			}
+			module = s.backend.GetCatalog().FindTableModule(table.EntityType, table.Name)
 		}
 		if module == "" {
 			return newProblem(wire.Code_CODE_NOT_FOUND, "no module has the table %q", table.EntityType+"/"+table.Name)

@@ -62,6 +62,14 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 			err = build(refreshed, body)
 		}
 	}
+	if err != nil {
+		if failure := confirmCatalog(ctx, s.backend); failure != nil {
+			return nil, newProblem(failure.code, "%s; it refuses the request: %v", failure.detail, err)
+		}
+		if confirmed := s.backend.GetCatalog(); confirmed != modules {
+			err = build(confirmed, body)
+		}
+	}
 	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 		return nil, newProblem(refusal.Code, "%s", refusal.Message)
 	}

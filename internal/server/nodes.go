@@ -24,8 +24,17 @@ var nodeAddressFields = []*wire.Field{
 }
 
 func (s *Server) getNodes(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	input := parameters{request: r}
+	if input.getChoice("confirmed", "false", "true") {
+		input.failure = confirmCatalog(r.Context(), s.backend)
+	} else {
+		refreshCatalog(r.Context(), s.backend)
+	}
+	if input.failure != nil {
+		return nil, input.failure
+	}
 	var current *wire.Topology
-	if loaded := refreshCatalog(r.Context(), s.backend); loaded != nil {
+	if loaded := s.backend.GetCatalog(); loaded != nil {
 		current = loaded.GetWireCatalog().GetTopology()
 	}
 	if current == nil {

@@ -8,7 +8,10 @@ import (
 )
 
 func (s *Server) getOpenAPI(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	manifest, codeHash, refusal := refreshCatalog(r.Context(), s.backend).GetActiveVersion(r.PathValue("module"))
+	if failure := confirmCatalog(r.Context(), s.backend); failure != nil {
+		return nil, failure
+	}
+	manifest, codeHash, refusal := s.backend.GetCatalog().GetActiveVersion(r.PathValue("module"))
 	if refusal != nil {
 		return nil, newProblem(refusal.Code, "%s", refusal.Message)
 	}

@@ -23,7 +23,10 @@ const (
 )
 
 func (s *Server) getModules(_ http.ResponseWriter, r *http.Request) (any, *problem) {
-	modules := refreshCatalog(r.Context(), s.backend)
+	if failure := confirmCatalog(r.Context(), s.backend); failure != nil {
+		return nil, failure
+	}
+	modules := s.backend.GetCatalog()
 	if modules == nil || modules.GetWireCatalog() == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}

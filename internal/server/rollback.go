@@ -18,7 +18,10 @@ func (s *Server) postActivation(_ http.ResponseWriter, r *http.Request) (any, *p
 	if input.failure != nil {
 		return nil, input.failure
 	}
-	modules := refreshCatalog(r.Context(), s.backend)
+	if failure := confirmCatalog(r.Context(), s.backend); failure != nil {
+		return nil, failure
+	}
+	modules := s.backend.GetCatalog()
 	if modules == nil {
 		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}

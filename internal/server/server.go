@@ -36,6 +36,8 @@ type Backend interface {
 	GetCatalog() *catalog.Catalog
 	// RefreshCatalog asks the control group for its catalog, and calls done on an answer or a timeout.
 	RefreshCatalog(done func())
+	// ConfirmCatalog reports whether GetCatalog now includes every change that had succeeded before the call.
+	ConfirmCatalog(done func(isConfirmed bool))
 	IsReady() bool
 	// GetLiveness tells which members are up. One whose state is unknown is absent.
 	GetLiveness() map[group.NodeID]bool

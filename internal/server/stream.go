@@ -37,10 +37,9 @@ type batchStream = connect.BidiStream[wire.RequestBatch, wire.ResponseBatch]
 type streamService struct{ *Server }
 
 func (s streamService) Describe(ctx context.Context, request *connect.Request[wire.DescribeRequest]) (*connect.Response[wire.ClusterDescription], error) {
-	if request.Header().Get(protocol.HeaderRefreshCatalog) != "" {
-		refreshCatalog(ctx, s.backend)
-	}
+	isUnconfirmed := request.Header().Get(protocol.HeaderRefreshCatalog) != "" && confirmCatalog(ctx, s.backend) != nil
 	description := s.backend.Describe()
+	description.IsCatalogUnconfirmed = isUnconfirmed
 	description.Catalog = removeCredentials(description.Catalog)
 	return connect.NewResponse(description), nil
 }

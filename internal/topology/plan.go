@@ -36,6 +36,8 @@ type GroupReport struct {
 	Voters []uint32
 	// CurrentNodes are the voters whose replica is running and current.
 	CurrentNodes []uint32
+	// IsSettled is true if the leader follows the current target, and none of the placement's CancelledNodes can still take a vote.
+	IsSettled bool
 }
 
 // Observation is the input of Plan.
@@ -147,8 +149,14 @@ func (p *planner) followGroup(t *wire.Topology, placement *wire.GroupPlacement, 
 	if len(subtractIDs(report.Voters, placement.Replicas)) > 0 {
 		placement.Replicas = orderLike(report.Voters, placement.Target)
 	}
+	if report.IsSettled {
+		placement.CancelledNodes = nil
+	}
+	placement.CancelledNodes = subtractIDs(placement.CancelledNodes, placement.Replicas)
 	incoming := subtractIDs(placement.Target, placement.Replicas)
 	if slices.ContainsFunc(incoming, func(id uint32) bool { return !isActive(FindNode(t, id)) || !p.isAlive(id) }) {
+		// The report may be old, and the leader goes on with the move until it has the new target.
+		placement.CancelledNodes = append(subtractIDs(placement.CancelledNodes, incoming), incoming...)
 		placement.Target = orderLike(placement.Replicas, placement.Target)
 		return
 	}

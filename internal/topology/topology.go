@@ -74,10 +74,10 @@ func ListMembers(t *wire.Topology) []*wire.TopologyNode {
 	return slices.DeleteFunc(slices.Clone(t.GetNodes()), func(node *wire.TopologyNode) bool { return node.State == wire.NodeState_NODE_STATE_REMOVED })
 }
 
-// CountReplicas returns the number of groups of which the node is or will be a replica.
+// CountReplicas returns the number of groups of which the node is, will be or may still become a replica.
 func CountReplicas(t *wire.Topology, id uint32) (count int) {
 	for _, placement := range t.Groups {
-		if slices.Contains(placement.Replicas, id) || slices.Contains(placement.Target, id) {
+		if slices.Contains(placement.Replicas, id) || slices.Contains(placement.Target, id) || slices.Contains(placement.CancelledNodes, id) {
 			count++
 		}
 	}

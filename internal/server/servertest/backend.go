@@ -34,6 +34,8 @@ type Node struct {
 	URL string
 	// Catalog is the node's own, which RefreshCatalog replaces with the cluster's.
 	Catalog atomic.Pointer[catalog.Catalog]
+	// IsControlUnreachable keeps Catalog from being refreshed or confirmed.
+	IsControlUnreachable atomic.Bool
 	// ClockOffset is added to the node's clock, in nanoseconds.
 	ClockOffset atomic.Int64
 	// IsClockUntrusted makes the node report time 0.
@@ -108,8 +110,15 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.Catalog.Load() }
 
 // RefreshCatalog implements server.Backend.
 func (n *Node) RefreshCatalog(done func()) {
-	n.Catalog.Store(n.cluster.Catalog.Load())
+	if !n.IsControlUnreachable.Load() {
+		n.Catalog.Store(n.cluster.Catalog.Load())
+	}
 	done()
+}
+
+// ConfirmCatalog implements server.Backend.
+func (n *Node) ConfirmCatalog(done func(isConfirmed bool)) {
+	n.RefreshCatalog(func() { done(!n.IsControlUnreachable.Load()) })
 }
 
 // IsReady implements server.Backend.

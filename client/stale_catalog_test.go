@@ -1,0 +1,63 @@
+package client_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/schema/schematest"
+	"github.com/nivara-health/quorate/internal/server/servertest"
+)
+
+// deployAddedCommand deploys a version with the command "added".
+func deployAddedCommand(t *testing.T, cluster *servertest.Cluster) client.Command {
+	manifest, command := schematest.NewManifest(), sampleCommand
+	added := manifest.Handlers[0].CloneVT()
+	added.Name, command.Name = "added", "added"
+	manifest.Handlers = append(manifest.Handlers, added)
+	cluster.Deploy(t, schematest.NewManifest(), manifest)
+	return command
+}
+
+func TestUnconfirmedCatalogRefusesNoRequestForGood(t *testing.T) {
+	cluster := servertest.StartCluster(t, 3)
+	connections := make([]*client.Client, 20)
+	for index := range connections {
+		connections[index] = newClient(t, cluster, client.Config{DisableRetries: index == 0})
+	}
+	for _, node := range cluster.Nodes {
+		node.IsControlUnreachable.Store(true)
+	}
+	command := deployAddedCommand(t, cluster)
+	_, err := connections[0].Submit(t.Context(), command)
+	require.Equal(t, client.CodeUnavailable, client.GetCode(err), err)
+
+	cluster.Nodes[2].IsControlUnreachable.Store(false)
+	for _, connection := range connections[1:] {
+		mustSubmit(t, connection, command)
+	}
+}
+
+func TestNodeWithAnUnconfirmedCatalogAnswersUnavailable(t *testing.T) {
+	cluster := servertest.StartCluster(t, 1)
+	id := newClient(t, cluster, client.Config{}).NewCommandID()
+	cluster.Nodes[0].IsControlUnreachable.Store(true)
+	for route, expected := range map[string]int{
+		"POST /v1/commands/claims/submit": http.StatusOK,
+		"POST /v1/commands/claims/added":  http.StatusServiceUnavailable,
+		"POST /v1/queries/added/get":      http.StatusServiceUnavailable,
+		"GET /v1/modules":                 http.StatusServiceUnavailable,
+	} {
+		method, path, _ := strings.Cut(route, " ")
+		request, err := http.NewRequestWithContext(t.Context(), method, cluster.Nodes[0].URL+path, strings.NewReader(schematest.ClaimJSON))
+		require.NoError(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + servertest.Token}, "Idempotency-Key": {id.String()}}
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode, route)
+	}
+}
