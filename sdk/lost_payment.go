@@ -16,6 +16,9 @@ type LostPaymentResult struct {
 	// may pay for the same things under another key. Their callbacks then run.
 	// Set it only if whatever the lost payment covered would get the same key again.
 	SendsHeld bool `quorate:"1,sends_held"`
+	// ReplacesEarlier says that the lost payment may have replaced an intent that the lost history had declined.
+	// The entity's pending intents are then never sent without an operator. It is implied unless SendsHeld is set.
+	ReplacesEarlier bool `quorate:"2,replaces_earlier"`
 }
 
 // LostPaymentHandler declares the handler that books a lost payment of the

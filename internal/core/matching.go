@@ -4,12 +4,14 @@ package core
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -88,6 +90,8 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 		refusal = g.declineIntents(step.Decline)
 	case *wire.MatchingStep_Release:
 		refusal = g.releaseHold(step.Release)
+	case *wire.MatchingStep_Reopen:
+		refusal = g.reopenPayments(step.Reopen.GetPayments())
 	default:
 		refusal = newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}
@@ -142,6 +146,26 @@ func (g gatewayMatching) recordPayments(payments []*wire.LostPayment) {
 			g.replacePayment(previous, next)
 		}
 	}
+}
+
+// reopenPayments skips a record that has been closed again since the pass read it.
+func (g gatewayMatching) reopenPayments(payments []*wire.LostPayment) Result {
+	if g.operations.metadata.Version < version.Third {
+		return newRefusal(wire.Code_CODE_INVALID_REQUEST,
+			"a lost payment can be matched again only after 'quorate cluster finalize-upgrade'")
+	}
+	for _, payment := range payments {
+		previous := g.readPayment(payment.Key)
+		if previous.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN ||
+			previous.ClosedUnixNanos != payment.ClosedUnixNanos {
+			continue
+		}
+		if !previous.IsAcknowledged {
+			g.changeState().UnacknowledgedCount--
+		}
+		g.replacePayment(nil, &wire.LostPayment{Key: previous.Key, Body: previous.Body, HasOtherBody: previous.HasOtherBody})
+	}
+	return Result{}
 }
 
 func (g gatewayMatching) acknowledgePayments(step *wire.LostPaymentAcknowledgement) Result {
@@ -211,8 +235,32 @@ func (g gatewayMatching) deliverPayment(step *wire.LostPaymentDelivery, operatio
 	}
 	if leaf.outcome.Rejection == nil {
 		o.store.Set(deliveredKey, append([]byte{rowFormat}, leaf.outcome.Result...))
+		g.recordReplacement(command.Home, leaf.outcome.Result)
 	}
 	return Result{}
+}
+
+// recordReplacement marks the present intents of entity, unless the result of
+// its lost-payment handler says that the payment has replaced none of them.
+func (g gatewayMatching) recordReplacement(entity string, encodedResult []byte) {
+	o, result := g.operations, &wire.LostPaymentResult{}
+	if o.metadata.Version < version.Third ||
+		result.UnmarshalVT(encodedResult) == nil && result.SendsHeld && !result.ReplacesEarlier {
+		return
+	}
+	sequence := o.outboxes.changeOutbox(g.gateway).LastSequence
+	g.changeState().LastReplaceableSequence = sequence
+	o.store.Set(makePaymentKey(replacedPrefix, g.gateway, entity), binary.BigEndian.AppendUint64([]byte{rowFormat}, sequence))
+}
+
+// MayBeReplaced reports whether lost history may have declined intent, and paid for the
+// same things under another key. Check Err afterwards.
+func (o *OutboxTable) MayBeReplaced(intent *wire.Intent) bool {
+	if intent.Sequence > o.findOutbox(intent.Gateway).GetMatching().GetLastReplaceableSequence() {
+		return false
+	}
+	stored := o.store.Get(makePaymentKey(replacedPrefix, intent.Gateway, intent.Entity))
+	return o.store.Err() != nil || stored != nil && intent.Sequence <= binary.BigEndian.Uint64(stored[1:])
 }
 
 func (g gatewayMatching) declineIntents(step *wire.HeldIntentList) Result {

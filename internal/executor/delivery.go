@@ -31,7 +31,12 @@ type delivery struct {
 	mayBeApplied bool
 	// scope is that of every send that may have had an effect, or wire.ScopeUnrecorded if it is unknown.
 	scope uint64
-	// isForeign is true if the latest call was a look-up outside that scope.
+	// isBoundToScope is true once a send was refused by a status that a retrying proxy can give after an applied copy.
+	isBoundToScope bool
+	// mayBeReplaced is that of the wire.Intent.
+	mayBeReplaced bool
+	// isForeign is true if the latest call was a look-up that cannot authorize a send:
+	// it was outside that scope, or the payment may have been made under another key.
 	isForeign bool
 	// isAuthorized is true from a look-up that found nothing until the next send with an unknown outcome.
 	isAuthorized bool
@@ -39,6 +44,13 @@ type delivery struct {
 
 	failures  failureHistory
 	retryTime time.Duration
+}
+
+func (d *delivery) getForeignReason() string {
+	if d.mayBeReplaced {
+		return "a lost payment of its entity may have replaced it; see 'quorate effects lost'"
+	}
+	return foreignScopeReason
 }
 
 // getSendTimeout returns how long from now a send of d cannot apply it a second
@@ -77,7 +89,7 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	e, gateway := w.executor, w.limiter.gateway
 	e.readClocks()
 	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
-	d.isForeign = w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
+	d.isForeign = d.mayBeReplaced || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
 	call.Timeout = w.getSendTimeout(d, reconcileSinceUnixNanos)
 	switch {
@@ -93,7 +105,7 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 		call.Body, call.SendByUnixNanos, d.scope = d.body, e.lease.expiry.unixNanos, call.Scope
 		w.scopes.recordSend(d.sequence)
 	case gateway.LookupURL == "" && d.isForeign:
-		w.cancelCall(d, foreignScopeReason)
+		w.cancelCall(d, d.getForeignReason())
 		return
 	case gateway.LookupURL == "":
 		w.cancelCall(d, "the gateway may have expired the key and has no lookup_url")
@@ -158,7 +170,7 @@ func (w *window) handleVerdict(d *delivery, result *verdict) {
 	case result.isCancelled:
 		w.due = append(w.due, d)
 	case result.isAbsent && d.isForeign:
-		w.requestReview(d, foreignScopeReason)
+		w.requestReview(d, d.getForeignReason())
 	case result.isAbsent:
 		d.isAuthorized = true
 		w.authorized = append(w.authorized, d)
@@ -169,6 +181,7 @@ func (w *window) handleVerdict(d *delivery, result *verdict) {
 
 func (w *window) retryDelivery(d *delivery, result *verdict) {
 	e := w.executor
+	d.isBoundToScope = d.isBoundToScope || result.bindsToScope
 	if result.mayBeApplied {
 		d.mayBeApplied, d.isAuthorized = true, false
 	}

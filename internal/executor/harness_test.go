@@ -222,6 +222,7 @@ type testPartition struct {
 	// unconfirmedCount of the newest intents lack a majority's root.
 	unconfirmedCount  uint64
 	malformedSequence uint64
+	replacedSequence  uint64
 	scannedCount      int
 	isProtocolOne     bool
 	// getEntity, if set, names the entity of each intent.
@@ -314,7 +315,7 @@ func (l *testLeader) ScanPendingIntents(_ string, firstSequence uint64, visit fu
 			entity = l.view.getEntity(sequence)
 		}
 		if !visit(&wire.Intent{
-			Entity:   entity,
+			Entity: entity, MayBeReplaced: sequence == l.view.replacedSequence,
 			Sequence: sequence, Key: l.view.getKey(sequence), LeafIndex: sequence - 1, CreatedUnixNanos: l.view.createdUnixNanos[sequence-1],
 		}) {
 			return

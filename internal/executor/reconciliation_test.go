@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -25,4 +26,15 @@ func TestBacklogOfAnEndedReconciliationIsLookedUp(t *testing.T) {
 	c.drainAndVerify(time.Minute)
 	require.Equal(t, 1000, c.countCalls(gatewaystub.OutcomeFound))
 	require.Zero(t, c.countCalls(gatewaystub.OutcomeNotFound))
+}
+
+func TestIntentThatALostPaymentMayHaveReplacedIsNotSent(t *testing.T) {
+	for _, configure := range []func(*config.Gateway){nil, removeLookup} {
+		c, p := newLedPartition(t, configure)
+		p.replacedSequence = 1
+		p.addIntents(2)
+		c.drainAndVerify(time.Minute)
+		require.Equal(t, []wire.EffectOutcome{needsReview, applied}, p.outcomes)
+		require.Equal(t, 1, c.countCalls(gatewaystub.OutcomeApplied))
+	}
 }

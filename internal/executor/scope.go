@@ -90,7 +90,7 @@ func (t *scopeTracker) recordSend(sequence uint64) { t.sentSequence = max(t.sent
 
 // isForeign reports whether d may have been applied in a scope other than the current one.
 func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState, reconcileSinceUnixNanos int64) bool {
-	if d.mayBeApplied && d.scope != t.current {
+	if (d.mayBeApplied || d.isBoundToScope) && d.scope != t.current {
 		return true
 	}
 	// Under reconciliation, a lost command may have sent any key in the scope of that time.

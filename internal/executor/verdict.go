@@ -31,6 +31,8 @@ type verdict struct {
 	isAbsent bool
 	// mayBeApplied is true if a send may have had an effect.
 	mayBeApplied bool
+	// bindsToScope is true if a send was transmitted and authenticated, so that some copy of it may have had an effect.
+	bindsToScope bool
 	// isAboutKey is true if the failure concerns this key, whatever happens to others.
 	isAboutKey bool
 	status     int
@@ -61,6 +63,7 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 	default:
 		result.classifySend(&stated, reply.Replayed)
 	}
+	result.bindsToScope = !isLookup && result.signal != signalUnreachable
 	switch {
 	case result.signal == signalSuccess && len(reply.Body) <= maxCallbackBodyBytes:
 		result.body = reply.Body

@@ -31,6 +31,8 @@ type heldPartition struct {
 	intents  []*wire.ScannedIntent
 	records  map[string]*wire.LostPayment
 	keyScope uint64
+
+	declinedCount int
 }
 
 func newHeldPartition() *heldPartition {
@@ -69,6 +71,10 @@ func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Respons
 		response.Detail = &wire.Response_Effects{Effects: &wire.EffectList{Page: page}}
 	case step.GetRelease() != nil:
 		p.hold = nil
+	}
+	p.declinedCount += len(step.GetDecline().GetIntents())
+	for _, record := range step.GetReopen().GetPayments() {
+		p.records[record.Key].State = wire.LostPaymentState_LOST_PAYMENT_STATE_OPEN
 	}
 	for _, record := range step.GetRecord().GetPayments() {
 		p.records[record.Key] = record

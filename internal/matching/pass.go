@@ -41,8 +41,8 @@ func (p *pass) run(done func(error)) {
 		done(err)
 	}
 	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
-	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.recordPayments,
-		p.deliverPayments, p.readRecords, p.requireAllClosed, p.declineHeldIntents, p.releaseHolds)
+	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.reopenRecords,
+		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.declineHeldIntents, p.releaseHolds)
 }
 
 func (p *pass) readHolds(done func(error)) {
@@ -217,9 +217,10 @@ func (p *pass) declineHeldIntents(done func(error)) {
 }
 
 // isBookedAsLost reports whether a module has the payment of key from its lost-payment handler. An intent's callback
-// would repeat it.
+// would repeat it. A module that returned SendsHeld expects that callback.
 func (p *pass) isBookedAsLost(key string) bool {
-	return p.records[key].GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED
+	record := p.records[key]
+	return record.GetState() == wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED && record.DeclinesHeld
 }
 
 func (p *pass) declineIntents(partition int, intents []*wire.ScannedIntent, done func(error)) {

@@ -245,8 +245,10 @@ type Intent struct {
 	ReconcileSinceUnixNanos int64 `protobuf:"varint,21,opt,name=reconcile_since_unix_nanos,json=reconcileSinceUnixNanos,proto3" json:"reconcile_since_unix_nanos,omitempty"`
 	// The leaf of the operation that last resent the intent, or 0. From protocol 3.
 	ResendLeafIndex uint64 `protobuf:"varint,22,opt,name=resend_leaf_index,json=resendLeafIndex,proto3" json:"resend_leaf_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Lost history may have declined the intent and paid under another key. Set only for the executor.
+	MayBeReplaced bool `protobuf:"varint,23,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -389,6 +391,13 @@ func (x *Intent) GetResendLeafIndex() uint64 {
 		return x.ResendLeafIndex
 	}
 	return 0
+}
+
+func (x *Intent) GetMayBeReplaced() bool {
+	if x != nil {
+		return x.MayBeReplaced
+	}
+	return false
 }
 
 // EffectResult is the executor's report on a pending intent. Repeats change nothing.
@@ -1024,7 +1033,7 @@ var File_internal_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xb5\x04\n" +
+	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xdd\x04\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1043,7 +1052,8 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x0ecallback_error\x18\r \x01(\tR\rcallbackError\x12#\n" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
-	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\"\xc8\x01\n" +
+	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12&\n" +
+	"\x0fmay_be_replaced\x18\x17 \x01(\bR\rmayBeReplaced\"\xc8\x01\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +

@@ -39,6 +39,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.CallbackError = m.CallbackError
 	r.ReconcileSinceUnixNanos = m.ReconcileSinceUnixNanos
 	r.ResendLeafIndex = m.ResendLeafIndex
+	r.MayBeReplaced = m.MayBeReplaced
 	if rhs := m.CodeHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -270,6 +271,18 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeReplaced {
+		i--
+		if m.MayBeReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.ResendLeafIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResendLeafIndex))
@@ -987,6 +1000,9 @@ func (m *Intent) SizeVT() (n int) {
 	if m.ResendLeafIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResendLeafIndex))
 	}
+	if m.MayBeReplaced {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1671,6 +1687,26 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3603,6 +3639,26 @@ func (m *Intent) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

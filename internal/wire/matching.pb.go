@@ -140,8 +140,10 @@ type MatchingState struct {
 	OpenCount uint64 `protobuf:"varint,4,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
 	// The lost payments that no operator has acknowledged.
 	UnacknowledgedCount uint64 `protobuf:"varint,5,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// No lost payment has replaced an intent with a greater sequence. From protocol 3.
+	LastReplaceableSequence uint64 `protobuf:"varint,10,opt,name=last_replaceable_sequence,json=lastReplaceableSequence,proto3" json:"last_replaceable_sequence,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -205,6 +207,13 @@ func (x *MatchingState) GetOpenCount() uint64 {
 func (x *MatchingState) GetUnacknowledgedCount() uint64 {
 	if x != nil {
 		return x.UnacknowledgedCount
+	}
+	return 0
+}
+
+func (x *MatchingState) GetLastReplaceableSequence() uint64 {
+	if x != nil {
+		return x.LastReplaceableSequence
 	}
 	return 0
 }
@@ -296,7 +305,7 @@ type LostPayment struct {
 	// JSON, as the gateway has it.
 	Body         []byte `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
 	HasOtherBody bool   `protobuf:"varint,3,opt,name=has_other_body,json=hasOtherBody,proto3" json:"has_other_body,omitempty"`
-	// The first state other than LOST_PAYMENT_STATE_OPEN is final.
+	// The first state other than LOST_PAYMENT_STATE_OPEN is final, unless a later loss reopens the record.
 	State LostPaymentState `protobuf:"varint,4,opt,name=state,proto3,enum=quorate.v1.LostPaymentState" json:"state,omitempty"`
 	// Why the module has not accepted it.
 	Detail string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
@@ -405,10 +414,11 @@ func (x *LostPayment) GetIsAcknowledged() bool {
 
 // LostPaymentResult is the result of a module's lost-payment handler.
 type LostPaymentResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SendsHeld     bool                   `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SendsHeld       bool                   `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
+	ReplacesEarlier bool                   `protobuf:"varint,2,opt,name=replaces_earlier,json=replacesEarlier,proto3" json:"replaces_earlier,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LostPaymentResult) Reset() {
@@ -448,6 +458,13 @@ func (x *LostPaymentResult) GetSendsHeld() bool {
 	return false
 }
 
+func (x *LostPaymentResult) GetReplacesEarlier() bool {
+	if x != nil {
+		return x.ReplacesEarlier
+	}
+	return false
+}
+
 // MatchingStep is the argument of EFFECT_ACTION_MATCH. Each step is idempotent.
 type MatchingStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -458,6 +475,7 @@ type MatchingStep struct {
 	//	*MatchingStep_Decline
 	//	*MatchingStep_Release
 	//	*MatchingStep_Acknowledge
+	//	*MatchingStep_Reopen
 	Step          isMatchingStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -545,6 +563,15 @@ func (x *MatchingStep) GetAcknowledge() *LostPaymentAcknowledgement {
 	return nil
 }
 
+func (x *MatchingStep) GetReopen() *LostPaymentList {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_Reopen); ok {
+			return x.Reopen
+		}
+	}
+	return nil
+}
+
 type isMatchingStep_Step interface {
 	isMatchingStep_Step()
 }
@@ -570,6 +597,11 @@ type MatchingStep_Acknowledge struct {
 	Acknowledge *LostPaymentAcknowledgement `protobuf:"bytes,5,opt,name=acknowledge,proto3,oneof"`
 }
 
+type MatchingStep_Reopen struct {
+	// Opens the records that have these keys and closing times again. From protocol 3.
+	Reopen *LostPaymentList `protobuf:"bytes,10,opt,name=reopen,proto3,oneof"`
+}
+
 func (*MatchingStep_Record) isMatchingStep_Step() {}
 
 func (*MatchingStep_Deliver) isMatchingStep_Step() {}
@@ -579,6 +611,8 @@ func (*MatchingStep_Decline) isMatchingStep_Step() {}
 func (*MatchingStep_Release) isMatchingStep_Step() {}
 
 func (*MatchingStep_Acknowledge) isMatchingStep_Step() {}
+
+func (*MatchingStep_Reopen) isMatchingStep_Step() {}
 
 type LostPaymentList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1074,14 +1108,16 @@ var File_internal_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/matching.proto\x12\n" +
-	"quorate.v1\"\xe6\x01\n" +
+	"quorate.v1\"\xa2\x02\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
 	"\x12matched_unix_nanos\x18\x03 \x01(\x03R\x10matchedUnixNanos\x12\x1d\n" +
 	"\n" +
 	"open_count\x18\x04 \x01(\x04R\topenCount\x121\n" +
-	"\x14unacknowledged_count\x18\x05 \x01(\x04R\x13unacknowledgedCount\"\xf4\x01\n" +
+	"\x14unacknowledged_count\x18\x05 \x01(\x04R\x13unacknowledgedCount\x12:\n" +
+	"\x19last_replaceable_sequence\x18\n" +
+	" \x01(\x04R\x17lastReplaceableSequence\"\xf4\x01\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -1097,16 +1133,19 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\rdeclines_held\x18\x06 \x01(\bR\fdeclinesHeld\x12\x16\n" +
 	"\x06effect\x18\a \x01(\tR\x06effect\x12*\n" +
 	"\x11closed_unix_nanos\x18\b \x01(\x03R\x0fclosedUnixNanos\x12'\n" +
-	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\"2\n" +
+	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\"]\n" +
 	"\x11LostPaymentResult\x12\x1d\n" +
 	"\n" +
-	"sends_held\x18\x01 \x01(\bR\tsendsHeld\"\xc3\x02\n" +
+	"sends_held\x18\x01 \x01(\bR\tsendsHeld\x12)\n" +
+	"\x10replaces_earlier\x18\x02 \x01(\bR\x0freplacesEarlier\"\xfa\x02\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +
 	"\adecline\x18\x03 \x01(\v2\x1a.quorate.v1.HeldIntentListH\x00R\adecline\x123\n" +
 	"\arelease\x18\x04 \x01(\v2\x17.quorate.v1.HoldReleaseH\x00R\arelease\x12J\n" +
-	"\vacknowledge\x18\x05 \x01(\v2&.quorate.v1.LostPaymentAcknowledgementH\x00R\vacknowledgeB\x06\n" +
+	"\vacknowledge\x18\x05 \x01(\v2&.quorate.v1.LostPaymentAcknowledgementH\x00R\vacknowledge\x125\n" +
+	"\x06reopen\x18\n" +
+	" \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06reopenB\x06\n" +
 	"\x04step\"F\n" +
 	"\x0fLostPaymentList\x123\n" +
 	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"q\n" +
@@ -1191,16 +1230,17 @@ var file_internal_wire_matching_proto_depIdxs = []int32{
 	9,  // 3: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
 	10, // 4: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
 	11, // 5: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
-	4,  // 6: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	14, // 7: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
-	1,  // 8: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	14, // 9: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
-	4,  // 10: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 6: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
+	4,  // 7: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
+	14, // 8: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	1,  // 9: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
+	14, // 10: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	4,  // 11: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_matching_proto_init() }
@@ -1214,6 +1254,7 @@ func file_internal_wire_matching_proto_init() {
 		(*MatchingStep_Decline)(nil),
 		(*MatchingStep_Release)(nil),
 		(*MatchingStep_Acknowledge)(nil),
+		(*MatchingStep_Reopen)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -30,6 +30,7 @@ func (m *MatchingState) CloneVT() *MatchingState {
 	r.MatchedUnixNanos = m.MatchedUnixNanos
 	r.OpenCount = m.OpenCount
 	r.UnacknowledgedCount = m.UnacknowledgedCount
+	r.LastReplaceableSequence = m.LastReplaceableSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -97,6 +98,7 @@ func (m *LostPaymentResult) CloneVT() *LostPaymentResult {
 	}
 	r := new(LostPaymentResult)
 	r.SendsHeld = m.SendsHeld
+	r.ReplacesEarlier = m.ReplacesEarlier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -169,6 +171,15 @@ func (m *MatchingStep_Acknowledge) CloneVT() isMatchingStep_Step {
 	}
 	r := new(MatchingStep_Acknowledge)
 	r.Acknowledge = m.Acknowledge.CloneVT()
+	return r
+}
+
+func (m *MatchingStep_Reopen) CloneVT() isMatchingStep_Step {
+	if m == nil {
+		return (*MatchingStep_Reopen)(nil)
+	}
+	r := new(MatchingStep_Reopen)
+	r.Reopen = m.Reopen.CloneVT()
 	return r
 }
 
@@ -402,6 +413,11 @@ func (m *MatchingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastReplaceableSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastReplaceableSequence))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.UnacknowledgedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnacknowledgedCount))
 		i--
@@ -628,6 +644,16 @@ func (m *LostPaymentResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacesEarlier {
+		i--
+		if m.ReplacesEarlier {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.SendsHeld {
 		i--
 		if m.SendsHeld {
@@ -775,6 +801,25 @@ func (m *MatchingStep_Acknowledge) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x2a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *MatchingStep_Reopen) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MatchingStep_Reopen) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Reopen != nil {
+		size, err := m.Reopen.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	return len(dAtA) - i, nil
 }
@@ -1255,6 +1300,9 @@ func (m *MatchingState) SizeVT() (n int) {
 	if m.UnacknowledgedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnacknowledgedCount))
 	}
+	if m.LastReplaceableSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastReplaceableSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1335,6 +1383,9 @@ func (m *LostPaymentResult) SizeVT() (n int) {
 	if m.SendsHeld {
 		n += 2
 	}
+	if m.ReplacesEarlier {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1408,6 +1459,18 @@ func (m *MatchingStep_Acknowledge) SizeVT() (n int) {
 	_ = l
 	if m.Acknowledge != nil {
 		l = m.Acknowledge.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *MatchingStep_Reopen) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Reopen != nil {
+		l = m.Reopen.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -1725,6 +1788,25 @@ func (m *MatchingState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnacknowledgedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReplaceableSequence", wireType)
+			}
+			m.LastReplaceableSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReplaceableSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2239,6 +2321,26 @@ func (m *LostPaymentResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SendsHeld = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesEarlier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2493,6 +2595,47 @@ func (m *MatchingStep) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Step = &MatchingStep_Acknowledge{Acknowledge: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopen", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Step.(*MatchingStep_Reopen); ok {
+				if err := oneof.Reopen.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LostPaymentList{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Step = &MatchingStep_Reopen{Reopen: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -3749,6 +3892,25 @@ func (m *MatchingState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReplaceableSequence", wireType)
+			}
+			m.LastReplaceableSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastReplaceableSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4272,6 +4434,26 @@ func (m *LostPaymentResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SendsHeld = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesEarlier", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplacesEarlier = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4526,6 +4708,47 @@ func (m *MatchingStep) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Step = &MatchingStep_Acknowledge{Acknowledge: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reopen", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Step.(*MatchingStep_Reopen); ok {
+				if err := oneof.Reopen.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &LostPaymentList{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Step = &MatchingStep_Reopen{Reopen: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -1,12 +1,83 @@
 package payout
 
-import "github.com/nivara-health/quorate/sdk"
+import (
+	"math"
+	"strconv"
+	"strings"
 
-// AcceptLostPayout lets payouts resume after a restore has lost one.
-//
-// It books nothing. Every payout's key names what it pays for, so a resubmitted
-// claim finds the lost payout at the bank, and RecordPayoutResult books it then.
-// A module that pays several claims under one key must mark them as paid here.
-func AcceptLostPayout(*sdk.Context, sdk.LostPayment[Payout]) (sdk.LostPaymentResult, error) {
-	return sdk.LostPaymentResult{SendsHeld: true}, nil
+	"github.com/nivara-health/quorate/sdk"
+)
+
+// lostPayout is a payout that the bank made in lost history, and that the ledger holds as an overpayment.
+type lostPayout struct {
+	sdk.UnknownFields
+	AmountCents int64 `quorate:"1,amount_cents"`
+	// IsReserved is true if the amount counts in Provider.ReservedCents.
+	IsReserved bool `quorate:"2,is_reserved"`
 }
+
+// AcceptLostPayout books a payout that a restore has lost as settled, and as an overpayment.
+//
+// Booking nothing would not do, although a resubmitted claim gets the same key: it may be
+// adjudicated to another amount or to none, and the key of a reissue may never be used again.
+func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostPaymentResult, error) {
+	providerID, amountCents, key := lost.Payload.ProviderID, lost.Payload.AmountCents, lost.Payload.formatKey()
+	result, record := sdk.LostPaymentResult{SendsHeld: true}, Providers
+	provider, isRegistered := record.Get(ctx, providerID)
+	if !isRegistered {
+		record = unregisteredProviders
+		provider, _ = record.Get(ctx, providerID)
+	}
+	if amountCents <= 0 || amountCents > math.MaxInt64-provider.PayoutIssuedCents {
+		return result, sdk.Reject("invalid_claim", "amount_cents is not positive, or overflows the provider's ledger")
+	}
+	claim, hasClaim := providerClaims.Get(ctx, providerID, key)
+	if claim.Answer == answerSettled {
+		return result, nil // RecordPayoutResult has booked it.
+	}
+	provider.PayoutIssuedCents += amountCents
+	provider.PayoutSettledCents += amountCents
+	provider.OverpaymentCents += amountCents
+	provider.LostPayoutCount++
+	row := lostPayout{AmountCents: amountCents}
+	if lost.Payload.MemberID == "" {
+		number, _ := strconv.ParseInt(strings.TrimPrefix(lost.Payload.ClaimID, formatReissuePrefix(providerID)), 10, 64)
+		provider.ReissuePayoutCount = max(provider.ReissuePayoutCount, number)
+		// What the failed payouts do not explain was declined in lost history, and may be pending here.
+		result.ReplacesEarlier = provider.getRecoverableCents() > provider.PayoutFailedCents
+	} else if !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending {
+		row.IsReserved = true
+		provider.ReservedCents += amountCents
+	}
+	lostPayouts.Put(ctx, providerID, key, row)
+	record.Put(ctx, providerID, provider)
+	return result, nil
+}
+
+// offsetLostPayout answers an issued payout of payoutCents if the bank has already paid under its key. That payout
+// moves no money, so it is offset against the lost one, and any remainder fails. Otherwise it returns answerPending.
+func (p *Provider) offsetLostPayout(ctx *sdk.Context, reference *ClaimReference, payoutCents int64) bankAnswer {
+	if p.LostPayoutCount == 0 {
+		return answerPending
+	}
+	key := reference.formatKey()
+	lost, found := lostPayouts.Get(ctx, reference.ProviderID, key)
+	if !found {
+		return answerPending
+	}
+	lostPayouts.Delete(ctx, reference.ProviderID, key)
+	if p.LostPayoutCount--; lost.IsReserved {
+		p.ReservedCents -= lost.AmountCents
+	}
+	offsetCents := min(payoutCents, lost.AmountCents, p.getRecoverableCents())
+	p.PayoutIssuedCents -= offsetCents
+	p.OverpaymentCents -= offsetCents
+	p.PayoutFailedCents += payoutCents - offsetCents
+	if offsetCents < payoutCents {
+		return answerFailed
+	}
+	return answerSettled
+}
+
+// getRecoverableCents returns the part of the overpayment that any claim or reissue may recover.
+func (p *Provider) getRecoverableCents() int64 { return max(p.OverpaymentCents-p.ReservedCents, 0) }

@@ -6,7 +6,8 @@ import "github.com/nivara-health/quorate/sdk"
 func ListHandlers() []sdk.Handler {
 	provider := DeclareProvider()
 	return []sdk.Handler{
-		sdk.Command("register_provider", RegisterProvider, provider),
+		sdk.Command("register_provider", RegisterProvider,
+			ProviderEntity.Declare("{provider_id}", Providers.Declare(), unregisteredProviders.Declare())),
 		sdk.Command("update_provider", UpdateProvider, provider),
 		sdk.Command("reissue_payouts", ReissuePayouts, provider),
 		sdk.Query("list_claims", ListClaims, provider),

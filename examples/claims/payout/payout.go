@@ -28,7 +28,7 @@ func (r *ClaimReference) formatKey() string { return sdk.EffectKey(r.MemberID, r
 // PayClaim adds a claim to the ledger of provider, and pays planPaidCents less the overpayment that it recovers.
 func PayClaim(ctx *sdk.Context, provider Provider, claim ClaimReference, planPaidCents int64) error {
 	// An overpayment that a failed payout offsets never reached the provider.
-	recoveredCents := min(planPaidCents, max(provider.OverpaymentCents-provider.PayoutFailedCents, 0))
+	recoveredCents := min(planPaidCents, max(provider.getRecoverableCents()-provider.PayoutFailedCents, 0))
 	payoutCents := planPaidCents - recoveredCents
 	if payoutCents > math.MaxInt64-provider.PayoutIssuedCents {
 		return sdk.Reject("invalid_claim", "plan_paid_cents overflows the provider's ledger")
@@ -37,13 +37,17 @@ func PayClaim(ctx *sdk.Context, provider Provider, claim ClaimReference, planPai
 	provider.PayableCents += planPaidCents
 	provider.OverpaymentCents -= recoveredCents
 	provider.PayoutIssuedCents += payoutCents
+	row := providerClaim{
+		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents, PayoutCents: payoutCents,
+	}
+	if row.Answer = provider.offsetLostPayout(ctx, &claim, payoutCents); row.Answer != answerPending {
+		row.ReissueCountAtAnswer = provider.ReissueCount
+	}
 	Providers.Put(ctx, claim.ProviderID, provider)
 
 	key := claim.formatKey()
-	providerClaims.Put(ctx, claim.ProviderID, key, providerClaim{
-		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents, PayoutCents: payoutCents,
-	})
-	if payoutCents > 0 {
+	providerClaims.Put(ctx, claim.ProviderID, key, row)
+	if payoutCents > 0 && row.Answer == answerPending {
 		Payouts.Emit(ctx, claim.ProviderID, key, Payout{claim, provider.BankAccount, payoutCents})
 	}
 	return nil
@@ -66,10 +70,13 @@ func ReverseClaim(ctx *sdk.Context, claim ClaimReference, planPaidCents int64) {
 // RecordPayoutResult adds a payout to the settled or the failed total.
 func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error {
 	provider, _ := Providers.Get(ctx, result.EntityID)
-	answer := answerSettled
-	if result.Applied {
+	answer := provider.offsetLostPayout(ctx, &result.Payload.ClaimReference, result.Payload.AmountCents)
+	switch {
+	case answer != answerPending:
+	case result.Applied:
 		provider.PayoutSettledCents += result.Payload.AmountCents
-	} else {
+		answer = answerSettled
+	default:
 		provider.PayoutFailedCents += result.Payload.AmountCents
 		answer = answerFailed
 	}
@@ -85,6 +92,8 @@ func RecordPayoutResult(ctx *sdk.Context, result sdk.EffectResult[Payout]) error
 	return nil
 }
 
+func formatReissuePrefix(providerID string) string { return "reissue/" + providerID + "/" }
+
 // ReissueResult is the result of reissue_payouts.
 type ReissueResult struct {
 	NettedCents   int64 `quorate:"1,netted_cents"`
@@ -95,9 +104,9 @@ type ReissueResult struct {
 //
 // The key is the payout's sequence number, and a provider has at most one such
 // payout without an answer. If a restore loses reissues, later ones reuse their
-// keys in order: the bank replays one with the same body and refuses any other,
-// which then blocks further reissues until an operator resolves it. A key made
-// from the command ID, the time or the set of failed payouts would pay twice.
+// keys in order until AcceptLostPayout has booked them: the bank replays one with the same body
+// and refuses any other, which then blocks further reissues until an operator resolves it.
+// A key made from the command ID, the time or the set of failed payouts would pay twice.
 func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, error) {
 	provider, err := LoadProvider(ctx, request.ProviderID)
 	if err != nil {
@@ -106,7 +115,7 @@ func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, e
 	if provider.PayoutFailedCents == 0 {
 		return ReissueResult{}, nil
 	}
-	nettedCents := min(provider.PayoutFailedCents, provider.OverpaymentCents)
+	nettedCents := min(provider.PayoutFailedCents, provider.getRecoverableCents())
 	reissuedCents := provider.PayoutFailedCents - nettedCents
 	if reissuedCents > 0 {
 		if provider.IsReissuePending {
@@ -116,7 +125,7 @@ func ReissuePayouts(ctx *sdk.Context, request ProviderRequest) (ReissueResult, e
 		provider.ReissuePayoutCount++
 		// No claim has an empty member ID, so the key cannot collide with a claim's.
 		reference := ClaimReference{
-			ClaimID:    "reissue/" + request.ProviderID + "/" + strconv.FormatInt(provider.ReissuePayoutCount, 10),
+			ClaimID:    formatReissuePrefix(request.ProviderID) + strconv.FormatInt(provider.ReissuePayoutCount, 10),
 			ProviderID: request.ProviderID,
 		}
 		Payouts.Emit(ctx, request.ProviderID, reference.formatKey(), Payout{reference, provider.BankAccount, reissuedCents})

@@ -15,6 +15,10 @@ var (
 	// providerClaims is keyed by the business key of the claim's payout.
 	providerClaims = sdk.NewTable[providerClaim](ProviderEntity, "claims")
 	Payouts        = sdk.NewEffect[Payout](ProviderEntity, "payout", "bank")
+	// lostPayouts is keyed like providerClaims. A row ends when its key is used again.
+	lostPayouts = sdk.NewTable[lostPayout](ProviderEntity, "lost_payouts")
+	// unregisteredProviders holds the ledger of a provider whose registration was lost with its payouts.
+	unregisteredProviders = sdk.NewRecord[Provider](ProviderEntity, "unregistered_provider")
 )
 
 var errUnknownProvider = sdk.Reject("unknown_provider", "no provider has this provider_id")
@@ -54,6 +58,10 @@ type Provider struct {
 	ReissuePayoutCount int64 `quorate:"9,reissue_payout_count"`
 	// IsReissuePending is true until the bank answers the last such payout.
 	IsReissuePending bool `quorate:"10,is_reissue_pending"`
+	// LostPayoutCount counts the provider's rows in lostPayouts.
+	LostPayoutCount int64 `quorate:"11,lost_payout_count"`
+	// ReservedCents of the overpayment are lost payouts that only their own claims may recover.
+	ReservedCents int64 `quorate:"12,reserved_cents"`
 }
 
 // ProviderRequest is the request of get_ledger and reissue_payouts.
@@ -78,7 +86,12 @@ func RegisterProvider(ctx *sdk.Context, request AccountRequest) (sdk.Empty, erro
 	if _, found := Providers.Get(ctx, request.ProviderID); found {
 		return sdk.Empty{}, sdk.Reject("already_exists", "a provider has this provider_id")
 	}
-	Providers.Put(ctx, request.ProviderID, Provider{BankAccount: request.BankAccount})
+	provider, hasLostPayouts := unregisteredProviders.Get(ctx, request.ProviderID)
+	if hasLostPayouts {
+		unregisteredProviders.Delete(ctx, request.ProviderID)
+	}
+	provider.BankAccount = request.BankAccount
+	Providers.Put(ctx, request.ProviderID, provider)
 	return sdk.Empty{}, nil
 }
 

@@ -1,0 +1,50 @@
+package core
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestReopeningNeedsProtocolThreeAndTheClosingTime(t *testing.T) {
+	for protocolVersion, expectedOpenCount := range map[uint32]uint64{version.Second: 0, version.Third: 1} {
+		c := newTestClusterAtVersion(t, protocolVersion, 0)
+		payment := &wire.LostPayment{Key: "K", State: wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED}
+		list := &wire.LostPaymentList{Payments: []*wire.LostPayment{payment}}
+		c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Record{Record: list}})
+		closedUnixNanos, state := c.unixNanos, c.partitions[0].outboxes.ListOutboxes()[0].Matching
+		reopening := &wire.MatchingStep{Step: &wire.MatchingStep_Reopen{Reopen: list}}
+		c.applyMatchingStep(reopening)
+		require.Zero(t, state.OpenCount)
+		payment.ClosedUnixNanos = closedUnixNanos
+		c.applyMatchingStep(reopening)
+		c.applyMatchingStep(reopening)
+		require.Equal(t, []uint64{expectedOpenCount, 1}, []uint64{state.OpenCount, state.UnacknowledgedCount})
+	}
+}
+
+func TestLostPaymentMayHaveReplacedTheEarlierIntentsOfItsEntity(t *testing.T) {
+	for protocolVersion, isMarked := range map[uint32]bool{version.Second: false, version.Third: true} {
+		c := newTestClusterAtVersion(t, protocolVersion, 0)
+		c.deployChanged("v2", 2, func(manifest *wire.Manifest) {
+			handler := manifest.Handlers[2].CloneVT()
+			handler.Name, handler.HiddenFromClients = "book", true
+			manifest.Handlers[1], manifest.Effects[0].LostPaymentHandler = handler, handler.Name
+		})
+		c.run("emit:a/1:earlier", "a/1")
+		c.run("emit:a/2:other", "a/2")
+		require.Equal(t, wire.Code_CODE_OK, c.applyMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Deliver{
+			Deliver: &wire.LostPaymentDelivery{Key: "K", Module: "script", Effect: "payout", Request: c.newCommand("put:a/1:a:1", "a/1").Payload},
+		}}))
+		c.run("emit:a/1:later", "a/1")
+		c.reopen(0)
+		var marks []bool
+		for _, intent := range c.listIntents(0, true) {
+			marks = append(marks, c.partitions[0].outboxes.MayBeReplaced(intent))
+		}
+		require.Equal(t, []bool{isMarked, false, false}, marks)
+	}
+}

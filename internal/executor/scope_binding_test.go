@@ -1,0 +1,26 @@
+package executor_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestRefusedSendIsRepeatedUnderANewCredentialOnlyAfterStatus401(t *testing.T) {
+	for status, expected := range map[int]wire.EffectOutcome{
+		http.StatusTooManyRequests: needsReview, http.StatusForbidden: needsReview, http.StatusUnauthorized: applied,
+	} {
+		c, p := newLedPartition(t, nil)
+		c.interceptCall = func(executor.Call) *executor.Reply { return &executor.Reply{Status: status} }
+		p.addIntents(1)
+		c.RunFor(time.Second)
+		c.interceptCall, c.nodes[0].credentialIndex = nil, 1
+		c.drainAndVerify(time.Minute)
+		require.Equal(t, expected, p.outcomes[0], "status %d", status)
+	}
+}
