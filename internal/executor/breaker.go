@@ -37,7 +37,11 @@ const (
 	// signalUnreachable is a failure to connect or to authenticate, which no intent causes.
 	signalUnreachable
 	signalThrottled
+	// signalAccepted is a send that the gateway has taken, and will decide later.
+	signalAccepted
 )
+
+func (s healthSignal) isPositive() bool { return s == signalSuccess || s == signalAccepted }
 
 // breaker is a circuit breaker. While open, it admits one trial call per interval.
 type breaker struct {
@@ -70,7 +74,7 @@ func (b *breaker) recordStart(now time.Duration) {
 // recordSignal adds weight if signal is a failure.
 func (b *breaker) recordSignal(signal healthSignal, weight int, now time.Duration) {
 	switch {
-	case signal == signalSuccess:
+	case signal.isPositive():
 		b.failureWeight = 0
 	case signal == signalNeutral:
 		// The trial proved nothing, and the send that a look-up authorized cannot wait an interval.
@@ -89,6 +93,11 @@ type callReport struct {
 	signal  healthSignal
 	failure string
 	entity  string
+	// status is 0 without a response.
+	status   int
+	isLookup bool
+	// wasThrottled is true if the latest failure of the same intent was a 429.
+	wasThrottled bool
 	// isRetry is true if a call for the same intent has failed before.
 	isRetry bool
 	// isSuspect is true if the intent has failed by itself, or repeatedly.
@@ -102,11 +111,18 @@ type gatewayBreaker struct {
 	breaker
 	// failedEntities have had a failure since the last success. breakerThreshold bounds its size.
 	failedEntities map[string]struct{}
+	// unreachableWeight is the part of failureWeight that any authenticated answer to a send disproves.
+	unreachableWeight int
 }
 
 func (b *gatewayBreaker) recordCall(report *callReport, now time.Duration) {
-	if report.signal == signalSuccess {
+	if report.signal.isPositive() {
 		clear(b.failedEntities)
+	}
+	if report.signal.isPositive() || report.signal != signalUnreachable && report.status != 0 && !report.isLookup {
+		b.failureWeight, b.unreachableWeight = b.failureWeight-b.unreachableWeight, 0
+	} else if report.signal == signalUnreachable && !b.isOpen() {
+		b.unreachableWeight += fullFailureWeight
 	}
 	b.recordSignal(report.signal, b.weighFailure(report), now)
 }

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"net/http"
 	"strings"
 	"time"
 
@@ -22,8 +23,10 @@ type delivery struct {
 	sequence, leafIndex uint64
 	key, entity         string
 	body                []byte
-	isMalformed         bool
-	createdTime         instant
+	// evictedBytes is the size of body while that is not in memory, and otherwise 0.
+	evictedBytes int
+	isMalformed  bool
+	createdTime  instant
 	// reconcileSinceUnixNanos is that of the wire.Intent.
 	reconcileSinceUnixNanos int64
 
@@ -87,6 +90,7 @@ func (w *window) getSendTimeout(d *delivery, reconcileSinceUnixNanos int64) time
 // startCall spends one permit on d.
 func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	e, gateway := w.executor, w.limiter.gateway
+	isBodyLoaded := w.reloadBody(d)
 	e.readClocks()
 	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
 	d.isForeign = d.mayBeReplaced || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
@@ -96,6 +100,11 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	case !e.hasSendLease() || !e.isClockTrusted():
 		w.limiter.releasePermit(&callReport{})
 		w.due = append(w.due, d)
+		return
+	case !isBodyLoaded:
+		w.limiter.releasePermit(&callReport{})
+		d.retryTime = e.now.elapsed + maxBackoff
+		w.retries.addDelivery(d)
 		return
 	case d.isMalformed:
 		w.cancelCall(d, "the payload cannot be encoded as JSON")
@@ -122,24 +131,24 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 type attempt struct {
 	window   *window
 	delivery *delivery
-	isLookup bool
 	report   callReport
 }
 
 func (a *attempt) classifyReply(reply *Reply) verdict {
-	return classifyReply(&a.window.limiter.outcome, reply, a.delivery, a.isLookup)
+	return classifyReply(&a.window.limiter.outcome, reply, a.delivery, a.report.isLookup)
 }
 
 func (a *attempt) finishCall(result *verdict) {
-	result.startTime = a.report.startTime
-	a.report.signal, a.report.failure = result.signal, result.failure
+	result.startTime, result.endTime = a.report.startTime, a.window.limiter.loop.GetElapsed()
+	a.report.signal, a.report.failure, a.report.status = result.signal, result.failure, result.status
 	a.window.limiter.releasePermit(&a.report)
 	a.window.executor.postCompletion(completion{a.window, a.delivery, *result})
 }
 
 func (w *window) transmitCall(d *delivery, call Call) {
 	e := w.executor
-	started := attempt{window: w, delivery: d, isLookup: call.IsLookup, report: callReport{
+	started := attempt{window: w, delivery: d, report: callReport{
+		isLookup: call.IsLookup, wasThrottled: d.failures.status == http.StatusTooManyRequests,
 		entity: d.entity, isRetry: d.failures.count > 0, isSuspect: d.failures.isSuspect(), startTime: e.now.elapsed,
 	}}
 	if sender := w.limiter.bulkSender; sender != nil && sender.addSend(&started, &call, e.now) {
@@ -165,6 +174,9 @@ func (w *window) handleVerdict(d *delivery, result *verdict) {
 		w.lastError = CallError{UnixNanos: w.executor.now.unixNanos, Text: result.failure}
 	}
 	switch {
+	case result.signal == signalFailure && w.limiter.isBreakerOpen():
+		// A gateway that refuses every body has an outage.
+		w.retryDelivery(d, result)
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
 		w.resolveDelivery(d, result)
 	case result.isCancelled:
@@ -185,7 +197,12 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	if result.mayBeApplied {
 		d.mayBeApplied, d.isAuthorized = true, false
 	}
-	d.failures.recordFailure(result, w.limiter.getLastSuccess(), w.limiter.isBreakerOpen())
+	evidence := w.limiter.getEvidence()
+	symptom := entitySymptom{d.entity, result.status}
+	d.failures.recordFailure(result, &evidence, w.limiter.isBreakerOpen(), w.ownSymptom != nil && *w.ownSymptom == symptom)
+	if d.failures.isOwn {
+		w.ownSymptom = &symptom
+	}
 	if d.failures.needsReview() {
 		w.requestReview(d, "calls for this key keep failing; "+result.failure)
 		return
@@ -194,6 +211,7 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	d.retryTime = e.now.elapsed + d.failures.drawBackoff(e.loop.GetRandom()) + min(result.retryAfter, maxBackoff)
 	w.retries.recordSignal(d, result.signal, e.now.elapsed)
 	w.retries.addDelivery(d)
+	w.evictBody(d)
 }
 
 func (w *window) requestReview(d *delivery, reason string) {

@@ -17,43 +17,49 @@ const (
 	overloadWeight  = reviewThreshold / 40
 )
 
-// successMark summarizes the calls of a node that a gateway has answered with an outcome.
-type successMark struct {
-	count uint64
-	// startTime is the latest elapsed time at which one of them started.
-	startTime time.Duration
-}
-
 // failureHistory separates the failures that an intent causes from those of an
 // outage or a misconfiguration, which fail every intent and must move none to review.
 type failureHistory struct {
 	count int
-	// status and startTime describe the latest failed call.
-	status    int
-	startTime time.Duration
+	// status, startTime and endTime describe the latest failed call.
+	status             int
+	startTime, endTime time.Duration
 	// isOwn is true if that failure was about the key, or if its status has recurred after another intent's success.
 	isOwn     bool
 	ownWeight int
 }
 
-// isGatewayWorking reports whether a call that started no earlier than the latest failed one has succeeded.
+// isGatewayWorking reports whether a call that started after the latest failure has succeeded.
+// One that merely overlapped the failed call may have succeeded before an outage began.
 func (h *failureHistory) isGatewayWorking(lastSuccess successMark) bool {
-	return h.count > 0 && lastSuccess.count > 0 && lastSuccess.startTime >= h.startTime
+	return h.count > 0 && lastSuccess.count > 0 && lastSuccess.startTime >= h.endTime
 }
 
-func (h *failureHistory) recordFailure(result *verdict, lastSuccess successMark, isBreakerOpen bool) {
+// entitySymptom is a status with which a call for an entity has failed.
+type entitySymptom struct {
+	entity string
+	status int
+}
+
+// recordFailure accepts an overlapping success as evidence if isEntityFailing: if
+// another intent of the same entity has failed by itself with the same status.
+func (h *failureHistory) recordFailure(result *verdict, evidence *gatewayEvidence, isBreakerOpen, isEntityFailing bool) {
+	lastSuccess := evidence.selectComparableSuccess(result)
 	isAmongSuccesses, isSameStatus := h.isGatewayWorking(lastSuccess), h.count > 0 && h.status == result.status
-	// A status that an outage gives too needs a new success each time, and any other needs one in all.
-	staysOwn := h.isOwn && isSameStatus && !isBreakerOpen && !isOutageStatus(result.status)
+	isAmongSuccesses = isAmongSuccesses || isEntityFailing && isSameStatus && lastSuccess.count > 0 && lastSuccess.startTime >= h.startTime
+	// A status that an outage gives too needs a new success each time. Any other needs one in all, until new intents fail too.
+	staysOwn := h.isOwn && isSameStatus && !isBreakerOpen && !isOutageStatus(result.status) &&
+		evidence.firstFailureStartTime <= lastSuccess.startTime
 	h.isOwn = result.isAboutKey || staysOwn || isAmongSuccesses && isSameStatus
 	switch {
 	case result.signal == signalUnreachable && result.status == 0, !h.isOwn && !isAmongSuccesses:
+	case result.signal == signalThrottled && evidence.isRateLimited(result.endTime):
 	case result.status == 0 || result.status == http.StatusRequestTimeout || result.signal == signalThrottled:
 		h.ownWeight += overloadWeight
 	default:
 		h.ownWeight += errorWeight
 	}
-	h.count, h.status, h.startTime = h.count+1, result.status, result.startTime
+	h.count, h.status, h.startTime, h.endTime = h.count+1, result.status, result.startTime, result.endTime
 }
 
 func isOutageStatus(status int) bool {

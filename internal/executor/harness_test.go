@@ -1,6 +1,7 @@
 package executor_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -222,6 +223,7 @@ type testPartition struct {
 	// unconfirmedCount of the newest intents lack a majority's root.
 	unconfirmedCount  uint64
 	malformedSequence uint64
+	largeIntentCount  uint64
 	replacedSequence  uint64
 	scannedCount      int
 	isProtocolOne     bool
@@ -327,7 +329,11 @@ func (l *testLeader) EncodePayload(intent *wire.Intent) ([]byte, error) {
 	if intent.Sequence == l.view.malformedSequence {
 		return nil, errors.New("malformed payload")
 	}
-	return fmt.Appendf(nil, `{"claim_id":"%s","amount_cents":%d}`, intent.Key, intent.Sequence), nil
+	var padding []byte
+	if intent.Sequence <= l.view.largeIntentCount {
+		padding = bytes.Repeat([]byte(" "), 200<<10)
+	}
+	return fmt.Appendf(padding, `{"claim_id":"%s","amount_cents":%d}`, intent.Key, intent.Sequence), nil
 }
 
 func (l *testLeader) ProposeResults(results []*wire.EffectResult) {

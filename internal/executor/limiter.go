@@ -24,6 +24,8 @@ const (
 	demandHeadroom = 1.25
 	// After maxScarceLeases in a row, the gateway's concurrency counts as the limit on the node's rate.
 	maxScarceLeases = 10
+	// collectionTimeout is how long a consumer, whose loop may be blocked on a disk, keeps permits that it does not collect.
+	collectionTimeout = 3 * reportPeriod
 )
 
 // consumer is one executor's state in a limiter. The limiter's mutex guards it.
@@ -41,6 +43,8 @@ type consumer struct {
 	quantum int
 	// grantedCount permits are taken from the limiter but not yet collected.
 	grantedCount int
+	// grantTime is when the first of them was granted.
+	grantTime time.Duration
 }
 
 // limiter admits one node's calls to one gateway. A permit is one token of the
@@ -64,9 +68,11 @@ type limiter struct {
 	inFlightCount   int
 	backlog         uint64
 	waiting         []*consumer
-	breaker         gatewayBreaker
-	lastSuccess     successMark
-	throttle        throttle
+	// notified are the consumers that have been told of permits, and have not collected them.
+	notified []*consumer
+	breaker  gatewayBreaker
+	evidence gatewayEvidence
+	throttle throttle
 	// scarceLeaseCount counts the consecutive leases with no more concurrency than the node had just used.
 	scarceLeaseCount int
 
@@ -92,6 +98,27 @@ func newLimiter(gateway *config.Gateway, nodeCount int, l loop.Loop, logger *slo
 func (l *limiter) acquirePermits(c *consumer, count, urgentCount int, backlog uint64) int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.notified = slices.DeleteFunc(l.notified, func(other *consumer) bool { return other == c })
+	l.updateRequest(c, count, urgentCount, backlog)
+	l.distributePermits(c)
+	grantedCount := c.grantedCount
+	c.grantedCount = 0
+	return grantedCount
+}
+
+// revokeUncollectedPermits also withdraws the requests and backlogs of their consumers, until those ask again.
+func (l *limiter) revokeUncollectedPermits(now time.Duration) {
+	l.notified = slices.DeleteFunc(l.notified, func(c *consumer) bool {
+		isBlocked := now-c.grantTime >= collectionTimeout
+		if isBlocked {
+			l.updateRequest(c, 0, 0, 0)
+		}
+		return isBlocked
+	})
+}
+
+// updateRequest takes back the permits of c beyond count.
+func (l *limiter) updateRequest(c *consumer, count, urgentCount int, backlog uint64) {
 	l.backlog += backlog - c.backlog
 	c.backlog = backlog
 	if surplus := c.grantedCount - count; surplus > 0 {
@@ -102,24 +129,20 @@ func (l *limiter) acquirePermits(c *consumer, count, urgentCount int, backlog ui
 	}
 	c.urgentCount = max(urgentCount-c.grantedCount, 0)
 	l.setRequestedCount(c, count-c.grantedCount)
-	l.distributePermits(c)
-	grantedCount := c.grantedCount
-	c.grantedCount = 0
-	return grantedCount
 }
 
 // releasePermit ends a call.
 func (l *limiter) releasePermit(report *callReport) {
 	l.mutex.Lock()
-	if report.signal == signalSuccess {
-		l.lastSuccess = successMark{l.lastSuccess.count + 1, max(l.lastSuccess.startTime, report.startTime)}
-	}
+	now := l.loop.GetElapsed()
+	l.evidence.recordCall(report)
 	l.inFlightCount--
 	wasOpen := l.breaker.isOpen()
-	l.breaker.recordCall(report, l.loop.GetElapsed())
+	l.breaker.recordCall(report, now)
 	isOpen := l.breaker.isOpen()
 	// A recurring 429 may come from a limit on that intent alone.
-	l.throttle.wasThrottled = l.throttle.wasThrottled || report.signal == signalThrottled && !report.isSuspect
+	isLimitShared := !report.isSuspect || l.evidence.isRateLimited(now) && l.evidence.throttleBalance > 0
+	l.throttle.wasThrottled = l.throttle.wasThrottled || report.signal == signalThrottled && isLimitShared
 	// A pending refill serves the waiting consumers in one batch.
 	if !l.refillScheduled {
 		l.distributePermits(nil)
@@ -132,10 +155,10 @@ func (l *limiter) releasePermit(report *callReport) {
 	}
 }
 
-func (l *limiter) getLastSuccess() successMark {
+func (l *limiter) getEvidence() gatewayEvidence {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.lastSuccess
+	return l.evidence
 }
 
 func (l *limiter) isBreakerOpen() bool {
@@ -174,6 +197,7 @@ func (l *limiter) runTick() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.loop.GetElapsed()
+	l.revokeUncollectedPermits(now)
 	currentRate := float64(max(l.startedCount, 0)) / max(now-l.tickTime, reportPeriod).Seconds()
 	l.throttle.updateRate(currentRate)
 	l.demand = share{currentRate * demandHeadroom, math.Ceil(float64(l.peakInFlightCount) * demandHeadroom)}
@@ -237,6 +261,7 @@ func (l *limiter) distributePermits(caller *consumer) {
 	for available > 0 && len(l.waiting) > 0 {
 		next, count := l.selectConsumer(available)
 		if next.grantedCount == 0 && next != caller {
+			next.grantTime, l.notified = now, append(l.notified, next)
 			next.notifyGrant()
 		}
 		next.grantedCount += count

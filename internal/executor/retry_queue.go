@@ -16,6 +16,8 @@ type retryQueue struct {
 	breaker   breaker
 	// successCount is the successMark.count that breaker has seen.
 	successCount uint64
+	// triedEntities have had a trial of the open breaker in the current round.
+	triedEntities map[string]bool
 }
 
 func (q *retryQueue) getLength() int { return len(q.delayed) + len(q.suspended) }
@@ -44,11 +46,27 @@ func (q *retryQueue) appendDue(due []*delivery, now time.Duration, lastSuccess s
 		}
 	}
 	if count := min(len(q.suspended), q.breaker.getAllowance(now)); count > 0 {
+		if q.breaker.isOpen() {
+			q.moveTrialToFront()
+		} else {
+			q.triedEntities = nil
+		}
 		q.breaker.recordStart(now)
 		due = append(due, q.suspended[:count]...)
 		q.suspended = slices.Delete(q.suspended, 0, count)
 	}
 	return due
+}
+
+// moveTrialToFront lets the entities take turns, so that the failing intents of one do not use up all trials.
+func (q *retryQueue) moveTrialToFront() {
+	index := slices.IndexFunc(q.suspended, func(d *delivery) bool { return !q.triedEntities[d.entity] })
+	if index < 0 || q.triedEntities == nil {
+		index, q.triedEntities = 0, map[string]bool{}
+	}
+	trial := q.suspended[index]
+	copy(q.suspended[1:], q.suspended[:index])
+	q.suspended[0], q.triedEntities[trial.entity] = trial, true
 }
 
 // deliveryHeap orders deliveries by retryTime.

@@ -40,8 +40,9 @@ type verdict struct {
 	signal     healthSignal
 	// failure is the Text of a CallError, or empty if the reply was definite.
 	failure string
-	// startTime is the elapsed time at which the call started.
-	startTime time.Duration
+	// These are the elapsed times of the call.
+	startTime, endTime time.Duration
+	isLookup           bool
 }
 
 // classifyReply resolves d only by an answer that states the outcome and names no other key.
@@ -49,13 +50,13 @@ func classifyReply(outcome *config.GatewayOutcome, reply *Reply, d *delivery, is
 	if errors.Is(reply.Err, ErrSendLeaseExpired) {
 		return verdict{isCancelled: true}
 	}
-	result := verdict{status: reply.Status, retryAfter: reply.RetryAfter, signal: signalFailure}
+	result := verdict{status: reply.Status, retryAfter: reply.RetryAfter, signal: signalFailure, isLookup: isLookup}
 	stated := parseAnswer(outcome, reply.Body, d.key)
 	switch status := reply.Status; {
 	case status == http.StatusTooManyRequests:
 		result.signal = signalThrottled
 	case status == http.StatusConflict:
-		result.mayBeApplied, result.isAboutKey, result.signal = !isLookup, true, signalNeutral
+		result.mayBeApplied, result.isAboutKey, result.signal = !isLookup, stated.hasKey, signalNeutral
 	case status == http.StatusUnauthorized || reply.NotSent:
 		result.signal = signalUnreachable
 	case isLookup:
@@ -99,12 +100,14 @@ func (v *verdict) classifySend(stated *answer, isReplayed bool) {
 		stated.statement == statementDeclined && (isSuccess || isRefusal):
 		v.setOutcome(stated.statement)
 	case isRefusal && v.status != http.StatusPaymentRequired:
-		v.outcome, v.signal = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW, signalNeutral
+		v.outcome = wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW
 		v.detail = fmt.Sprintf("the gateway refused the request with status %d", v.status)
-	case isReplayed || isRefusal || v.status == http.StatusAccepted:
+	case v.status == http.StatusAccepted:
+		v.mayBeApplied, v.isAboutKey, v.signal = true, true, signalAccepted
+	case isReplayed:
 		v.mayBeApplied, v.isAboutKey, v.signal = true, true, signalNeutral
 	default:
-		v.mayBeApplied, v.isAboutKey = true, isSuccess && stated.statement != statementNone
+		v.mayBeApplied, v.isAboutKey = true, isSuccess && stated.hasKey && stated.statement != statementNone
 	}
 }
 

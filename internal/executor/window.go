@@ -38,6 +38,8 @@ type window struct {
 	// hasBacklog is true while consumer is registered with a backlog.
 	hasBacklog bool
 	lastError  CallError
+	// ownSymptom is that of the latest failure that was its intent's own, or nil.
+	ownSymptom *entitySymptom
 
 	// unsent is in sequence order, and this executor has made no call for them.
 	unsent []*delivery
@@ -46,8 +48,7 @@ type window struct {
 	// retries wait for their backoff, and then move to due.
 	retries retryQueue
 	due     []*delivery
-	// preferDue alternates, so that neither due nor unsent can starve the other. The trial
-	// call of an open breaker prefers unsent, because an intent in due may fail by itself.
+	// preferDue alternates, so that neither due nor unsent can starve the other.
 	preferDue bool
 
 	scopes scopeTracker
@@ -58,7 +59,8 @@ type window struct {
 	// resultCount counts this window's results, committed or not.
 	resultCount          uint64
 	initialResolvedCount uint64
-	byteCount            int
+	// byteCount is the size of the bodies in memory, and evictedBytes that of the others.
+	byteCount, evictedBytes int
 
 	proposedReservation uint64
 	// timedReservation was proposed at proposeTime and is not committed yet, or is 0. The previous one took commitTime.
@@ -101,15 +103,15 @@ func (w *window) startCalls(state *wire.OutboxState) {
 	}
 	w.hasBacklog = true
 	w.loadIntents(state)
-	w.due = w.retries.appendDue(w.due, e.now.elapsed, w.limiter.getLastSuccess())
+	w.due = w.retries.appendDue(w.due, e.now.elapsed, w.limiter.getEvidence().calls)
 	sendLimit := w.getSendLimit(state)
 	w.advancePeriod(sendLimit)
-	unsentCount := w.countSendable(sendLimit)
-	requestedCount := len(w.authorized) + len(w.due) + unsentCount
+	dueCount, unsentCount := w.countLoadableDue(), w.countSendable(sendLimit)
+	requestedCount := len(w.authorized) + dueCount + unsentCount
 	w.consumer.retryCount.Store(uint64(w.countRetries()))
 	permitCount := w.limiter.acquirePermits(&w.consumer, requestedCount, len(w.authorized), state.PendingCount)
 	for range permitCount {
-		w.startCall(w.popDelivery(&unsentCount), state)
+		w.startCall(w.popDelivery(&dueCount, &unsentCount), state)
 	}
 	w.extendReservation(state, sendLimit)
 	if permitCount > 0 && len(w.unsent) < readAheadCount/2 && w.nextSequence <= state.LastSequence {
@@ -168,15 +170,17 @@ func (w *window) countSendable(sendLimit uint64) int {
 	})
 }
 
-func (w *window) popDelivery(unsentCount *int) *delivery {
+func (w *window) popDelivery(dueCount, unsentCount *int) *delivery {
 	queue := &w.authorized
 	if len(w.authorized) == 0 {
 		w.preferDue = !w.preferDue
-		queue = &w.due
-		if *unsentCount > 0 && (len(w.due) == 0 || !w.preferDue || w.limiter.isBreakerOpen()) {
+		if *unsentCount > 0 && (*dueCount == 0 || !w.preferDue) {
 			queue = &w.unsent
 			*unsentCount--
 			w.currentStartCount++
+		} else {
+			queue = &w.due
+			*dueCount--
 		}
 	}
 	next := (*queue)[0]
