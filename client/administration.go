@@ -74,6 +74,7 @@ type Process struct {
 }
 
 // CreateToken generates a token and registers its hash. The returned secret is its only copy.
+// It is also returned with CodeOutcomeUnknown, since a rotation may already have ended the old token.
 func (c *Client) CreateToken(ctx context.Context, request TokenRequest) (secret string, token Token, err error) {
 	secret = "quorate_" + rand.Text()
 	request.TokenHash = sha256.Sum256([]byte(secret))
@@ -81,10 +82,10 @@ func (c *Client) CreateToken(ctx context.Context, request TokenRequest) (secret 
 	if err == nil {
 		err = c.callHTTP(ctx, httpCall{method: http.MethodPost, path: "/v1/tokens", id: c.NewCommandID(), body: body}, &token)
 	}
-	if err != nil {
+	if err != nil && GetCode(err) != CodeOutcomeUnknown {
 		return "", Token{}, err
 	}
-	return secret, token, nil
+	return secret, token, err
 }
 
 // ListTokens returns every token that the cluster has had.

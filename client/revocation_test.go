@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,4 +42,28 @@ func TestRevocationSucceedsOnlyIfAMajorityOfNodesConfirmsIt(t *testing.T) {
 			require.ErrorContains(t, err, "node n3 may accept the token")
 		}
 	}
+}
+
+func TestRotationWithUnknownOutcomeReturnsTheSecret(t *testing.T) {
+	var registered atomic.Pointer[client.TokenRequest]
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var request client.TokenRequest
+		if r.URL.Path == "/v1/tokens" && json.NewDecoder(r.Body).Decode(&request) == nil && registered.CompareAndSwap(nil, &request) {
+			panic(http.ErrAbortHandler)
+		}
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.WriteHeader(http.StatusUnauthorized)
+		fmt.Fprint(w, `{"status": 401, "code": "unauthenticated"}`)
+	}))
+	t.Cleanup(server.Close)
+	connection, err := client.New(client.Config{URLs: []string{server.URL}, Token: "admin", DisableDirectRouting: true})
+	require.NoError(t, err)
+	t.Cleanup(connection.Close)
+
+	secret, _, err := connection.CreateToken(t.Context(), client.TokenRequest{Replaces: "own"})
+	require.Equal(t, client.CodeOutcomeUnknown, client.GetCode(err))
+	require.EqualValues(t, registered.Load().TokenHash, sha256.Sum256([]byte(secret)))
+	secret, _, err = connection.CreateToken(t.Context(), client.TokenRequest{Replaces: "own"})
+	require.Equal(t, client.CodeUnauthenticated, client.GetCode(err))
+	require.Empty(t, secret)
 }

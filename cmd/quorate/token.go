@@ -34,6 +34,10 @@ func (f *newTokenFlags) createToken(ctx context.Context, request client.TokenReq
 	return f.useClient(func(clusterClient *client.Client) error {
 		secret, token, err := clusterClient.CreateToken(ctx, request)
 		if err != nil {
+			if secret != "" {
+				fmt.Fprintln(os.Stderr, "The token may have been created. This is its only copy:")
+				fmt.Println(secret)
+			}
 			return err
 		}
 		fmt.Fprintf(os.Stderr, "Created token %s (%s). This is its only copy:\n", token.ID, token.Name)

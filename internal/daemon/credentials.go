@@ -8,15 +8,20 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const credentialFormatVersion = 1
+const (
+	credentialFormatVersion = 1
+	catalogPollInterval     = 20 * time.Millisecond
+)
 
 // credentialFile stores a registry, so that a revocation survives an old or empty data directory.
 type credentialFile struct {
@@ -86,8 +91,11 @@ func (f *credentialFile) SaveCredentials() error {
 // lacks: the token of this node's config, revocations made while it was down, and whatever it lost by returning to old disks.
 func (h *host) synchronizeCredentials(ctx context.Context) error {
 	current := h.GetCatalog()
-	if current == nil {
-		return nil
+	for ; current == nil; current = h.GetCatalog() {
+		// The config's token is valid from the first catalog on, so it must not wait for the next synchronization.
+		if !delay.SleepFor(ctx, catalogPollInterval) {
+			return nil
+		}
 	}
 	h.registry.Merge(current.GetCredentials())
 	err := h.SaveCredentials()

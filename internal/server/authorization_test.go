@@ -221,9 +221,9 @@ func TestTokenRequestIsValidated(t *testing.T) {
 		hash + `, "name": "a"`:                                             "roles has 0 entries",
 		hash + `, "name": "a", "roles": ["any"]`:                           "roles[0] is unknown",
 		hash + `, "name": "a", "roles": ["admin"], "modules": ["claims"]`:  "modules must be empty",
-		hash + `, "name": "a", "roles": ["read"], "module": "claims"`:      `unknown field "module"`,
+		hash + `, "name": "a", "roles": ["read"], "module": "claims"`:      `unknown object member name "module"`,
 		hash + `, "name": "a", "expires_at": "2020-01-01T00:00:00Z"`:       "expires_at",
-		hash + `, "name": "a", "roles": ["read"]} {"trailing": "document"`: "after the document",
+		hash + `, "name": "a", "roles": ["read"]} {"trailing": "document"`: "after top-level value",
 	} {
 		requireProblem(t, sendRequest(t, node, "POST /v1/tokens", "{"+body+"}"), 400, "invalid_request", expectedDetail)
 	}

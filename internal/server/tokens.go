@@ -2,12 +2,13 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/nivara-health/quorate/client"
@@ -62,13 +63,15 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 		return nil, failure
 	}
 	var request client.TokenRequest
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&request); err != nil {
+	var fields map[string]any
+	body = bytes.TrimPrefix(body, []byte("\uFEFF"))
+	if err := cmp.Or(json.Unmarshal(body, &request, json.RejectUnknownMembers(true)), json.Unmarshal(body, &fields)); err != nil {
 		return nil, newInvalidRequest("body is not a token request: %v", err)
 	}
-	if decoder.More() {
-		return nil, newInvalidRequest("body has data after the document")
+	for name, value := range fields {
+		if value == nil { // It would select the default: all modules, or no expiry.
+			return nil, newInvalidRequest("field %s is null, expected a value", name)
+		}
 	}
 	updates, failure := buildCredentials(&request, s.listCredentials(r.Context()), time.Now())
 	if failure != nil {
