@@ -88,3 +88,6 @@ func (o *OutboxTable) CopyOutboxes() (outboxes []*wire.OutboxState) {
 	}
 	return outboxes
 }
+
+// GetLogUnixNanos returns the latest timestamp of an applied entry, or 0.
+func (m *Machine) GetLogUnixNanos() int64 { return m.metadata.LogUnixNanos }

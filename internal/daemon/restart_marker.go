@@ -15,9 +15,13 @@ func GetRestartMarkerPath(node *config.Node) string {
 // openRestartMarker leaves i.restartMarker nil if the machine cannot keep one, which costs availability only.
 func (i *instance) openRestartMarker() (closeMarker func()) {
 	var file *markerfile.File
+	path := GetRestartMarkerPath(i.config)
+	if err := markerfile.RecordPath(i.configPath+".marker-path", path); err != nil {
+		i.logger.Warn("cannot record the restart marker's path; keep its directory unchanged", "error", err)
+	}
 	err := errors.New("the boot has no ID")
 	if bootID := readBootID(); bootID != "" {
-		file, err = markerfile.Open(GetRestartMarkerPath(i.config), bootID, i.config.Cluster.Placement.PartitionCount)
+		file, err = markerfile.Open(path, bootID, i.config.Cluster.Placement.PartitionCount)
 	}
 	if err != nil {
 		i.logger.Warn("running without a restart marker; the replicas will rejoin after a restart", "error", err)

@@ -22,6 +22,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 	if err := p.reopenMachine(appliedIndex); p.machine == nil {
 		return err
 	}
+	p.publishTimes()
 	p.outputs.committed = p.machine.Summarize()
 	p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
 	return nil

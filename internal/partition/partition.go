@@ -78,7 +78,7 @@ type Partition struct {
 	// Any goroutine may use these.
 	paymentHolds    paymentHolds
 	ready           atomic.Bool
-	fenceUnixNanos  atomic.Int64
+	times           publishedTimes
 	queuedPeerBytes atomic.Int64
 	divergence      atomic.Pointer[Divergence]
 	certifiedVoters atomic.Pointer[[]group.NodeID]
@@ -138,9 +138,6 @@ func New(configuration Config) *Partition {
 // command if it led. It is safe for concurrent use.
 func (p *Partition) IsReady() bool { return p.ready.Load() }
 
-// GetFenceUnixNanos returns the deduplication fence as of the last UpdateStatus. It is safe for concurrent use.
-func (p *Partition) GetFenceUnixNanos() int64 { return p.fenceUnixNanos.Load() }
-
 // UpdateStatus implements group.Application.
 func (p *Partition) UpdateStatus(status group.Status) {
 	if p.leader != nil && (!status.Leading || status.Term != p.leader.term) {
@@ -151,9 +148,7 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.digests.triggerReport()
 	}
 	p.status = status
-	if p.machine != nil {
-		p.fenceUnixNanos.Store(p.machine.GetDedup().GetFenceUnixNanos())
-	}
+	p.publishTimes()
 	if !status.CaughtUp {
 		p.ready.Store(false)
 	}

@@ -32,7 +32,7 @@ func (m *member) hasRejoined(dispatchedIndex uint64) bool {
 // replaces its machine. It hands over, and its successor leaves the joint configuration.
 func (m *member) isOutgoing() bool { return !membership.IsVoter(m.configuration, m.raftID) }
 
-func (r *Replica) handleJoinRequest(from uint64) {
+func (r *Replica) handleJoinRequest(from uint64, request *replicapb.JoinRequest) {
 	m := r.member
 	switch {
 	case m == nil:
@@ -46,6 +46,7 @@ func (r *Replica) handleJoinRequest(from uint64) {
 	default:
 		if peer := m.leadership.getPeer(membership.GetNodeID(from)); peer != nil {
 			peer.joiningID = from
+			m.leadership.sender.ObserveJoinRequest(peer.node, request.Inventory)
 			r.queueReady()
 		}
 	}

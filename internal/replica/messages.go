@@ -58,7 +58,7 @@ func (r *Replica) handlePayload(from group.NodeID, payload []byte) {
 	case envelope.DigestReport != nil:
 		r.comparer.HandleReport(envelope.From, envelope.DigestReport)
 	case envelope.JoinRequest != nil:
-		r.handleJoinRequest(envelope.From)
+		r.handleJoinRequest(envelope.From, envelope.JoinRequest)
 	default:
 		r.recovery.HandleMessage(envelope)
 	}

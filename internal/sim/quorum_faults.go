@@ -42,7 +42,8 @@ func (n *nemesis) lacksSnapshotWitness() bool {
 	})
 }
 
-// listGroupsWithLaggingMajority returns the groups in which the members that need no snapshot are a minority.
+// listGroupsWithLaggingMajority returns the groups in which the members that need no snapshot
+// are a minority, and a replica that is no member needs none either.
 func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
 	reports := slices.DeleteFunc(n.listReplicas(), func(report node.ReplicaReport) bool {
 		return report.Details.Epoch == 0
@@ -50,7 +51,9 @@ func (n *nemesis) listGroupsWithLaggingMajority() (groups []group.ID) {
 	for _, sender := range reports {
 		// The zero FirstIndex counts every member. Without a majority of members, replicas have failed to resume.
 		memberCount := countWithinLog(reports, node.ReplicaReport{Group: sender.Group})
-		if memberCount > len(n.machines)/2 && countWithinLog(reports, sender) <= len(n.machines)/2 {
+		witnessCount := countWithinLog(reports, sender)
+		if memberCount > len(n.machines)/2 && witnessCount <= len(n.machines)/2 &&
+			countWithinLog(n.listReplicas(), sender) > witnessCount {
 			groups = append(groups, sender.Group)
 		}
 	}

@@ -68,6 +68,8 @@ type Config struct {
 	Log              *storage.Log
 	Logger           *slog.Logger
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
+	// GetLogUnixNanos returns Inventory.LogUnixNanos.
+	GetLogUnixNanos func() int64
 }
 
 // Recovery is one replica's side of the protocol.
@@ -178,9 +180,10 @@ func (r *Recovery) requestRejoin() {
 	if !r.isAssigned() {
 		return
 	}
+	request := &replicapb.JoinRequest{Inventory: r.buildInventory()}
 	for _, node := range r.listPollTargets() {
 		if node != r.config.NodeID {
-			r.host.Send(node, &replicapb.Envelope{JoinRequest: &replicapb.JoinRequest{}})
+			r.host.Send(node, &replicapb.Envelope{JoinRequest: request})
 		}
 	}
 }

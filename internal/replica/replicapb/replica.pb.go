@@ -1292,7 +1292,9 @@ func (x *SnapshotAck) GetFailed() bool {
 }
 
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unset in the requests of earlier releases.
+	Inventory     *Inventory `protobuf:"bytes,1,opt,name=inventory,proto3" json:"inventory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1325,6 +1327,13 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
 	return file_internal_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *JoinRequest) GetInventory() *Inventory {
+	if x != nil {
+		return x.Inventory
+	}
+	return nil
 }
 
 type JoinAnswer struct {
@@ -1575,6 +1584,8 @@ type Inventory struct {
 	UnixNanos int64 `protobuf:"varint,5,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	// Metadata.genesis_ballot.
 	GenesisBallot uint64 `protobuf:"fixed64,6,opt,name=genesis_ballot,json=genesisBallot,proto3" json:"genesis_ballot,omitempty"`
+	// A log time that the replica's state has reached, or 0.
+	LogUnixNanos  int64 `protobuf:"varint,7,opt,name=log_unix_nanos,json=logUnixNanos,proto3" json:"log_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1658,13 @@ func (x *Inventory) GetUnixNanos() int64 {
 func (x *Inventory) GetGenesisBallot() uint64 {
 	if x != nil {
 		return x.GenesisBallot
+	}
+	return 0
+}
+
+func (x *Inventory) GetLogUnixNanos() int64 {
+	if x != nil {
+		return x.LogUnixNanos
 	}
 	return 0
 }
@@ -2100,8 +2118,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0ereceived_count\x18\x03 \x01(\x04R\rreceivedCount\x12\x19\n" +
 	"\bprobe_id\x18\x04 \x01(\x04R\aprobeId\x12\x1a\n" +
 	"\bfinished\x18\x05 \x01(\bR\bfinished\x12\x16\n" +
-	"\x06failed\x18\x06 \x01(\bR\x06failed\"\r\n" +
-	"\vJoinRequest\"\xaf\x01\n" +
+	"\x06failed\x18\x06 \x01(\bR\x06failed\"J\n" +
+	"\vJoinRequest\x12;\n" +
+	"\tinventory\x18\x01 \x01(\v2\x1d.quorate.replica.v1.InventoryR\tinventory\"\xaf\x01\n" +
 	"\n" +
 	"JoinAnswer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x06R\x04term\x12G\n" +
@@ -2122,7 +2141,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05known\x18\t \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\x12G\n" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12!\n" +
 	"\fcan_campaign\x18\a \x01(\bR\vcanCampaign\x12)\n" +
-	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\xc5\x01\n" +
+	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\xeb\x01\n" +
 	"\tInventory\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
@@ -2132,7 +2151,8 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06is_new\x18\x04 \x01(\bR\x05isNew\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\x12%\n" +
-	"\x0egenesis_ballot\x18\x06 \x01(\x06R\rgenesisBallot\"Z\n" +
+	"\x0egenesis_ballot\x18\x06 \x01(\x06R\rgenesisBallot\x12$\n" +
+	"\x0elog_unix_nanos\x18\a \x01(\x03R\flogUnixNanos\"Z\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x127\n" +
 	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x96\x01\n" +
@@ -2218,21 +2238,22 @@ var file_internal_replica_replicapb_replica_proto_depIdxs = []int32{
 	6,  // 20: quorate.replica.v1.RestartRecord.configuration:type_name -> quorate.replica.v1.Configuration
 	6,  // 21: quorate.replica.v1.SnapshotChunk.configuration:type_name -> quorate.replica.v1.Configuration
 	0,  // 22: quorate.replica.v1.DigestReport.status:type_name -> quorate.replica.v1.DigestReport.Status
-	6,  // 23: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 24: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
-	18, // 25: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
-	6,  // 26: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
-	6,  // 27: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
-	6,  // 28: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
-	18, // 29: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
-	6,  // 30: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
-	6,  // 31: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
-	8,  // 32: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	18, // 23: quorate.replica.v1.JoinRequest.inventory:type_name -> quorate.replica.v1.Inventory
+	6,  // 24: quorate.replica.v1.JoinAnswer.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 25: quorate.replica.v1.Poll.known:type_name -> quorate.replica.v1.Configuration
+	18, // 26: quorate.replica.v1.PollReply.inventory:type_name -> quorate.replica.v1.Inventory
+	6,  // 27: quorate.replica.v1.PollReply.known:type_name -> quorate.replica.v1.Configuration
+	6,  // 28: quorate.replica.v1.PollReply.configuration:type_name -> quorate.replica.v1.Configuration
+	6,  // 29: quorate.replica.v1.Prepare.known:type_name -> quorate.replica.v1.Configuration
+	18, // 30: quorate.replica.v1.Report.inventory:type_name -> quorate.replica.v1.Inventory
+	6,  // 31: quorate.replica.v1.Report.known:type_name -> quorate.replica.v1.Configuration
+	6,  // 32: quorate.replica.v1.Begin.configuration:type_name -> quorate.replica.v1.Configuration
+	8,  // 33: quorate.replica.v1.Begin.epoch:type_name -> quorate.replica.v1.EpochRecord
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_replica_proto_init() }

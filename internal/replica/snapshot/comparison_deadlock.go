@@ -50,13 +50,33 @@ func (s *Sender) CheckDeadlock() Remedy {
 	return Remedy{}
 }
 
+// ObserveJoinRequest takes the inventory, which may be nil, of a node that waits for its admission.
+func (s *Sender) ObserveJoinRequest(node group.NodeID, inventory *replicapb.Inventory) {
+	firstIndex, _ := s.config.Log.FirstIndex() // Never fails.
+	if inventory != nil && inventory.LastIndex+1 < firstIndex {
+		s.shortLogTicks[node] = s.config.Host.GetTickCount()
+	} else {
+		delete(s.shortLogTicks, node)
+	}
+}
+
+// selectNonWitnesses returns whether a node needs a snapshot to reach c.position, now or
+// after its admission. A digest that a node has reported before it lost its data still counts.
+func (s *Sender) selectNonWitnesses(c *comparison) func(group.NodeID) bool {
+	return func(node group.NodeID) bool {
+		tick, hasShortLog := s.shortLogTicks[node]
+		return s.needsSnapshot(node) ||
+			hasShortLog && s.config.Host.GetTickCount()-tick <= reportTicks && c.reports[node].status != statusHashed
+	}
+}
+
 // findRemedy looks for a replica that c needs and that cannot reach c.position.
 func (s *Sender) findRemedy(configuration *replicapb.Configuration, c *comparison) Remedy {
 	var aheadNode, restartedNode group.NodeID
-	witnessCount := 0
+	witnessCount, isNonWitness := 0, s.selectNonWitnesses(c)
 	for _, node := range s.config.Host.GetVoters() {
 		switch report, isRecent := s.comparer.getReport(c, node); {
-		case !isRecent || s.needsSnapshot(node):
+		case !isRecent || isNonWitness(node):
 		case report.differsFrom(c.own) && report.laterRaftID != 0 && report.laterRaftID != report.raftID &&
 			!membership.HasRaftID(configuration, report.laterRaftID):
 			// It has left the group since its dissent, as an outvoted replica does, and is rebuilt only after its admission.

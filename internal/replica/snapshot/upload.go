@@ -66,6 +66,8 @@ type Sender struct {
 	peers          []*peer
 	lastTransferID uint64
 	commitStall    commitStall
+	// shortLogTicks holds the tick of a node's last request for admission, if its log then ended before this one's began.
+	shortLogTicks map[group.NodeID]int
 	// minorityTicks counts the consecutive ticks at which the current replicas were no majority.
 	minorityTicks int
 	// isFormer is true after EndLeadership.
@@ -87,7 +89,7 @@ type peer struct {
 
 // NewSender returns a Sender without peers.
 func NewSender(comparer *Comparer, leader Leader) *Sender {
-	return &Sender{config: comparer.config, comparer: comparer, leader: leader}
+	return &Sender{shortLogTicks: map[group.NodeID]int{}, config: comparer.config, comparer: comparer, leader: leader}
 }
 
 // SetPeers ends the uploads to all other machines. With nil, it ends the Sender's work.
@@ -263,7 +265,7 @@ func (s *Sender) Tick(currentCount int) {
 func (s *Sender) tickUpload(peer *peer) {
 	u, status := peer.upload, s.leader.GetLeaderStatus()
 	u.isForced = u.isForced || status.IsForced
-	switch outcome := s.comparer.evaluateComparison(u.comparison, s.needsSnapshot); {
+	switch outcome := s.comparer.evaluateComparison(u.comparison, s.selectNonWitnesses(u.comparison)); {
 	case !u.comparison.isOwned() || u.isForced:
 	case outcome == outcomeMissed, outcome == outcomeBlocked && s.isFormer:
 		s.finishUpload(peer, raft.SnapshotFailure)
@@ -389,9 +391,9 @@ func (s *Sender) sendHeldChunk(u *upload) {
 	switch {
 	case chunk == nil:
 		return
-	case u.isForced || s.comparer.evaluateComparison(u.comparison, s.needsSnapshot) == outcomeConfirmed:
+	case u.isForced || s.comparer.evaluateComparison(u.comparison, s.selectNonWitnesses(u.comparison)) == outcomeConfirmed:
 		stepConfirmSnapshot.Record()
-	case s.comparer.isConfirmedWithAbsentWitnesses(u.comparison, s.needsSnapshot):
+	case s.comparer.isConfirmedWithAbsentWitnesses(u.comparison, s.selectNonWitnesses(u.comparison)):
 		stepConfirmWithAbsentWitness.Record()
 		s.config.Logger.Warn("snapshot is confirmed without the silent replicas",
 			"receiver", membership.GetNodeID(u.raftID).String(), "index", u.comparison.position.Index)

@@ -1,0 +1,74 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// rebootAll runs the cluster for 10 s after a power loss, with every clock wrong by clockError.
+func (c *testCluster) rebootAll(clockError time.Duration) {
+	for _, m := range c.machines[1:] {
+		m.killProcess()
+		m.startProcess()
+		m.process.WallOffset = clockError
+	}
+	c.scheduler.RunFor(10 * time.Second)
+}
+
+// retryLostCommand restores all disks to a minute before an acknowledged command. It boots
+// them with clockError, corrects and confirms the clocks, and returns the code of a retry.
+func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
+	c := startDeployedCluster(t, 1)
+	c.machines[1].requireSuccess(c.newCommand())
+	c.scheduler.RunFor(time.Minute)
+	oldDisks := map[*machine]*simdisk.Disk{}
+	for _, m := range c.machines[1:] {
+		oldDisks[m] = m.disk.Clone()
+	}
+	c.scheduler.RunFor(time.Minute)
+	lost := c.newCommand()
+	c.machines[1].requireSuccess(lost.CloneVT())
+	for m, disk := range oldDisks {
+		m.disk = disk
+	}
+	c.rebootAll(clockError)
+	for _, m := range c.machines[1:] {
+		m.process.WallOffset = 0
+		require.NoError(t, m.ConfirmClock())
+	}
+	c.scheduler.RunFor(10 * time.Second)
+	return c.machines[1].sendRequest(lost).Code
+}
+
+func TestColdStartRefusesATimeBeforeTheLogTime(t *testing.T) {
+	require.Equal(t, wire.Code_CODE_TOO_OLD, retryLostCommand(t, -8*time.Hour))
+}
+
+func TestKnownBugCommonClockErrorWithinLostHistoryAdmitsASecondRun(t *testing.T) {
+	code := retryLostCommand(t, -time.Minute)
+	knownbug.ExpectFailure(t, "K4", func() error {
+		if code == wire.Code_CODE_OK {
+			return fmt.Errorf("the retry of a lost command got %s, expected %s", code, wire.Code_CODE_TOO_OLD)
+		}
+		return nil
+	})
+}
+
+func TestKnownBugCommonFastClockStaysInTheFence(t *testing.T) {
+	c := startDeployedCluster(t, 1)
+	c.rebootAll(8 * time.Hour)
+	c.rebootAll(0)
+	knownbug.ExpectFailure(t, "K4", func() error {
+		if response := c.machines[1].sendRequest(c.newCommand()); response.Code != wire.Code_CODE_OK {
+			return fmt.Errorf("a command got %s after every clock was corrected: %s", response.Code, response.Message)
+		}
+		return nil
+	})
+}
