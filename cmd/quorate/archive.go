@@ -16,7 +16,6 @@ import (
 	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
@@ -162,8 +161,8 @@ type archiveRekeyCommand struct{ archiveSourceFlags }
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *blobstore.Store) error {
 		objectCount, rewrittenCount, err := store.RekeyAll(ctx, func(name string) bool {
-			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || daemon.IsRestoreMarkerName(name)
-			if !isOwned {
+			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || ledger.IsRestoreMarkerName(name)
+			if !isOwned && name != ledger.FounderPrefix {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
 			}
 			return isOwned

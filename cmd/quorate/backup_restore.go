@@ -71,12 +71,20 @@ func (c *backupRestoreCommand) Run(ctx context.Context) error {
 			Archive: config.BlobStore{URL: c.Archive, KeyFile: c.ArchiveKeys}, RollForward: !c.NoRollForward, DryRun: c.DryRun,
 			NewArchive: c.NewArchive,
 		}
-		err = c.restoreCluster(ctx, options)
-		if errors.Is(err, backup.ErrArchive) || errors.Is(err, backup.ErrNoConsistentCut) {
-			err = fmt.Errorf("%w; check --archive, or restore less history with --until or --no-roll-forward", err)
-		}
-		return err
+		return c.addRemedy(c.restoreCluster(ctx, options))
 	})
+}
+
+func (c *backupRestoreCommand) addRemedy(err error) error {
+	switch {
+	case errors.Is(err, backup.ErrDiscardedBackup):
+		return fmt.Errorf("%w; check --archive, or choose an earlier backup with --name", err)
+	case errors.Is(err, backup.ErrArchive) && c.NoRollForward:
+		return fmt.Errorf("%w; check --archive or, if it is lost for good, add --new-archive", err)
+	case errors.Is(err, backup.ErrArchive) || errors.Is(err, backup.ErrNoConsistentCut):
+		return fmt.Errorf("%w; check --archive, or restore less history with --until or --no-roll-forward", err)
+	}
+	return err
 }
 
 func (c *backupRestoreCommand) restoreCluster(ctx context.Context, options daemon.RestoreOptions) error {

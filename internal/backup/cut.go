@@ -39,6 +39,10 @@ type CutOptions struct {
 	Manifest *Manifest
 	// Archive is nil to restore the backup alone.
 	Archive Archive
+	// NoRollForward uses Archive only to check the backup, and to report what is discarded.
+	NoRollForward bool
+	// NewArchive, with NoRollForward, accepts an Archive that cannot be read.
+	NewArchive bool
 	// Until, if it is set, excludes the archived entries with a later log time.
 	Until time.Time
 	// Scratch is an empty store, which receives one copy of every group.
@@ -97,13 +101,17 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		defer stopReading()
 		partitions = append(partitions, p)
 	}
-	if !slices.ContainsFunc(partitions, func(p *partitionReplay) bool { return !p.isArchiveEmpty }) {
+	var requiredArchive Archive
+	if !options.NoRollForward {
+		requiredArchive = options.Archive
+	}
+	if requiredArchive != nil && !slices.ContainsFunc(partitions, func(p *partitionReplay) bool { return p.lineage != nil }) {
 		return nil, fmt.Errorf("%w: %w of any partition", ErrArchive, ledger.ErrEmpty)
 	}
 	if err := rollForward(ctx, partitions, untilUnixNanos, options.Concurrency); err != nil {
 		return nil, err
 	}
-	if cut.ArchiveEnds, err = checkArchiveEnds(ctx, partitions, options.Archive); err != nil {
+	if cut.ArchiveEnds, err = checkArchiveEnds(ctx, partitions, requiredArchive); err != nil {
 		return nil, err
 	}
 	cut.Report = buildReport(manifest, partitions)
@@ -120,13 +128,14 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 		return nil, err
 	}
 	p := &partitionReplay{loadedGroup: g, machine: machine, channels: make([]channelProgress, placement.PartitionCount)}
+	p.isArchiveExcluded = options.NoRollForward
 	p.epoch.Store(machine.GetLineage().GetEpoch())
 	for peer := range p.channels {
 		p.publishChannel(group.ID(peer))
 	}
 	if options.Archive != nil {
-		if err := p.selectLineage(ctx, options.Archive); err != nil {
-			return nil, fmt.Errorf("%w: %w", ErrArchive, err)
+		if err := p.selectLineage(ctx, options); err != nil {
+			return nil, err
 		}
 	}
 	return p, p.checkRoot(g.manifest.Snapshot)

@@ -1,25 +1,43 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
-	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
 
-// selectLineage sets p.archiveEpoch to the archive's newest epoch, and drops the
-// backup's entries that an earlier restore has discarded from that history.
-func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) error {
-	lineage, err := archive.ReadLineage(ctx, p.id, 0)
-	if errors.Is(err, ledger.ErrEmpty) && p.machine.GetLedger().GetArchiveState().GetArchivedIndex() == 0 {
-		p.isArchiveEmpty = true
-		return nil // The partition had not written its first segment.
-	} else if err != nil {
-		return err
+// ErrDiscardedBackup means that the archive's current history does not contain the backup.
+var ErrDiscardedBackup = errors.New(
+	"the backup is of another cluster, or of history that a restore or a cold start has discarded")
+
+// selectLineage sets p.lineage to the archive's current history and, if that continues the backup, p.archiveEpoch.
+// It drops the backup's entries that an earlier restore has discarded from that history.
+func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions) error {
+	lineage, err := options.Archive.ReadLineage(ctx, p.id, 0)
+	switch {
+	case err != nil && options.NoRollForward && options.NewArchive:
+		return nil
+	case errors.Is(err, ledger.ErrEmpty) &&
+		(options.NoRollForward || p.machine.GetLedger().GetArchiveState().GetArchivedIndex() == 0):
+		return nil // The partition had not written its first segment, or its gap needs to be an accepted one.
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrArchive, err)
+	}
+	p.lineage = lineage
+	epochID := p.machine.GetLineage().GetEpoch()
+	lastEpochID := epochID
+	for _, entry := range p.entries {
+		lastEpochID = max(lastEpochID, entry.Epoch.GetId())
+	}
+	_, restoreTime := config.SplitClusterID(options.Manifest.Cluster.ID)
+	if lastEpochID > lineage.GetEpochID() && restoreTime >= lineage.RestoreTime {
+		return nil // The backup is ahead of the archive.
 	}
 	getEpochAt := func(index uint64) (epochID uint64) {
 		for _, epoch := range lineage.Epochs {
@@ -29,29 +47,16 @@ func (p *partitionReplay) selectLineage(ctx context.Context, archive Archive) er
 		}
 		return epochID
 	}
-	newestID := lineage.Epochs[len(lineage.Epochs)-1].Id
-	backupEpochs := slices.Clone(p.machine.GetLineage().ListEpochs())
-	for _, entry := range p.entries {
-		if entry.Epoch != nil {
-			backupEpochs = append(backupEpochs, &corepb.Epoch{Id: entry.Epoch.Id})
-		}
-	}
-	if index := slices.IndexFunc(backupEpochs, func(epoch *corepb.Epoch) bool { return epoch.Id == newestID }); index >= 0 && index < len(backupEpochs)-1 {
-		return nil // The backup is ahead of the archive.
-	}
-	epochID := p.machine.GetLineage().GetEpoch()
 	if archivedID := getEpochAt(p.manifest.Snapshot.Index); archivedID != epochID {
-		return fmt.Errorf("index %d belongs to epoch %d in the backup and to epoch %d in the archive; the backup is of another cluster, or of history that a restore has discarded",
-			p.manifest.Snapshot.Index, epochID, archivedID)
+		return fmt.Errorf("index %d belongs to epoch %d in the backup and to epoch %d in the archive; %w",
+			p.manifest.Snapshot.Index, epochID, archivedID, ErrDiscardedBackup)
 	}
 	if index := slices.IndexFunc(p.entries, func(entry *backuppb.Entry) bool {
-		if entry.Epoch != nil {
-			epochID = entry.Epoch.Id
-		}
+		epochID = cmp.Or(entry.Epoch.GetId(), epochID)
 		return getEpochAt(entry.Position.Index) != epochID
 	}); index >= 0 {
 		p.entries = p.entries[:index]
 	}
-	p.archiveEpoch = newestID
+	p.archiveEpoch = lineage.GetEpochID()
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -41,6 +42,8 @@ type PartitionReport struct {
 	LogIndex  uint64 `json:"log_index"`
 	TreeSize  uint64 `json:"tree_size"`
 	AuditRoot string `json:"audit_root"`
+	// KeptEpochs decides about every receipt, also those that an earlier restore or cold start has voided.
+	KeptEpochs []KeptEpoch `json:"kept_epochs"`
 	// LostAfter is a time before which no lost command was acknowledged.
 	LostAfter time.Time `json:"lost_after"`
 	// RolledForwardLeafCount counts the leaves after the backup's last entry.
@@ -61,6 +64,12 @@ type PartitionReport struct {
 	newestEpoch uint64
 }
 
+// KeptEpoch says that the receipts of Epoch are valid up to LastLogIndex.
+type KeptEpoch struct {
+	Epoch        uint64 `json:"epoch"`
+	LastLogIndex uint64 `json:"last_log_index"`
+}
+
 // ReadReport returns the report in a restored cluster's directory.
 func ReadReport(directory string) (*Report, error) {
 	encoded, err := os.ReadFile(filepath.Join(directory, ReportFileName))
@@ -75,7 +84,11 @@ func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
 	report := &Report{FormatVersion: reportFormatVersion, ClusterID: manifest.Cluster.ID, Backup: manifest.Name, BackupTime: manifest.GetCutTime()}
 	for _, p := range partitions {
 		added := describePartition(p.machine.GetStatus(), manifest.CutUnixNanos, p.manifest.End.TreeSize)
-		added.newestEpoch = max(added.Epoch, p.archiveEpoch)
+		if added.newestEpoch = added.Epoch; p.lineage != nil {
+			added.newestEpoch = max(added.Epoch, p.lineage.GreatestEpochID)
+		}
+		added.DiscardedIsIncomplete = p.lineage == nil || p.isArchiveUnreadable
+		added.addKeptEpochs(p.machine.GetLineage().ListEpochs())
 		added.addDiscardedEntries(p)
 		if report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter) {
 			report.LostAfter = added.LostAfter
@@ -97,6 +110,16 @@ func describePartition(status *wire.PartitionStatus, cutUnixNanos int64, backupT
 		report.PendingIntentCount += outbox.PendingCount
 	}
 	return report
+}
+
+func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
+	for index, epoch := range epochs {
+		kept := KeptEpoch{epoch.Id, r.LogIndex}
+		if index+1 < len(epochs) {
+			kept.LastLogIndex = epochs[index+1].FirstIndex - 1
+		}
+		r.KeptEpochs = append(r.KeptEpochs, kept)
+	}
 }
 
 // addDiscardedEntries reads the entries of p that were not applied.

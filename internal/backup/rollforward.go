@@ -8,8 +8,10 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
@@ -53,18 +55,29 @@ func (e *pendingEntry) getTreeSize() uint64 {
 // channelProgress holds the sequences of one partition's end of a channel.
 type channelProgress struct{ sent, received atomic.Uint64 }
 
-// partitionReplay is used by one goroutine at a time, except for epoch and channels.
+// epochStart holds a partition's channels as they were when an epoch began. It is immutable.
+type epochStart struct {
+	epochID  uint64
+	channels []channelProgress
+	previous *epochStart
+}
+
+// partitionReplay is used by one goroutine at a time, except for epoch, lastEpochStart and channels.
 type partitionReplay struct {
 	*loadedGroup
 	machine   *core.Machine
 	readEntry func() (*pendingEntry, error, bool)
+	// lineage is the archive's current history, or nil if it has none.
+	lineage *ledger.Lineage
 	// archiveEpoch selects the lineage that continues the backup; 0 if none does.
-	archiveEpoch   uint64
-	isArchiveEmpty bool
+	archiveEpoch uint64
+	// isArchiveExcluded is true if the archived entries are only reported, so that it may be unreadable.
+	isArchiveExcluded, isArchiveUnreadable bool
 	// next has been read and not applied; nil if there is none.
 	next *pendingEntry
 
-	epoch atomic.Uint64
+	epoch          atomic.Uint64
+	lastEpochStart atomic.Pointer[epochStart]
 	// channels is indexed by peer.
 	channels []channelProgress
 }
@@ -125,10 +138,7 @@ func (p *partitionReplay) hasCauses(partitions []*partitionReplay) bool {
 		if batch.Mismatch || int(batch.Sender) >= len(partitions) {
 			return false
 		}
-		sender := partitions[batch.Sender]
-		progress := &sender.channels[p.id]
-		if sender.epoch.Load() < batch.SenderEpoch || progress.received.Load() < batch.Received.GetSequence() ||
-			progress.sent.Load() < batch.Start.GetSequence()+uint64(len(batch.Messages)) {
+		if sender := partitions[batch.Sender]; !p.acceptsEpoch(sender, batch) || !sender.hasReached(p.id, batch) {
 			stepWaitForSender.Record()
 			return false
 		}
@@ -136,15 +146,52 @@ func (p *partitionReplay) hasCauses(partitions []*partitionReplay) bool {
 	return true
 }
 
+// acceptsEpoch requires that sender has begun the epoch of batch, unless the restore skips that epoch.
+// A batch that only compared the channel and agreed must not hold back what p did afterwards.
+func (p *partitionReplay) acceptsEpoch(sender *partitionReplay, batch *corepb.ChannelBatch) bool {
+	if sender.lineage != nil && slices.Contains(sender.lineage.SkippedEpochIDs, batch.SenderEpoch) {
+		return len(batch.Messages) == 0 && !p.machine.GetChannels().IsMismatch(batch)
+	}
+	return sender.epoch.Load() >= batch.SenderEpoch
+}
+
+// hasReached reports whether p had the sequences of its batch to receiver within the batch's epoch.
+// A later epoch gives the sequences that it has lost to other messages.
+func (p *partitionReplay) hasReached(receiver group.ID, batch *corepb.ChannelBatch) bool {
+	coversBatch := func(channels []channelProgress) bool {
+		return channels[receiver].received.Load() >= batch.Received.GetSequence() &&
+			channels[receiver].sent.Load() >= batch.Start.GetSequence()+uint64(len(batch.Messages))
+	}
+	// The sequences are read first, so the starts include the epoch that has written them.
+	isReached := coversBatch(p.channels)
+	for start := p.lastEpochStart.Load(); start != nil && start.epochID > batch.SenderEpoch; start = start.previous {
+		isReached = isReached && coversBatch(start.channels)
+	}
+	return isReached
+}
+
+func (p *partitionReplay) recordEpochStart(epochID uint64) {
+	start := &epochStart{epochID, make([]channelProgress, len(p.channels)), p.lastEpochStart.Load()}
+	for peer := range p.channels {
+		start.channels[peer].sent.Store(p.channels[peer].sent.Load())
+		start.channels[peer].received.Store(p.channels[peer].received.Load())
+	}
+	p.lastEpochStart.Store(start)
+}
+
 // advance applies entries until one lacks its causes, is archived after untilUnixNanos, or none is left.
 func (p *partitionReplay) advance(ctx context.Context, partitions []*partitionReplay, untilUnixNanos int64) (hasAdvanced bool, err error) {
 	for ctx.Err() == nil {
 		if p.next == nil {
-			if p.next, err, _ = p.readEntry(); p.next == nil || err != nil {
+			if p.next, err, _ = p.readEntry(); p.isArchiveExcluded && errors.Is(err, ErrArchive) {
+				p.isArchiveUnreadable, err = true, nil
+			}
+			if p.next == nil || err != nil {
 				return hasAdvanced, err
 			}
 		}
-		if p.next.archived != nil && p.next.getUnixNanos() > untilUnixNanos || !p.hasCauses(partitions) {
+		if p.next.archived != nil && (p.isArchiveExcluded || p.next.getUnixNanos() > untilUnixNanos) ||
+			!p.hasCauses(partitions) {
 			return hasAdvanced, nil
 		}
 		if err := p.applyEntry(p.next); err != nil {
@@ -156,6 +203,9 @@ func (p *partitionReplay) advance(ctx context.Context, partitions []*partitionRe
 }
 
 func (p *partitionReplay) applyEntry(entry *pendingEntry) (err error) {
+	if entry.Epoch != nil {
+		p.recordEpochStart(entry.Epoch.ID)
+	}
 	var applied *core.Applied
 	if entry.archived != nil {
 		stepApplyArchived.Record()

@@ -17,6 +17,8 @@ var (
 	ErrNotFound = errors.New("object does not exist")
 	// ErrDamaged means that an object is truncated, altered or stored under another object's name.
 	ErrDamaged = errors.New("object is damaged")
+	// ErrUnknownKey means that the key file lacks an object's key.
+	ErrUnknownKey = errors.New("not in the key file")
 )
 
 // Config locates a Store and its keys.

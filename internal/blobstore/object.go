@@ -99,7 +99,7 @@ func decodeHeader(keys []Key, name string, content []byte) (*header, error) {
 	h := &header{keyID: KeyID(content[keyIDOffset:])}
 	keyIndex := slices.IndexFunc(keys, func(key Key) bool { return key.GetID() == h.keyID })
 	if keyIndex < 0 {
-		return nil, fmt.Errorf("it is encrypted under key %s, which is not in the key file", h.keyID)
+		return nil, fmt.Errorf("it is encrypted under key %s, which is %w", h.keyID, ErrUnknownKey)
 	}
 	sealed := content[plainHeaderBytes:headerBytes]
 	secret, err := newCipher(keys[keyIndex]).Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], slices.Concat(content[:plainHeaderBytes], []byte(name)))

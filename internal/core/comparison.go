@@ -61,6 +61,19 @@ func (t *ChannelTable) GetBatchStage(batch *corepb.ChannelBatch) ComparisonStage
 // one, the leader must propose no command, query or channel message, and no replica may answer a query.
 func (t *ChannelTable) ListUnconfirmedPeers() []group.ID { return t.comparison.unconfirmedPeers }
 
+// FindFirstUnconfirmedEpoch returns an epoch from which on the partition has served
+// nothing, because one peer has confirmed none of them, or 0 if there is no such epoch.
+func (t *ChannelTable) FindFirstUnconfirmedEpoch() uint64 {
+	for _, epoch := range t.lineage.epochs {
+		for _, peer := range t.comparison.unconfirmedPeers {
+			if !epoch.Genesis && t.GetChannel(peer).GetConfirmedEpoch() < epoch.Id {
+				return epoch.Id
+			}
+		}
+	}
+	return 0
+}
+
 func (t *ChannelTable) summarizeComparisons() {
 	summary := comparisonSummary{}
 	for peer := range group.ID(t.locator.placement.PartitionCount) {

@@ -24,6 +24,8 @@ type Segment struct {
 	Partition group.ID
 	// Epochs is the lineage when the Segment was read. The archive files it under the last.
 	Epochs []*corepb.Epoch
+	// FirstUnconfirmedEpoch is for the reader to set, to ChannelTable.FindFirstUnconfirmedEpoch.
+	FirstUnconfirmedEpoch uint64
 	// Mark is the item to propose once the archive has the Segment.
 	Mark *corepb.ArchiveMark
 	// Entries omits those without Data or Epoch, which change nothing.

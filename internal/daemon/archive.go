@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"regexp"
-	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 )
@@ -30,12 +28,8 @@ const (
 	defaultMaxBacklogBytes = 4 << 30
 	// archiveInitializationTimeout bounds the delay of a first start while the archive is unreachable.
 	archiveInitializationTimeout = 3 * time.Second
+	archiveRetryInterval         = time.Second
 )
-
-var restoreMarkerPattern = regexp.MustCompile(`^` + restoreMarkerPrefix + `(\w+-\d+)?$`)
-
-// IsRestoreMarkerName reports whether name is that of a restore marker in the archive, or of their directory.
-func IsRestoreMarkerName(name string) bool { return restoreMarkerPattern.MatchString(name) }
 
 // applyArchiveDefaults returns archive with the default paths, relative to the directory of the config files.
 func applyArchiveDefaults(archive config.Archive) config.Archive {
@@ -53,31 +47,22 @@ func createArchiveKey(directory string, archive config.Archive) error {
 	return err
 }
 
-// newArchiveClient is the client of a node at the first start of its cluster, when no archive exists yet.
-type newArchiveClient struct {
-	*ledger.Archive
-	// isInitialized is never reset: a location that is empty afterwards has lost its mount.
-	isInitialized atomic.Bool
-}
-
-func (c *newArchiveClient) initializeOnce(ctx context.Context) error {
-	if !c.isInitialized.Load() {
-		if err := c.Initialize(ctx); err != nil {
-			return err
-		}
-		c.isInitialized.Store(true)
+// initializeArchive votes for the node's location at the first start of its cluster, and goes on
+// until that is an archive. It never votes afterwards: a location that is empty then has lost its mount.
+func (i *instance) initializeArchive(ctx context.Context, archive *ledger.Archive) error {
+	startContext, cancel := context.WithTimeout(ctx, archiveInitializationTimeout)
+	defer cancel()
+	isInitialized, err := archive.VoteForLocation(startContext, &i.config.Cluster, i.config.ID)
+	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
+		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", i.config.Archive.URL, err)
 	}
+	go func() {
+		for !isInitialized && delay.SleepFor(ctx, archiveRetryInterval) {
+			// A leader logs the failure of its first segment.
+			isInitialized, _ = archive.VoteForLocation(ctx, &i.config.Cluster, i.config.ID)
+		}
+	}()
 	return nil
-}
-
-// WriteSegment implements checkpoint.ArchiveClient.
-func (c *newArchiveClient) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
-	if segment.Mark.AfterIndex == 0 {
-		if err := c.initializeOnce(ctx); err != nil {
-			return err
-		}
-	}
-	return c.Archive.WriteSegment(ctx, segment, cluster)
 }
 
 // openArchive returns the node's archive, and a function that cancels its requests and closes it.
@@ -93,13 +78,16 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		cancel()
 		return nil, nil, fmt.Errorf("open the archive: %w", err)
 	}
-	var client checkpoint.ArchiveClient = ledger.NewArchive(store)
+	closeArchive = func() {
+		cancel()
+		_ = store.Close() // The store buffers nothing.
+	}
+	client := ledger.NewArchive(store)
 	if isFirstStart {
-		newClient := &newArchiveClient{Archive: ledger.NewArchive(store)}
-		startContext, cancelStart := context.WithTimeout(ctx, archiveInitializationTimeout)
-		_ = newClient.initializeOnce(startContext) // A first segment tries again, and logs the error.
-		cancelStart()
-		client = newClient
+		if err := i.initializeArchive(ctx, client); err != nil {
+			closeArchive()
+			return nil, nil, err
+		}
 	}
 	archive = &checkpoint.Archive{
 		Client: client,
@@ -113,23 +101,20 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		LocalLeafCount:  cmp.Or(configuration.LocalLeafCount, defaultLocalLeafCount),
 		MaxBacklogBytes: cmp.Or(configuration.MaxBacklogBytes, defaultMaxBacklogBytes),
 	}
-	return archive, func() {
-		cancel()
-		_ = store.Close() // The store buffers nothing.
-	}, nil
+	return archive, closeArchive, nil
 }
 
 // continueArchive requires that the restored cluster can write to the archive. With
 // options.NewArchive it records a gap for each partition whose history the location lacks.
-func continueArchive(ctx context.Context, store *blobstore.Store, options RestoreOptions, cut *backup.Cut) error {
-	archive := ledger.NewArchive(store)
+func continueArchive(ctx context.Context, archive *ledger.Archive, options RestoreOptions, cut *backup.Cut) error {
 	if options.NewArchive {
-		if err := archive.Initialize(ctx); err != nil {
+		if err := archive.Initialize(ctx, options.Cluster.Original); err != nil {
 			return fmt.Errorf("create the archive: %w", err)
 		}
 	}
+	ownerErr := archive.CheckOwner(ctx, options.Cluster.Original)
 	for _, end := range cut.ArchiveEnds {
-		err := archive.CheckEnd(ctx, end)
+		err := cmp.Or(ownerErr, archive.CheckEnd(ctx, end))
 		if options.NewArchive && errors.Is(err, ledger.ErrNotContinued) {
 			err = archive.AcceptGap(ctx, end.Partition, end.Index)
 		}

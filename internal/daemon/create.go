@@ -42,6 +42,8 @@ type ClusterOptions struct {
 	Archive config.Archive
 	// Original is set by RestoreCluster to the cluster that the new one continues.
 	Original *config.Cluster
+	// restoreTime is set with Original, and follows that of every restore that the archive records.
+	restoreTime time.Time
 	// AuditAuthorityKey continues the trust root of a restored cluster. If it is empty, a new key is written to Directory.
 	AuditAuthorityKey string
 	// UseHugePages is copied to each node's config.
@@ -160,7 +162,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		cluster.Placement.NamedGroups[fmt.Sprintf("r%02d", index)] = group.ID(index % partitionCount)
 	}
 	if original := options.Original; original != nil {
-		cluster.ID, cluster.Placement = makeSuccessorID(original.ID), original.Placement
+		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
 		cluster.IsRestored = true
 	}
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
@@ -207,7 +209,7 @@ func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot 
 	for index, node := range nodes {
 		configPath := created.Nodes[index].ConfigPath
 		// A restored node must never found an empty group.
-		if _, restoreTime := splitClusterID(node.Cluster.ID); restoreTime == 0 {
+		if _, restoreTime := config.SplitClusterID(node.Cluster.ID); restoreTime == 0 {
 			if err := config.WriteFileAtomically(getBootstrapMarkerPath(configPath), []byte(node.Cluster.ID+"\n")); err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -78,7 +79,9 @@ func (i *instance) run(ctx context.Context) (err error) {
 	defer closeArchive()
 	i.faults = make(chan error, 1)
 	stopWatching, err := i.watchForSuccessor(ctx)
-	if err != nil {
+	if errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer stopWatching()

@@ -30,7 +30,7 @@ const maxInstallConcurrency = 5
 
 // RestoreOptions is the argument of RestoreCluster.
 type RestoreOptions struct {
-	// Cut selects the history. RestoreCluster sets its Archive, Scratch, Loader and Concurrency.
+	// Cut selects the history. RestoreCluster sets all but its Store, Manifest, Until and KeepTokens.
 	Cut backup.CutOptions
 	// Cluster describes the new nodes. Its Directory must not exist.
 	// The partitions and the dedup retention are those of the backup.
@@ -73,13 +73,13 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 			return nil, nil, err
 		}
 	}
+	archive := ledger.NewArchive(archiveStore)
 	if options.RollForward {
-		archive := ledger.NewArchive(archiveStore)
 		if err := archive.CheckBegun(ctx, original.Placement.PartitionCount); err != nil {
 			return nil, nil, fmt.Errorf("%w: %w", backup.ErrArchive, err)
 		}
-		options.Cut.Archive = archive
 	}
+	options.Cut.Archive, options.Cut.NoRollForward, options.Cut.NewArchive = archive, !options.RollForward, options.NewArchive
 	scratchDirectory, err := os.MkdirTemp(filepath.Dir(directory), ".quorate-restore-")
 	if err != nil {
 		return nil, nil, fmt.Errorf("create the scratch directory: %w", err)
@@ -97,9 +97,14 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 		if cut, err = backup.BuildCut(ctx, options.Cut); err != nil || options.DryRun {
 			return err
 		}
-		if err := continueArchive(ctx, archiveStore, options, cut); err != nil {
+		if err := continueArchive(ctx, archive, options, cut); err != nil {
 			return err
 		}
+		lastRestoreTime, err := archive.ReadLastRestoreTime(ctx, original.ID)
+		if err != nil {
+			return fmt.Errorf("read the earlier restores: %w", err)
+		}
+		options.Cluster.restoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
 		if err := os.Mkdir(directory, 0o700); err != nil {
 			return err
 		}
@@ -174,6 +179,9 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, origin
 	err = useOfflineStore(node.DataDirectory, func(store *storage.Store) error {
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
+	if err == nil {
+		err = config.WriteFileAtomically(getRestoredFilePath(node), nil)
+	}
 	if err != nil {
 		return err
 	}

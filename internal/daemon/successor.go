@@ -2,59 +2,131 @@ package daemon
 
 // A restored cluster has a new ID and new credentials, so the old cluster's nodes cannot
 // reach it. They can still reach each other, their clients and the gateway.
-// Each restored node therefore records its restore in the archive, and a node
-// that finds a later restore than its own stops.
+// Each restored node therefore records its restore in the archive, and starts its replicas
+// only once the old nodes have had the time to find the record. A node that finds a later
+// restore than its own stops, and never starts again.
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"path"
+	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/ledger"
 )
 
 const (
-	restoreMarkerPrefix   = "restores/"
 	successorPollInterval = 5 * time.Second
-	// successorCheckTimeout bounds one check, and so the delay of a start while the archive is unreachable.
+	// successorCheckTimeout bounds the delay of a start while the archive is unreachable.
 	successorCheckTimeout = 3 * time.Second
+	// predecessorStopTime covers a check that just missed the record, the interval, and the next check.
+	predecessorStopTime = successorPollInterval + 2*successorCheckTimeout
+
+	// supersededSuffix extends the config's path. The file holds the ID of a cluster that must not run again.
+	supersededSuffix = ".superseded"
+	// restoredFileName is in a restored data directory until its node has waited for the old cluster to stop.
+	restoredFileName = "RESTORED"
 )
 
 // ErrSuperseded means that the node's cluster has been restored on other nodes.
-var ErrSuperseded = errors.New("a restored cluster has replaced this one")
+var ErrSuperseded = ledger.ErrSuperseded
 
 type successorWatch struct {
-	store     *blobstore.Store
-	clusterID string
-	logger    *slog.Logger
+	archive        *ledger.Archive
+	node           *config.Node
+	supersededPath string
+	logger         *slog.Logger
+}
+
+func getRestoredFilePath(node *config.Node) string {
+	return filepath.Join(node.DataDirectory, restoredFileName)
+}
+
+// checkStoredVerdict ignores the file of another cluster: a restored node may take over the path of an old config.
+func (w *successorWatch) checkStoredVerdict() error {
+	content, err := os.ReadFile(w.supersededPath)
+	if strings.TrimSpace(string(content)) == w.node.Cluster.ID {
+		return fmt.Errorf("%w, as %s records", ErrSuperseded, w.supersededPath)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// storeVerdict returns verdict, which is ErrSuperseded.
+func (w *successorWatch) storeVerdict(verdict error) error {
+	if err := config.WriteFileAtomically(w.supersededPath, []byte(w.node.Cluster.ID+"\n")); err != nil {
+		w.logger.Error("cannot record that the cluster is superseded; do not start this node again", "error", err)
+	}
+	return verdict
 }
 
 // check returns only ErrSuperseded. A node must run while its archive is unreachable.
 func (w *successorWatch) check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, successorCheckTimeout)
-	defer cancel()
-	originalID, ownTime := splitClusterID(w.clusterID)
-	names, err := w.store.List(ctx, restoreMarkerPrefix+originalID+"-")
-	var newestTime int64
-	for _, name := range names {
-		_, restoreTime := splitClusterID(path.Base(name))
-		newestTime = max(newestTime, restoreTime)
+	isRecorded, err := w.archive.CheckCurrent(ctx, w.node.Cluster.ID)
+	if err == nil && !isRecorded {
+		// The archive has moved without its markers, or an older release has restored the cluster.
+		err = w.archive.RecordRestore(ctx, &w.node.Cluster)
 	}
-	if newestTime > ownTime {
-		return fmt.Errorf("%w: the archive records a restore at %s", ErrSuperseded, time.UnixMicro(newestTime).UTC().Format(time.RFC3339))
-	}
-	if err == nil && newestTime < ownTime {
-		err = w.store.Write(ctx, restoreMarkerPrefix+w.clusterID, []byte(w.clusterID))
-	}
-	if err != nil {
+	if errors.Is(err, ErrSuperseded) {
+		return w.storeVerdict(err)
+	} else if err != nil {
 		w.logger.Debug("cannot check the archive for a restore", "error", err)
 	}
 	return nil
+}
+
+// fencePredecessors returns at once unless this is the first start of a restored data directory.
+func (w *successorWatch) fencePredecessors(ctx context.Context) error {
+	path := getRestoredFilePath(w.node)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		err := w.archive.RecordRestore(ctx, &w.node.Cluster)
+		if err == nil {
+			break
+		} else if errors.Is(err, ErrSuperseded) {
+			return w.storeVerdict(err)
+		}
+		if isFirstAttempt {
+			w.logger.Error("cannot record the restore in the archive; the node waits until it can",
+				"archive", w.node.Archive.URL, "error", err)
+		}
+		if !delay.SleepFor(ctx, archiveRetryInterval) {
+			return ctx.Err()
+		}
+	}
+	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", predecessorStopTime)
+	if !delay.SleepFor(ctx, predecessorStopTime) {
+		return ctx.Err()
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return config.SyncDirectory(w.node.DataDirectory)
+}
+
+// permitStart returns nil once the node may start its replicas.
+func (w *successorWatch) permitStart(ctx context.Context) error {
+	if err := w.checkStoredVerdict(); err != nil {
+		return err
+	}
+	if err := w.fencePredecessors(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorCheckTimeout)
+	defer cancel()
+	return w.check(ctx)
 }
 
 // watchForSuccessor returns ErrSuperseded, or else goes on to watch until stop is called.
@@ -63,7 +135,7 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	watch := &successorWatch{store: store, clusterID: i.config.Cluster.ID, logger: i.logger}
+	watch := &successorWatch{ledger.NewArchive(store), i.config, i.configPath + supersededSuffix, i.logger}
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	stop = func() {
@@ -71,7 +143,7 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 		poller.Wait()
 		_ = store.Close() // The store buffers nothing.
 	}
-	if err := watch.check(ctx); err != nil {
+	if err := watch.permitStart(ctx); err != nil {
 		stop()
 		return nil, err
 	}
@@ -79,12 +151,10 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 	return stop, nil
 }
 
-// poll reports ErrSuperseded to onFault, unless ctx ends first.
+// poll reports ErrSuperseded to onFault, unless ctx ends first. Its checks have only the
+// store's timeout, so that an archive that is slow, but takes segments, still stops the node.
 func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
-	for {
-		if !delay.SleepFor(ctx, successorPollInterval) {
-			return
-		}
+	for delay.SleepFor(ctx, successorPollInterval) {
 		if err := w.check(ctx); err != nil {
 			onFault(err)
 			return

@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"path"
-	"slices"
 	"strconv"
 	"sync"
 
@@ -50,6 +49,20 @@ type Lineage struct {
 	FoundingMembership string
 	// LastIndex is a log index that the archive is known to have reached, or 0 if none is recorded.
 	LastIndex uint64
+	// RestoreTime is that of the writer's cluster; see config.SplitClusterID.
+	RestoreTime int64
+	// These two are set only in the current history. SkippedEpochIDs are later epochs that lost some of it
+	// and served nothing. GreatestEpochID covers every epoch of the partition that has written a segment.
+	SkippedEpochIDs []uint64
+	GreatestEpochID uint64
+
+	clusterID               string
+	firstUnconfirmedEpochID uint64
+}
+
+// usePinned gives use an Archive whose calls all reach the same directory.
+func (a *Archive) usePinned(ctx context.Context, use func(*Archive) error) error {
+	return a.store.UsePinned(ctx, func(store *blobstore.Store) error { return use(&Archive{store, a.lastSegments}) })
 }
 
 func getPartitionPrefix(partition group.ID) string { return fmt.Sprintf("ledger/%05d/", partition) }
@@ -66,9 +79,8 @@ func (a *Archive) writeLineage(ctx context.Context, segment *core.Segment, clust
 	record := &ledgerpb.Lineage{
 		Version: formatVersion, Epochs: epochs, LastIndex: segment.Mark.LastIndex,
 		PartitionCount: uint32(cluster.Placement.PartitionCount), PlacementGroups: map[string]uint32{},
-	}
-	if int(partition) < len(cluster.AuditMemberships) {
-		record.FoundingMembership = cluster.AuditMemberships[partition]
+		FoundingMembership: getFoundingMembership(cluster, partition),
+		ClusterId:          cluster.ID, FirstUnconfirmedEpoch: segment.FirstUnconfirmedEpoch,
 	}
 	for groupName, id := range cluster.Placement.NamedGroups {
 		record.PlacementGroups[groupName] = uint32(id)
@@ -88,35 +100,6 @@ func (a *Archive) listNumbers(ctx context.Context, prefix, suffix string) (numbe
 	return numbers, err
 }
 
-// findNewestEpoch returns the last epoch that has a lineage, unless the lineage of a later one is lost.
-func (a *Archive) findNewestEpoch(ctx context.Context, partition group.ID) (uint64, error) {
-	// Segments are listed before lineages, the reverse of the order of writes.
-	writtenIDs, err := a.listNumbers(ctx, getPartitionPrefix(partition), "/")
-	if err != nil {
-		return 0, err
-	}
-	epochIDs, err := a.listNumbers(ctx, getLineagePrefix(partition), "")
-	if err != nil {
-		return 0, err
-	}
-	newestID := slices.Max(append(epochIDs, 0))
-	for _, epochID := range slices.Backward(writtenIDs) {
-		if epochID <= newestID {
-			break
-		}
-		// An epoch's first segment precedes its lineage, but a segment that continues it does not.
-		if isContinued, err := a.hasConsecutiveSegments(ctx, getEpochPrefix(partition, epochID)); err != nil {
-			return 0, err
-		} else if isContinued {
-			return epochID, nil
-		}
-	}
-	if newestID == 0 {
-		return 0, fmt.Errorf("%w of partition %d", ErrEmpty, partition)
-	}
-	return newestID, nil
-}
-
 func (a *Archive) hasConsecutiveSegments(ctx context.Context, epochPrefix string) (bool, error) {
 	lastIndexes := map[uint64]bool{}
 	for extent, err := range a.scanSegments(ctx, epochPrefix, 0) {
@@ -128,14 +111,15 @@ func (a *Archive) hasConsecutiveSegments(ctx context.Context, epochPrefix string
 	return false, nil
 }
 
-// ReadLineage returns the history that ends with epochID or, if that is 0, with the newest epoch.
+// ReadLineage returns the history that ends with epochID or, if that is 0, the current one.
 func (a *Archive) ReadLineage(ctx context.Context, partition group.ID, epochID uint64) (*Lineage, error) {
 	if epochID == 0 {
-		var err error
-		if epochID, err = a.findNewestEpoch(ctx, partition); err != nil {
-			return nil, err
-		}
+		return a.selectLineage(ctx, partition)
 	}
+	return a.readEpochLineage(ctx, partition, epochID)
+}
+
+func (a *Archive) readEpochLineage(ctx context.Context, partition group.ID, epochID uint64) (*Lineage, error) {
 	name := getLineageName(partition, epochID)
 	encoded, err := a.store.Read(ctx, name)
 	if err != nil {
@@ -152,7 +136,9 @@ func (a *Archive) ReadLineage(ctx context.Context, partition group.ID, epochID u
 	lineage := &Lineage{
 		Epochs: record.Epochs, FoundingMembership: record.FoundingMembership, LastIndex: record.LastIndex,
 		Placement: placement.Table{PartitionCount: int(record.PartitionCount), NamedGroups: map[string]group.ID{}},
+		clusterID: record.ClusterId, firstUnconfirmedEpochID: record.FirstUnconfirmedEpoch,
 	}
+	_, lineage.RestoreTime = config.SplitClusterID(record.ClusterId)
 	for groupName, id := range record.PlacementGroups {
 		lineage.Placement.NamedGroups[groupName] = group.ID(id)
 	}

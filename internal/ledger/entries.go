@@ -34,8 +34,8 @@ type Entry struct {
 }
 
 // ReadEntries yields the archived entries after a position, in order, and then
-// at most one error. It follows the lineage of epochID or, if that is 0, of the newest
-// epoch. Entries that change nothing are not archived, so indexes may skip.
+// at most one error. It follows the lineage of epochID or, if that is 0, the current
+// one. Entries that change nothing are not archived, so indexes may skip.
 func (a *Archive) ReadEntries(ctx context.Context, partition group.ID, epochID uint64, after Position) iter.Seq2[*Entry, error] {
 	return func(yield func(*Entry, error) bool) {
 		lineage, err := a.ReadLineage(ctx, partition, epochID)

@@ -26,7 +26,7 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-var cluster = &config.Cluster{Placement: coretest.NewPlacement(1, 0)}
+var cluster = &config.Cluster{ID: "original", Placement: coretest.NewPlacement(1, 0)}
 
 // testPartition is one machine whose entries and archiving the test drives.
 type testPartition struct {
@@ -43,7 +43,7 @@ type testPartition struct {
 func newTestPartition(t testing.TB, configuration blobstore.Config, store kv.Store) *testPartition {
 	p := &testPartition{TB: t, blobs: blobtest.Open(t, configuration), unixNanos: 1_798_761_600 * int64(time.Second)}
 	p.archive = ledger.NewArchive(p.blobs)
-	require.NoError(t, p.archive.Initialize(t.Context()))
+	require.NoError(t, p.archive.Initialize(t.Context(), cluster))
 	p.openMachine(store)
 	p.beginEpoch(1)
 	stage, activation := coretest.NewDeployment("v1", 1)

@@ -22,8 +22,6 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 )
 
-const identityName = "ledger/identity"
-
 // ErrNotContinued means that a location lacks what a partition has archived last.
 var ErrNotContinued = errors.New("the location is not this cluster's archive, or has lost its end")
 
@@ -39,14 +37,6 @@ func getGapPrefix(partition group.ID) string { return getPartitionPrefix(partiti
 
 func getGapName(partition group.ID, lastIndex uint64) string {
 	return fmt.Sprintf("%s%016x", getGapPrefix(partition), lastIndex)
-}
-
-// Initialize makes the location an archive. Only the first start of a new cluster may call it.
-func (a *Archive) Initialize(ctx context.Context) error {
-	if err := a.store.Create(ctx); err != nil {
-		return err
-	}
-	return a.store.Write(ctx, identityName, nil)
 }
 
 // AcceptGap records an operator's decision that the entries of partition up to lastIndex are lost for good.
@@ -72,10 +62,10 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 	if err != nil {
 		return err
 	}
-	err = a.store.UsePinned(ctx, func(store *blobstore.Store) error {
-		pinned, name := &Archive{store, a.lastSegments}, location.formatName(location.epochPrefix)
-		return pinned.writeChecked(ctx, end, name, func() error {
-			if err := store.Write(ctx, name, blocks...); err != nil {
+	err = a.usePinned(ctx, func(pinned *Archive) error {
+		name := location.formatName(location.epochPrefix)
+		return pinned.writeChecked(ctx, cluster, end, name, func() error {
+			if err := pinned.store.Write(ctx, name, blocks...); err != nil {
 				return err
 			}
 			return pinned.writeLineage(ctx, segment, cluster)
@@ -88,10 +78,19 @@ func (a *Archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 }
 
 // writeChecked calls write, which stores segmentName and its lineage, if the location continues end.
-func (a *Archive) writeChecked(ctx context.Context, end End, segmentName string, write func() error) error {
-	_, identityErr := a.store.OpenObject(ctx, identityName)
-	if err := a.CheckEnd(ctx, end); err != nil {
+func (a *Archive) writeChecked(
+	ctx context.Context, cluster *config.Cluster, end End, segmentName string, write func() error,
+) error {
+	// A later segment proves the owner by the root of its predecessor.
+	hasIdentity, err := a.refuseForeign(ctx, cluster, end.Index == 0)
+	if err = cmp.Or(a.CheckEnd(ctx, end), err); err != nil {
 		return err
+	}
+	// A superseded cluster begins no epoch in the archive: its successor could have one with the same ID.
+	if end.Index == end.Epochs[len(end.Epochs)-1].ArchivedIndex {
+		if _, err := a.CheckCurrent(ctx, cluster.ID); err != nil {
+			return err
+		}
 	}
 	if err := write(); err != nil {
 		return err
@@ -105,8 +104,8 @@ func (a *Archive) writeChecked(ctx context.Context, end End, segmentName string,
 			return err
 		}
 	}
-	if errors.Is(identityErr, blobstore.ErrNotFound) {
-		return a.store.Write(ctx, identityName, nil)
+	if !hasIdentity {
+		return a.writeIdentity(ctx, cluster)
 	}
 	return nil
 }
@@ -128,36 +127,6 @@ func (a *Archive) CheckEnd(ctx context.Context, end End) error {
 			ErrNotContinued, end.Partition, end.Index, err)
 	}
 	return err
-}
-
-// checkIdentity also accepts an archive from before the identity object: one with a lineage of the first release, or
-// with consecutive segments. A write that a change of endpoint has sent to an empty location leaves neither.
-func (a *Archive) checkIdentity(ctx context.Context) error {
-	_, identityErr := a.store.OpenObject(ctx, identityName)
-	if !errors.Is(identityErr, blobstore.ErrNotFound) {
-		return identityErr
-	}
-	partitions, err := a.listPartitions(ctx)
-	for _, partition := range partitions {
-		if hasHistory, err := a.hasHistory(ctx, partition); hasHistory || err != nil {
-			return err
-		}
-	}
-	return cmp.Or(err, identityErr)
-}
-
-func (a *Archive) hasHistory(ctx context.Context, partition group.ID) (bool, error) {
-	epochIDs, err := a.listNumbers(ctx, getLineagePrefix(partition), "")
-	for _, epochID := range epochIDs {
-		if lineage, err := a.ReadLineage(ctx, partition, epochID); err != nil || lineage.LastIndex == 0 {
-			return err == nil, err
-		}
-		isContinued, err := a.hasConsecutiveSegments(ctx, getEpochPrefix(partition, epochID))
-		if isContinued || err != nil {
-			return isContinued, err
-		}
-	}
-	return false, err
 }
 
 func (a *Archive) checkLastSegment(ctx context.Context, end End) error {

@@ -178,7 +178,7 @@ func testEveryInterval(t *testing.T, priorSegmentCount int) {
 			p.archive = ledger.NewArchive(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
 				return []blobstore.Key{{}}, nil
 			}))
-			require.NoError(t, p.archive.Initialize(t.Context()))
+			require.NoError(t, p.archive.Initialize(t.Context(), cluster))
 			for range priorSegmentCount {
 				p.archiveBacklog(0)
 				p.runCommands(3)

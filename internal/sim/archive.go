@@ -73,7 +73,7 @@ func (s *simulation) createArchive() {
 		Archive: openArchive(mounted), nodeView: openArchive(mount), mount: mount,
 		simulation: s, localLeafCount: drawElement[uint64](s.random, 20, 100, 10_000),
 	}
-	err := s.archive.Initialize(context.Background())
+	err := s.archive.Initialize(context.Background(), s.cluster)
 	s.require(err == nil, "initialize the archive: %v", err)
 }
 

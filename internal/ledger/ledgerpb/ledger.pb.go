@@ -34,9 +34,13 @@ type Lineage struct {
 	// The partition's founding membership, signed by the trust root. Later ones are in the entries.
 	FoundingMembership string `protobuf:"bytes,5,opt,name=founding_membership,json=foundingMembership,proto3" json:"founding_membership,omitempty"`
 	// The epoch's segments reach at least this log index. It is 0 if the writer did not record it.
-	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The writer's cluster. Older releases leave it empty, also when they rewrite a lineage that had it.
+	ClusterId string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The first of the last epochs that had not confirmed their channels, and so had served nothing; 0 if there is none.
+	FirstUnconfirmedEpoch uint64 `protobuf:"varint,8,opt,name=first_unconfirmed_epoch,json=firstUnconfirmedEpoch,proto3" json:"first_unconfirmed_epoch,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -107,6 +111,20 @@ func (x *Lineage) GetFoundingMembership() string {
 func (x *Lineage) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Lineage) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Lineage) GetFirstUnconfirmedEpoch() uint64 {
+	if x != nil {
+		return x.FirstUnconfirmedEpoch
 	}
 	return 0
 }
@@ -409,7 +427,7 @@ var File_internal_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"%internal/ledger/ledgerpb/ledger.proto\x12\x11quorate.ledger.v1\x1a\x1finternal/core/corepb/core.proto\"\xec\x02\n" +
+	"%internal/ledger/ledgerpb/ledger.proto\x12\x11quorate.ledger.v1\x1a\x1finternal/core/corepb/core.proto\"\xc3\x03\n" +
 	"\aLineage\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12.\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x16.quorate.core.v1.EpochR\x06epochs\x12'\n" +
@@ -417,7 +435,10 @@ const file_internal_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10placement_groups\x18\x04 \x03(\v2/.quorate.ledger.v1.Lineage.PlacementGroupsEntryR\x0fplacementGroups\x12/\n" +
 	"\x13founding_membership\x18\x05 \x01(\tR\x12foundingMembership\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x06 \x01(\x04R\tlastIndex\x1aB\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\x126\n" +
+	"\x17first_unconfirmed_epoch\x18\b \x01(\x04R\x15firstUnconfirmedEpoch\x1aB\n" +
 	"\x14PlacementGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbd\x01\n" +

@@ -95,6 +95,7 @@ func (a *Archiver) Advance(releasedIndex uint64) {
 			return
 		}
 		segment.Mark.LocalLeafCount = a.config.Archive.LocalLeafCount
+		segment.FirstUnconfirmedEpoch = a.config.Machine.GetChannels().FindFirstUnconfirmedEpoch()
 		a.segment, a.lastReadTime = segment, now
 	}
 	// The segment may end with entries that are uncommitted, or on which this leader has diverged.

@@ -1,0 +1,272 @@
+//go:build long
+
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/localcluster"
+)
+
+// lineageTest has an original cluster that reaches its archive through a symbolic link, which stands for a mount.
+type lineageTest struct {
+	*backupTest
+	mountPath     string
+	providerCount int
+}
+
+// restoredNode is a restored cluster of one node.
+type restoredNode struct {
+	*localcluster.Process
+	client          *client.Client
+	clusterFilePath string
+	report          *backup.Report
+}
+
+func startLineageTest(t *testing.T, options localcluster.Options) *lineageTest {
+	t.Parallel()
+	location, mountPath, configureNode := blobtest.NewDirectory(t), filepath.Join(t.TempDir(), "mount"), options.ConfigureNode
+	b := &backupTest{T: t, location: location, store: blobtest.Open(t, location)}
+	require.NoError(t, errors.Join(b.store.Create(t.Context()), os.Symlink(location.URL, mountPath)))
+	options.ConfigureNode = func(node *config.Node) {
+		if node.Archive.URL, node.Archive.KeyFile = mountPath, location.KeyFile; configureNode != nil {
+			configureNode(node)
+		}
+	}
+	b.old = startLocalCluster(t, options)
+	t.Cleanup(func() { localcluster.KillNodes(b.old.Nodes...) })
+	return &lineageTest{backupTest: b, mountPath: mountPath}
+}
+
+func (l *lineageTest) buildRegistration(target *client.Client, partition int) client.Command {
+	l.providerCount++
+	return client.Command{
+		ID: target.NewCommandID(), Module: "claims", Name: "register_provider",
+		Request: fmt.Sprintf(`{"provider_id": "r%02d/P%d", "bank_account": "A"}`, partition, l.providerCount),
+	}
+}
+
+func (l *lineageTest) registerProvider(target *client.Client, partition int) client.Receipt {
+	result, err := target.Submit(l.Context(), l.buildRegistration(target, partition))
+	require.NoError(l, err)
+	return result.Receipt
+}
+
+func (l *lineageTest) waitForStatus(target *client.Client, partition int, isReached func(client.PartitionStatus) bool) {
+	waitUntil(l.T, func() error {
+		status, err := target.GetStatus(l.Context())
+		if err == nil && !isReached(status.Partitions[partition]) {
+			err = fmt.Errorf("the status is %+v", status.Partitions[partition])
+		}
+		return err
+	})
+}
+
+// registerAndArchive returns the receipt of a command that is in the archive.
+func (l *lineageTest) registerAndArchive(target *client.Client, partition int) client.Receipt {
+	l.waitForStatus(target, partition, func(status client.PartitionStatus) bool { return status.Serving })
+	receipt := l.registerProvider(target, partition)
+	l.waitForStatus(target, partition, func(status client.PartitionStatus) bool {
+		return status.ArchivedIndex >= receipt.LogIndex
+	})
+	return receipt
+}
+
+func (l *lineageTest) createBackup(clusterFilePath string) (name string) {
+	return strings.TrimSpace(l.runBackupCommand(0, "create", "--cluster", clusterFilePath).stdout)
+}
+
+// restoreToNode does not start the node.
+func (l *lineageTest) restoreToNode(flags ...string) *restoredNode {
+	directory := filepath.Join(l.TempDir(), "restored")
+	l.runRestore(0, directory, append(flags, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", reserveBasePort(l.T)))...)
+	restored := &restoredNode{clusterFilePath: filepath.Join(directory, localcluster.ClusterFileName)}
+	file, err := client.LoadClusterFile(restored.clusterFilePath)
+	require.NoError(l, err)
+	restored.Process = &localcluster.Process{Name: "restored", Command: file.Nodes[0].Command, LogPath: directory + ".log"}
+	l.Cleanup(restored.Kill)
+	restored.client, err = client.New(file.GetConfig())
+	require.NoError(l, err)
+	l.Cleanup(restored.client.Close)
+	restored.report, err = backup.ReadReport(directory)
+	require.NoError(l, err)
+	return restored
+}
+
+func (l *lineageTest) requireKept(report *backup.Report, receipts ...client.Receipt) {
+	l.Helper()
+	for _, receipt := range receipts {
+		require.Equal(l, receipt.Epoch, report.Partitions[receipt.Partition].Epoch)
+		require.LessOrEqual(l, receipt.LogIndex, report.Partitions[receipt.Partition].LogIndex)
+	}
+}
+
+// waitForLogLine returns the first of texts that the log of process has.
+func waitForLogLine(t *testing.T, process *localcluster.Process, texts ...string) (found string) {
+	waitUntil(t, func() error {
+		content, err := os.ReadFile(process.LogPath)
+		for _, found = range texts {
+			if strings.Contains(string(content), found) {
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("the log has none of %q: %s", texts, content))
+	})
+	return found
+}
+
+const servingLogText = "msg=serving"
+
+func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
+	original, copyPath := l.old.Nodes[0], filepath.Join(t.TempDir(), "copy")
+	l.waitUntilArchived()
+	firstBackup := l.createBackup(l.old.GetClusterFilePath())
+	original.Kill()
+	restored := l.restoreToNode()
+	require.NoError(t, restored.Start())
+	l.registerAndArchive(restored.client, 0)
+
+	// The original has a cold start without its mount, and so begins a later epoch than its successor's.
+	require.NoError(t, errors.Join(original.CopyData(copyPath), original.RollBackData(copyPath)))
+	require.NoError(t, errors.Join(os.Remove(l.mountPath), original.Start(), l.old.WaitUntilServing(t.Context())))
+	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
+	waitForLogLine(t, original.Process, daemon.ErrSuperseded.Error())
+	original.Kill()
+
+	last := l.registerAndArchive(restored.client, 0)
+	l.createBackup(restored.clusterFilePath)
+	restored.Kill()
+	l.requireKept(l.restoreToNode().report, last)
+	l.requireKept(l.restoreToNode("--name", firstBackup).report, last)
+}
+
+func TestRestoredNodeServesOnlyAfterTheOriginalHasStoppedForGood(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	original, mountPath := l.old.Nodes[0], filepath.Join(t.TempDir(), "mount")
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	require.NoError(t, os.Symlink(l.location.URL, mountPath))
+	restored := l.restoreToNode("--archive", mountPath)
+
+	t.Run("without its mount", func(t *testing.T) {
+		require.NoError(t, errors.Join(os.Remove(mountPath), os.Mkdir(mountPath, 0o700), restored.Start()))
+		defer restored.Stop()
+		require.NotEqual(t, servingLogText, waitForLogLine(t, restored.Process, servingLogText, "cannot record the restore"))
+		require.NoError(t, os.Remove(mountPath), "the mount point must stay empty")
+	})
+	t.Run("beside the original", func(t *testing.T) {
+		require.NoError(t, errors.Join(os.RemoveAll(mountPath), os.Symlink(l.location.URL, mountPath)))
+		// The original checks the archive at its start, so its next check is a whole interval away.
+		original.Stop()
+		require.NoError(t, errors.Join(original.Start(), l.old.WaitUntilServing(t.Context()), restored.Start()))
+		commands := l.registerUntilStopped(original)
+		l.waitForStatus(restored.client, 0, func(status client.PartitionStatus) bool { return status.Serving })
+		for _, command := range slices.Backward(commands) {
+			_, err := restored.client.Submit(t.Context(), command)
+			require.Equal(t, client.CodeTooOld, client.GetCode(err))
+		}
+	})
+	t.Run("the original loses its mount", func(t *testing.T) {
+		original.Kill()
+		require.NoError(t, errors.Join(os.Remove(l.mountPath), os.Remove(original.LogPath), original.Start()))
+		require.NotEqual(t, servingLogText, waitForLogLine(t, original.Process, servingLogText, daemon.ErrSuperseded.Error()))
+	})
+}
+
+// registerUntilStopped returns the commands that the original acknowledges until its node exits.
+func (l *lineageTest) registerUntilStopped(original *localcluster.Node) (commands []client.Command) {
+	waitUntil(l.T, func() error {
+		if !original.IsRunning() {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(l.Context(), time.Second)
+		defer cancel()
+		command := l.buildRegistration(l.old.Client, 0)
+		if _, err := l.old.Client.Submit(ctx, command); err == nil {
+			commands = append(commands, command)
+		}
+		return errors.New("the original still runs")
+	})
+	return commands
+}
+
+func TestRestoreWithoutRollForwardConsultsTheArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	firstBackup := l.createBackup(l.old.GetClusterFilePath())
+	voided := l.registerAndArchive(l.old.Client, 0)
+	l.createBackup(l.old.GetClusterFilePath())
+	l.old.Nodes[0].Kill()
+	first := l.restoreToNode("--name", firstBackup, "--no-roll-forward")
+	t.Run("the report lists archived commands", func(t *testing.T) {
+		require.Contains(t, fmt.Sprint(first.report.Partitions[0].DiscardedCommandIDs), voided.CommandID.String())
+		require.False(t, first.report.Partitions[0].DiscardedIsIncomplete)
+	})
+	require.NoError(t, first.Start())
+	kept := l.registerAndArchive(first.client, 0)
+	first.Kill()
+
+	for _, flags := range [][]string{{"--dry-run", "--no-roll-forward"}, {"--dry-run"}} {
+		require.Contains(t, l.runRestore(1, filepath.Join(t.TempDir(), "second"), flags...).stderr, "an earlier backup")
+	}
+	second := l.restoreToNode("--name", firstBackup).report
+	l.requireKept(second, kept)
+	require.Equal(t, []backup.KeptEpoch{
+		{Epoch: voided.Epoch, LastLogIndex: first.report.Partitions[0].LogIndex},
+		{Epoch: kept.Epoch, LastLogIndex: second.Partitions[0].LogIndex},
+	}, second.Partitions[0].KeptEpochs)
+
+	report := l.restoreToNode("--no-roll-forward", "--new-archive", "--archive", filepath.Join(t.TempDir(), "new")).report
+	require.True(t, report.Partitions[0].DiscardedIsIncomplete)
+}
+
+// Each partition has one node. Partition 1 returns with an old disk and halts with 0, while 2 goes on.
+func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{
+		NodeCount: 3, PartitionCount: 3, ReplicaCount: 1, ConfigureNode: func(node *config.Node) {
+			node.Cluster.PartitionReplicas, node.Cluster.DisableBalancing = [][]group.NodeID{{1}, {2}, {3}}, true
+		},
+	})
+	submitAccepted(t, l.old.Client, "claims", "enroll_member", `{"member_id": "r00/M", "deductible_cents": 0,
+		"coinsurance_percent": 0, "out_of_pocket_max_cents": 0, "coverage_start": "2027-01-01", "coverage_end": "2027-12-31"}`)
+	submitAccepted(t, l.old.Client, "claims", "register_provider", `{"provider_id": "r01/P", "bank_account": "A"}`)
+	firstBackup := l.createBackup(l.old.GetClusterFilePath())
+	node, copyPath := l.old.Nodes[1], filepath.Join(t.TempDir(), "copy")
+	node.Kill()
+	require.NoError(t, errors.Join(node.CopyData(copyPath), node.Start(), l.old.WaitUntilServing(t.Context())))
+	l.submitClaim("in-the-backup")
+	l.createBackup(l.old.GetClusterFilePath())
+	receipts := []client.Receipt{l.submitClaim("in-the-archive").receipt, l.registerAndArchive(l.old.Client, 1)}
+
+	node.Kill()
+	require.NoError(t, errors.Join(node.RollBackData(copyPath), node.Start()))
+	l.waitForStatus(l.old.Client, 1, func(status client.PartitionStatus) bool {
+		_, err := l.store.Read(t.Context(), fmt.Sprintf("ledger/00001/epochs/%016x", status.Epoch))
+		return status.HaltReason != "" && err == nil
+	})
+	receipts = append(receipts, l.registerAndArchive(l.old.Client, 2))
+	localcluster.KillNodes(l.old.Nodes...)
+
+	l.requireKept(l.restoreToNode("--name", firstBackup).report, receipts...)
+	restored := l.restoreToNode()
+	l.requireKept(restored.report, receipts...)
+	require.NoError(t, restored.Start())
+	l.registerAndArchive(restored.client, 1)
+	runCommand(t, 0, "audit", "replay", "--cluster", restored.clusterFilePath)
+}

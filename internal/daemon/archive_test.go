@@ -1,0 +1,51 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/ledger"
+)
+
+func TestNewClusterRefusesAnArchiveInUse(t *testing.T) {
+	location := blobtest.NewDirectory(t)
+	startNodes(createNodes(t, 1, func(node *config.Node) { node.Archive.BlobStore = location })...)
+	identityPath := filepath.Join(location.URL, "ledger", "identity")
+	expectedIdentity, err := os.ReadFile(identityPath)
+	require.NoError(t, err)
+	for _, keyFile := range []string{location.KeyFile, blobtest.NewDirectory(t).KeyFile} {
+		second := createNodes(t, 1, func(node *config.Node) { node.Archive.URL, node.Archive.KeyFile = location.URL, keyFile })
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		require.ErrorContains(t, second[0].run(ctx), "expected an empty location for a new cluster")
+		cancel()
+		identity, err := os.ReadFile(identityPath)
+		require.NoError(t, err)
+		require.Equal(t, expectedIdentity, identity)
+	}
+}
+
+func TestOneEmptyMountPointDoesNotBecomeAnArchive(t *testing.T) {
+	location, mountPath := blobtest.NewDirectory(t), filepath.Join(t.TempDir(), "mount")
+	require.NoError(t, os.Mkdir(mountPath, 0o700))
+	startNodes(createNodes(t, 3, func(node *config.Node) {
+		if node.Archive.BlobStore = location; node.ID == 1 {
+			node.Archive.URL = mountPath
+		}
+	})...)
+	require.NoDirExists(t, filepath.Join(mountPath, "ledger"))
+
+	// The node may create the directory again between the two calls.
+	require.Eventually(t, func() bool {
+		return errors.Join(os.RemoveAll(mountPath), os.Symlink(location.URL, mountPath)) == nil
+	}, testTimeout, time.Millisecond)
+	archive := ledger.NewArchive(blobtest.Open(t, location))
+	require.Eventually(t, func() bool { return archive.CheckBegun(t.Context(), 2) == nil }, testTimeout, pollInterval)
+}

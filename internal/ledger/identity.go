@@ -1,0 +1,159 @@
+package ledger
+
+// The identity object names the first cluster of the archive, and is never replaced. Older releases wrote an empty
+// one or none; the lineages then show whose archive it is.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+const (
+	identityName = "ledger/identity"
+	// FounderPrefix begins the names of the votes of VoteForLocation. Their content is never read.
+	FounderPrefix = "founders/"
+)
+
+// ErrForeign means that a location belongs to a cluster that is neither this one nor related to it by restores.
+var ErrForeign = errors.New("the location is the archive of another cluster")
+
+// Initialize makes the location the archive of cluster, unless it is an archive already.
+func (a *Archive) Initialize(ctx context.Context, cluster *config.Cluster) error {
+	_, err := a.initializeIfChosen(ctx, cluster, func(*blobstore.Store) (bool, error) { return true, nil })
+	return err
+}
+
+// VoteForLocation is Initialize for a node at the first start of a new cluster. One node cannot tell the shared
+// location from an empty mount point, so a location becomes the archive only with the votes of most nodes.
+func (a *Archive) VoteForLocation(
+	ctx context.Context, cluster *config.Cluster, node group.NodeID,
+) (isInitialized bool, _ error) {
+	prefix := FounderPrefix + cluster.ID + "/"
+	return a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
+		if err := store.Write(ctx, prefix+node.String(), nil); err != nil {
+			return false, err
+		}
+		names, err := store.List(ctx, prefix)
+		voteCount := 0
+		for _, peer := range cluster.Nodes {
+			if slices.Contains(names, prefix+peer.ID.String()) {
+				voteCount++
+			}
+		}
+		return 2*voteCount > len(cluster.Nodes), err
+	})
+}
+
+func (a *Archive) initializeIfChosen(
+	ctx context.Context, cluster *config.Cluster, isChosen func(*blobstore.Store) (bool, error),
+) (isInitialized bool, err error) {
+	if err := a.store.Create(ctx); err != nil {
+		return false, err
+	}
+	err = a.usePinned(ctx, func(pinned *Archive) (err error) {
+		if isInitialized, err = pinned.refuseForeign(ctx, cluster, true); isInitialized || err != nil {
+			return err
+		}
+		if isInitialized, err = isChosen(pinned.store); !isInitialized || err != nil {
+			return err
+		}
+		return pinned.writeIdentity(ctx, cluster)
+	})
+	return isInitialized && err == nil, err
+}
+
+func (a *Archive) writeIdentity(ctx context.Context, cluster *config.Cluster) error {
+	originalID, _ := config.SplitClusterID(cluster.ID)
+	return a.store.Write(ctx, identityName, []byte(originalID))
+}
+
+// CheckOwner requires that the location is an archive, and not that of another cluster.
+func (a *Archive) CheckOwner(ctx context.Context, cluster *config.Cluster) error {
+	hasIdentity, err := a.refuseForeign(ctx, cluster, true)
+	if hasIdentity || err != nil {
+		return err
+	}
+	return a.checkIdentity(ctx)
+}
+
+// refuseForeign returns ErrForeign if the identity names another cluster or, with
+// mayReadLineages, if it names none and the lineages are of another cluster.
+func (a *Archive) refuseForeign(
+	ctx context.Context, cluster *config.Cluster, mayReadLineages bool,
+) (hasIdentity bool, _ error) {
+	ownerID, err := a.store.Read(ctx, identityName)
+	if err != nil && !errors.Is(err, blobstore.ErrNotFound) {
+		return false, err
+	}
+	originalID, restoreTime := config.SplitClusterID(cluster.ID)
+	switch {
+	case len(ownerID) > 0 && string(ownerID) != originalID:
+		return true, fmt.Errorf("%w: %s names cluster %.64q, expected %q", ErrForeign, identityName, ownerID, originalID)
+	// A restored cluster has founders that no lineage names yet. Its restore has checked the location.
+	case len(ownerID) == 0 && mayReadLineages && restoreTime == 0:
+		return err == nil, a.refuseForeignLineages(ctx, cluster)
+	}
+	return err == nil, nil
+}
+
+// refuseForeignLineages returns ErrForeign if the location has lineages, and none with the founders of cluster.
+func (a *Archive) refuseForeignLineages(ctx context.Context, cluster *config.Cluster) error {
+	partitions, result := a.listPartitions(ctx)
+	for _, partition := range partitions {
+		lineages, err := a.readAllLineages(ctx, partition)
+		if err != nil {
+			return err
+		}
+		for _, lineage := range lineages {
+			if lineage.FoundingMembership == getFoundingMembership(cluster, partition) {
+				return nil
+			}
+			result = fmt.Errorf("%w: no lineage has the founding membership of cluster %q", ErrForeign, cluster.ID)
+		}
+	}
+	return result
+}
+
+func getFoundingMembership(cluster *config.Cluster, partition group.ID) string {
+	if int(partition) < len(cluster.AuditMemberships) {
+		return cluster.AuditMemberships[partition]
+	}
+	return ""
+}
+
+// checkIdentity also accepts an archive from before the identity object: one with a lineage of the first release, or
+// with consecutive segments. A write that a change of endpoint has sent to an empty location leaves neither.
+func (a *Archive) checkIdentity(ctx context.Context) error {
+	_, identityErr := a.store.OpenObject(ctx, identityName)
+	if !errors.Is(identityErr, blobstore.ErrNotFound) {
+		return identityErr
+	}
+	partitions, err := a.listPartitions(ctx)
+	for _, partition := range partitions {
+		if hasHistory, err := a.hasHistory(ctx, partition); hasHistory || err != nil {
+			return err
+		}
+	}
+	return cmp.Or(err, identityErr)
+}
+
+func (a *Archive) hasHistory(ctx context.Context, partition group.ID) (bool, error) {
+	epochIDs, err := a.listNumbers(ctx, getLineagePrefix(partition), "")
+	for _, epochID := range epochIDs {
+		if lineage, err := a.ReadLineage(ctx, partition, epochID); err != nil || lineage.LastIndex == 0 {
+			return err == nil, err
+		}
+		isContinued, err := a.hasConsecutiveSegments(ctx, getEpochPrefix(partition, epochID))
+		if isContinued || err != nil {
+			return isContinued, err
+		}
+	}
+	return false, err
+}

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+)
+
+const restoreMarkerPrefix = "restores/"
+
+// ErrSuperseded means that a cluster has been restored on other nodes.
+var ErrSuperseded = errors.New("a restored cluster has replaced this one")
+
+var restoreMarkerPattern = regexp.MustCompile(`^` + restoreMarkerPrefix + `(\w+-\d+)?$`)
+
+// IsRestoreMarkerName reports whether name is that of a restore marker in the archive, or of their directory.
+func IsRestoreMarkerName(name string) bool { return restoreMarkerPattern.MatchString(name) }
+
+// listRestoreTimes returns the restore times of the clusters whose IDs begin with idPrefix and that have started.
+func (a *Archive) listRestoreTimes(ctx context.Context, idPrefix string) (restoreTimes []int64, _ error) {
+	names, err := a.store.List(ctx, restoreMarkerPrefix+idPrefix)
+	for _, name := range names {
+		_, restoreTime := config.SplitClusterID(path.Base(name))
+		restoreTimes = append(restoreTimes, restoreTime)
+	}
+	return restoreTimes, err
+}
+
+// ReadLastRestoreTime returns the greatest restore time, in microseconds, that is recorded
+// for the original of clusterID and its successors, or 0.
+func (a *Archive) ReadLastRestoreTime(ctx context.Context, clusterID string) (int64, error) {
+	originalID, _ := config.SplitClusterID(clusterID)
+	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
+	return slices.Max(append(restoreTimes, 0)), err
+}
+
+// CheckCurrent returns ErrSuperseded if the archive records a later restore than that of clusterID.
+// isRecorded is false if clusterID is of a restored cluster whose own marker is missing.
+func (a *Archive) CheckCurrent(ctx context.Context, clusterID string) (isRecorded bool, _ error) {
+	_, ownTime := config.SplitClusterID(clusterID)
+	lastTime, err := a.ReadLastRestoreTime(ctx, clusterID)
+	if lastTime > ownTime {
+		return false, fmt.Errorf("%w: the archive records a restore at %s",
+			ErrSuperseded, time.UnixMicro(lastTime).UTC().Format(time.RFC3339))
+	}
+	return lastTime == ownTime, err
+}
+
+// RecordRestore supersedes the predecessors of cluster. It writes nothing to a location that fails CheckOwner.
+func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster) error {
+	return a.usePinned(ctx, func(pinned *Archive) error {
+		if err := pinned.CheckOwner(ctx, cluster); err != nil {
+			return err
+		}
+		if _, err := pinned.CheckCurrent(ctx, cluster.ID); err != nil {
+			return err
+		}
+		if err := pinned.store.Write(ctx, restoreMarkerPrefix+cluster.ID, []byte(cluster.ID)); err != nil {
+			return err
+		}
+		// An endpoint cannot be pinned.
+		return pinned.CheckOwner(ctx, cluster)
+	})
+}
