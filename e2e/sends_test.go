@@ -87,10 +87,10 @@ func TestSendsAndTimersSurviveARestoreAndReplay(t *testing.T) {
 	require.Regexp(t, `"held_cents": ?0`, restored.runClientCommand(t, 0, "query", "transfers", "get_account", `{"account_id": "r00/A"}`).stdout)
 	require.Regexp(t, `"entry_count": ?4\b`, restored.runClientCommand(t, 0, "query", "statements", "get_totals", `{}`).stdout)
 
-	// The replay crosses the restore, and ends at each leader's root.
-	status, err := restoredClient.GetStatus(t.Context())
-	require.NoError(t, err)
+	// The replay crosses the restore, and ends at each leader's root, which the release of the payment hold moves.
 	waitUntil(t, func() error {
+		status, err := restoredClient.GetStatus(t.Context())
+		require.NoError(t, err)
 		output := restored.runClientCommand(t, 0, "audit", "replay").stdout
 		for _, partition := range status.Partitions {
 			if !strings.Contains(output, partition.AuditRoot.String()) {
