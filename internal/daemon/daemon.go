@@ -92,6 +92,9 @@ func Run(ctx context.Context, options Options) error {
 	for {
 		err := checkIdentity(nodeConfig, disk)
 		if err == nil {
+			err = removeRestoredBootstrapMarker(ctx, options.ConfigPath, nodeConfig, logger)
+		}
+		if err == nil {
 			err = loadFirstScopes(options.ConfigPath, nodeConfig)
 		}
 		if err == nil {

@@ -35,8 +35,9 @@ func (a *Archive) Initialize(ctx context.Context, cluster *config.Cluster) error
 func (a *Archive) VoteForLocation(
 	ctx context.Context, cluster *config.Cluster, node group.NodeID,
 ) (isInitialized bool, _ error) {
-	prefix := FounderPrefix + cluster.ID + "/"
-	return a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
+	prefix, hasVoted := getVotePrefix(cluster), false
+	isInitialized, err := a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
+		hasVoted = true
 		if err := store.Write(ctx, prefix+node.String(), nil); err != nil {
 			return false, err
 		}
@@ -49,6 +50,22 @@ func (a *Archive) VoteForLocation(
 		}
 		return 2*voteCount > len(cluster.Nodes), err
 	})
+	if isInitialized && !hasVoted { // HasFounded needs the votes of late founders too.
+		err = a.store.Write(ctx, prefix+node.String(), nil)
+	}
+	return isInitialized && err == nil, err
+}
+
+func getVotePrefix(cluster *config.Cluster) string { return FounderPrefix + cluster.ID + "/" }
+
+// HasFounded reports whether the archive shows that node has had its first start, and that cluster has a
+// history. An archive that has a history and no votes is from an older release, whose founders have all started.
+func (a *Archive) HasFounded(ctx context.Context, cluster *config.Cluster, node group.NodeID) bool {
+	if _, err := a.readAnyLineage(ctx); err != nil || a.CheckOwner(ctx, cluster) != nil {
+		return false
+	}
+	names, err := a.store.List(ctx, getVotePrefix(cluster))
+	return err == nil && (len(names) == 0 || slices.Contains(names, getVotePrefix(cluster)+node.String()))
 }
 
 func (a *Archive) initializeIfChosen(
