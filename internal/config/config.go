@@ -41,6 +41,8 @@ type Cluster struct {
 	AuditMemberships []string `json:"audit_memberships"`
 	// ProtocolVersion is the version at creation; 0 means version.First. The control group records upgrades.
 	ProtocolVersion uint32 `json:"protocol_version,omitempty"`
+	// CreatedAt precedes every command of this cluster and of those that it continues. Older releases set none.
+	CreatedAt time.Time `json:"created_at,omitzero"`
 	// IsRestored holds each gateway's payments until they have been matched once under this ID.
 	IsRestored bool `json:"restored,omitempty"`
 	// ReplaceAfter is the silence after which a node's replicas are rebuilt on other nodes.

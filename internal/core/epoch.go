@@ -46,6 +46,14 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	})
 }
 
+// boundFirstReconciliation precedes the advance of the log time. A cold start before the first entry has
+// no log time from which to reconcile, but no command that it may have lost is older than the cluster.
+func (m *Machine) boundFirstReconciliation(entry *corepb.Entry) {
+	if m.metadata.LogUnixNanos == 0 && m.metadata.ReconcileSinceUnixNanos != 0 && entry.CreatedUnixNanos > 0 {
+		m.metadata.ReconcileSinceUnixNanos = min(entry.CreatedUnixNanos, entry.UnixNanos)
+	}
+}
+
 // Lineage holds the epochs of the partition, and their terms. It writes Metadata.term and Metadata.term_last_index.
 type Lineage struct {
 	// epochs is in ascending order.

@@ -157,6 +157,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.store.checksums.isEnabled = m.metadata.Version >= version.Second
 	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
+	m.boundFirstReconciliation(entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)

@@ -149,6 +149,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 		DedupRetention: config.Duration(options.DedupRetention),
 		Gateways:       options.Gateways,
 
+		CreatedAt:       time.Now().UTC().Truncate(time.Second),
 		ProtocolVersion: version.Supported.Newest,
 		ReplaceAfter:    config.Duration(options.ReplaceAfter),
 	}
@@ -163,7 +164,7 @@ func buildCluster(options *ClusterOptions) (*config.Cluster, error) {
 	}
 	if original := options.Original; original != nil {
 		cluster.ID, cluster.Placement = config.MakeSuccessorID(original.ID, options.restoreTime), original.Placement
-		cluster.IsRestored = true
+		cluster.IsRestored, cluster.CreatedAt = true, original.CreatedAt
 	}
 	topology.PlaceReplicas(cluster, options.ReplicaCount, max(options.ReplicaCount, min(nodeCount, maxControlReplicaCount)))
 	return cluster, cluster.Validate()

@@ -1,6 +1,6 @@
 package partition
 
-// This file supplies the fields of an entry with which replicas detect positions from lost history.
+// This file supplies the fields of an entry with which replicas recognize and bound lost history.
 
 import (
 	"github.com/nivara-health/quorate/internal/group"
@@ -28,4 +28,13 @@ func (l *leader) getItemSessionToken(r *request) []byte {
 		return nil
 	}
 	return r.SessionToken
+}
+
+// getEntryCreationTime returns Entry.created_unix_nanos for a new entry.
+func (l *leader) getEntryCreationTime() int64 {
+	createdAt := l.config.Cluster.CreatedAt
+	if l.machine.GetLogUnixNanos() != 0 || createdAt.IsZero() || !l.canLogPositions() {
+		return 0
+	}
+	return createdAt.UnixNano()
 }

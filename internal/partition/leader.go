@@ -177,6 +177,7 @@ func (l *leader) proposeEntry() bool {
 		DedupRetentionNanos: int64(l.config.Cluster.DedupRetention),
 		Seed:                seed[:],
 		Term:                l.getEntryTerm(),
+		CreatedUnixNanos:    l.getEntryCreationTime(),
 	}
 	// A new leader counts from when it applied its predecessor's last entry, which is later than that entry's stamp.
 	if l.lastStampTime == 0 {

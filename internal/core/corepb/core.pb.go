@@ -225,6 +225,8 @@ type Entry struct {
 	Items               []*Item `protobuf:"bytes,6,rep,name=items,proto3" json:"items,omitempty"`
 	// The leader's Raft term minus the first of its epoch, modulo session.TermCount. 0 below protocol version 3.
 	Term uint32 `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	// From protocol 3, in a partition's first entries: the cluster's creation time, or 0 if that is unknown.
+	CreatedUnixNanos int64 `protobuf:"varint,170,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
 	// From protocol 3: the leader refuses requests because of its archive backlog, so the entry refuses prepares.
 	IsArchiveBacklogFull bool `protobuf:"varint,90,opt,name=is_archive_backlog_full,json=isArchiveBacklogFull,proto3" json:"is_archive_backlog_full,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -306,6 +308,13 @@ func (x *Entry) GetItems() []*Item {
 func (x *Entry) GetTerm() uint32 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Entry) GetCreatedUnixNanos() int64 {
+	if x != nil {
+		return x.CreatedUnixNanos
 	}
 	return 0
 }
@@ -3331,7 +3340,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xa5\x02\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xd4\x02\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -3340,7 +3349,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15dedup_retention_nanos\x18\x04 \x01(\x03R\x13dedupRetentionNanos\x12\x12\n" +
 	"\x04seed\x18\x05 \x01(\fR\x04seed\x12+\n" +
 	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x12\x12\n" +
-	"\x04term\x18\a \x01(\rR\x04term\x125\n" +
+	"\x04term\x18\a \x01(\rR\x04term\x12-\n" +
+	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\"\xf5\x06\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +

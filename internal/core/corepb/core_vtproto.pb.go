@@ -32,6 +32,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.ElapsedNanos = m.ElapsedNanos
 	r.DedupRetentionNanos = m.DedupRetentionNanos
 	r.Term = m.Term
+	r.CreatedUnixNanos = m.CreatedUnixNanos
 	r.IsArchiveBacklogFull = m.IsArchiveBacklogFull
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -140,7 +141,9 @@ func (m *Item_EffectOperation) CloneVT() isItem_Operation {
 	}
 	r := new(Item_EffectOperation)
 	if rhs := m.EffectOperation; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.EffectOperation }); ok {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *wirepb.EffectOperation
+		}); ok {
 			r.EffectOperation = vtpb.CloneVT()
 		} else {
 			r.EffectOperation = proto.Clone(rhs).(*wirepb.EffectOperation)
@@ -1276,6 +1279,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CreatedUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUnixNanos))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsArchiveBacklogFull {
 		i--
@@ -4350,6 +4360,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.IsArchiveBacklogFull {
 		n += 3
 	}
+	if m.CreatedUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CreatedUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5852,6 +5865,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsArchiveBacklogFull = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedUnixNanos", wireType)
+			}
+			m.CreatedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13427,6 +13459,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsArchiveBacklogFull = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedUnixNanos", wireType)
+			}
+			m.CreatedUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CreatedUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
