@@ -74,7 +74,11 @@ func (c *Client) AcknowledgeLostPayments(ctx context.Context, gateway string, ac
 // SupplyStatement gives one node the complete JSON listing of a gateway whose payments
 // are held. It returns once the node has accepted it; the matching follows.
 func (c *Client) SupplyStatement(ctx context.Context, gateway string, statement []byte) error {
-	return c.postToGateway(ctx, formatGatewayPath(gateway, "/statement"), statement)
+	path := formatGatewayPath(gateway, "/statement")
+	if len(statement) > maxUnpagedStatementBytes {
+		return c.postStatementPages(ctx, path, statement)
+	}
+	return c.postToGateway(ctx, path, statement)
 }
 
 func (c *Client) postToGateway(ctx context.Context, path string, body []byte) error {

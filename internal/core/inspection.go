@@ -2,9 +2,11 @@ package core
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 
+	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -47,18 +49,38 @@ func (o *OutboxTable) ListLeafIntents(leafIndex uint64) (intents []*wire.Intent)
 		for _, pending := range []bool{true, false} {
 			firstSequence := o.findFirstSequence(outbox, pending, leafIndex)
 			o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
-				if intent.Payload = nil; intent.LeafIndex == leafIndex {
+				if intent.Payload = nil; intent.LeafIndex == leafIndex && intent.ResendLeafIndex == 0 {
 					intents = append(intents, intent)
 				}
-				return intent.LeafIndex <= leafIndex
+				return getQueuingLeafIndex(intent) <= leafIndex
 			})
+		}
+	}
+	prefix := makeResentPrefix(leafIndex)
+	var intentKeys [][]byte
+	o.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(_, intentKey []byte) bool {
+		intentKeys = append(intentKeys, slices.Clone(intentKey))
+		return true
+	})
+	for _, intentKey := range intentKeys {
+		if intent := (&wire.Intent{}); o.store.readRecord(intentKey, intent) {
+			intent.Payload, intents = nil, append(intents, intent)
 		}
 	}
 	return intents
 }
 
+func makeResentPrefix(leafIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{resentPrefix}, leafIndex)
+}
+
+// getQueuingLeafIndex returns the leaf that gave intent its sequence.
+func getQueuingLeafIndex(intent *wire.Intent) uint64 {
+	return max(intent.LeafIndex, intent.ResendLeafIndex)
+}
+
 // findFirstSequence returns a sequence from which the pending, or else the other, intents of outbox
-// have a LeafIndex of at least leafIndex. It bisects, since LeafIndex never falls as Sequence rises.
+// were queued at leafIndex or later. It bisects, since that leaf never falls as Sequence rises.
 func (o *OutboxTable) findFirstSequence(outbox *wire.OutboxState, pending bool, leafIndex uint64) uint64 {
 	readNextIntent := func(firstSequence uint64) (next *wire.Intent) {
 		o.ScanIntents(outbox.Gateway, pending, firstSequence, func(intent *wire.Intent) bool {
@@ -74,6 +96,6 @@ func (o *OutboxTable) findFirstSequence(outbox *wire.OutboxState, pending bool, 
 	}
 	return oldest.Sequence + uint64(sort.Search(int(outbox.LastSequence-oldest.Sequence), func(offset int) bool {
 		next := readNextIntent(oldest.Sequence + uint64(offset))
-		return next == nil || next.LeafIndex >= leafIndex
+		return next == nil || getQueuingLeafIndex(next) >= leafIndex
 	}))
 }

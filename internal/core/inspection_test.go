@@ -37,3 +37,26 @@ func TestLeafIntentsAreFoundAmongPendingParkedAndCompletedOnes(t *testing.T) {
 		require.ElementsMatch(t, expectedKeys[leafIndex], keys, "leaf %d", leafIndex)
 	}
 }
+
+func TestResentIntentIsListedUnderItsEmittingLeaf(t *testing.T) {
+	c := newTestCluster(t, 0)
+	expectedKeys := map[uint64][]string{}
+	for index := range 20 {
+		c.run(fmt.Sprintf("emit:a/1:%d", index), "a/1")
+		intents := c.listIntents(0, true)
+		expectedKeys[intents[index].LeafIndex] = []string{intents[index].Key}
+		c.reportResult(0, intents[0], wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW)
+		c.applyItems(0, c.newOperation(wire.EffectAction_EFFECT_ACTION_RESEND, intents[0]))
+	}
+	for leafIndex := range c.partitions[0].GetTree().GetSize() {
+		var keys []string
+		for _, intent := range c.partitions[0].outboxes.ListLeafIntents(leafIndex) {
+			keys = append(keys, intent.Key)
+		}
+		require.Equal(t, expectedKeys[leafIndex], keys, "leaf %d", leafIndex)
+	}
+	for _, intent := range c.listIntents(0, true) {
+		c.reportResult(0, intent, wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+	}
+	require.Empty(t, readPairs(c.partitions[0].store, resentPrefix, resentPrefix+1))
+}

@@ -86,6 +86,9 @@ func (o *operationRunner) resolveParkedIntent(operation *wire.EffectOperation) R
 		o.outboxes.removeIntent(intent)
 		intent.State, intent.Outcome, intent.Detail = wire.IntentState_INTENT_STATE_PENDING, 0, ""
 		intent.ReconcileSinceUnixNanos = 0
+		if o.metadata.Version >= version.Third {
+			intent.ResendLeafIndex = o.committer.ledger.tree.GetSize()
+		}
 		o.outboxes.addIntent(intent, intent.CodeHash, intent.LeafIndex)
 	case intent.State == wire.IntentState_INTENT_STATE_CALLBACK_FAILED &&
 		operation.Action == wire.EffectAction_EFFECT_ACTION_RETRY_CALLBACK:

@@ -131,12 +131,18 @@ func (o *OutboxTable) insertIntent(intent *wire.Intent) {
 	o.scratch.keyBuffer = appendKeyOfIntent(o.scratch.keyBuffer[:0], intent)
 	o.store.writeRecord(o.scratch.keyBuffer, intent)
 	*o.getStateCount(intent)++
+	if intent.ResendLeafIndex != 0 {
+		o.store.Set(appendKeyOfIntent(makeResentPrefix(intent.LeafIndex), intent), getIntentKey(intent))
+	}
 }
 
 func (o *OutboxTable) removeIntent(intent *wire.Intent) {
 	o.scratch.keyBuffer = appendKeyOfIntent(o.scratch.keyBuffer[:0], intent)
 	o.store.Delete(o.scratch.keyBuffer)
 	*o.getStateCount(intent)--
+	if intent.ResendLeafIndex != 0 {
+		o.store.Delete(appendKeyOfIntent(makeResentPrefix(intent.LeafIndex), intent))
+	}
 }
 
 // readIntent returns nil unless the intent under storeKey has the idempotency key effectKey.

@@ -69,6 +69,8 @@ type member struct {
 	id                    group.NodeID
 	incarnation, sequence uint64
 	reportTime            time.Duration
+	// quorumExpiry is when the member stops counting toward the majority. A relayed report does not extend it.
+	quorumExpiry time.Duration
 	// accounts is parallel to coordinator.pools.
 	accounts []account
 }
@@ -79,32 +81,59 @@ type pool struct {
 	size, fallback share
 	// held is the sum over all members.
 	held share
+
+	requestTimeout time.Duration
+	callsByNode    map[group.NodeID]reportedCalls
+	memberCalls    []*budgetpb.NodeCalls
+	// absentCallCount is the sum over the nodes that are no members.
+	absentCallCount uint32
 }
 
 // coordinator divides the pools among the nodes that report to it. It grants
-// only while they are a majority, so the two sides of a network partition cannot
-// both spend a pool, and it grants only what no member holds.
+// only while they hold a majority of all replicas, so the two sides of a network partition
+// cannot both spend a pool, and it grants only what no member holds.
 type coordinator struct {
-	loop        loop.Loop
-	nodeCount   int
-	pools       []pool
-	members     []*member
-	membersByID map[group.NodeID]*member
+	loop loop.Loop
+	// replicaCounts has every node. A drained one has no replica, and is not needed for a majority.
+	replicaCounts     map[group.NodeID]int
+	totalReplicaCount int
+	hasMajority       bool
+	pools             []pool
+	members           []*member
+	membersByID       map[group.NodeID]*member
 }
 
 func newCoordinator(cluster *config.Cluster, l loop.Loop) *coordinator {
 	c := &coordinator{loop: l, pools: make([]pool, len(cluster.Gateways)), membersByID: map[group.NodeID]*member{}}
-	c.setNodeCount(cluster.Gateways, len(cluster.Nodes))
+	for index, gateway := range cluster.Gateways {
+		c.pools[index] = pool{
+			gateway: gateway.Name, requestTimeout: time.Duration(gateway.RequestTimeout),
+			callsByNode: map[group.NodeID]reportedCalls{},
+		}
+	}
+	replicaCounts := map[group.NodeID]int{}
+	for _, peer := range cluster.Nodes {
+		replicaCounts[peer.ID] = 1
+	}
+	c.setNodes(cluster.Gateways, replicaCounts)
 	return c
 }
 
-func (c *coordinator) setNodeCount(gateways []config.Gateway, nodeCount int) {
-	c.nodeCount = nodeCount
+func (c *coordinator) setNodes(gateways []config.Gateway, replicaCounts map[group.NodeID]int) {
+	nodeCount := len(replicaCounts)
+	c.replicaCounts, c.totalReplicaCount = replicaCounts, 0
+	for _, count := range replicaCounts {
+		c.totalReplicaCount += count
+	}
 	for index := range gateways {
 		gateway, resized := &gateways[index], &c.pools[index]
-		resized.gateway, resized.fallback = gateway.Name, getFallbackShare(gateway, nodeCount)
+		resized.fallback = getFallbackShare(gateway, nodeCount)
 		resized.size = getLimit(gateway).addScaled(resized.fallback, -float64(nodeCount))
 	}
+}
+
+func (c *coordinator) findPool(gateway string) int {
+	return slices.IndexFunc(c.pools, func(candidate pool) bool { return candidate.gateway == gateway })
 }
 
 // handleReport returns the answer to report, or nil if a later report has arrived.
@@ -117,18 +146,24 @@ func (c *coordinator) handleReport(from group.NodeID, report *budgetpb.BudgetMes
 		return nil
 	}
 	sender.incarnation, sender.sequence, sender.reportTime = report.Incarnation, report.Sequence, c.loop.GetElapsed()
+	if report.Type == budgetpb.MessageType_MESSAGE_TYPE_REPORT {
+		sender.quorumExpiry = sender.reportTime + leaseDuration
+	}
 	answer := &budgetpb.BudgetMessage{
 		Type: budgetpb.MessageType_MESSAGE_TYPE_GRANT, Incarnation: report.Incarnation, Sequence: report.Sequence,
 	}
 	for _, usage := range report.Usages {
-		index := slices.IndexFunc(c.pools, func(candidate pool) bool { return candidate.gateway == usage.Gateway })
+		index := c.findPool(usage.Gateway)
 		if index < 0 {
 			continue
 		}
 		source, destination := &c.pools[index], &sender.accounts[index]
 		source.recordUsage(destination, usage)
-		if destination.hasTarget && len(c.members) > c.nodeCount/2 {
-			answer.Grants = append(answer.Grants, &budgetpb.Grant{Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare()})
+		source.recordCalls(from, usage.InFlightCount, sender.reportTime)
+		if destination.hasTarget && c.hasMajority {
+			answer.Grants = append(answer.Grants, &budgetpb.Grant{
+				Gateway: usage.Gateway, Share: source.grantShare(destination).encodeShare(), Calls: source.memberCalls,
+			})
 		}
 	}
 	return answer
@@ -142,7 +177,7 @@ func (p *pool) recordUsage(destination *account, usage *budgetpb.Usage) {
 
 // grantShare returns as much of destination's target as other members do not hold.
 func (p *pool) grantShare(destination *account) share {
-	available := getMaxShare(p.size.addScaled(p.held, -1).addScaled(destination.held, 1), share{})
+	available := getMaxShare(p.getCapacity().addScaled(p.held, -1).addScaled(destination.held, 1), share{})
 	granted := getMinShare(destination.target, available)
 	p.setHeld(destination, getMaxShare(destination.held, granted))
 	return granted.addScaled(p.fallback, 1)
@@ -157,6 +192,7 @@ func (c *coordinator) removeMember(id group.NodeID) {
 	c.removeMembers(func(candidate *member) bool { return candidate.id == id })
 }
 
+// removeMembers also recomputes all that depends on the set of members.
 func (c *coordinator) removeMembers(shouldRemove func(*member) bool) {
 	c.members = slices.DeleteFunc(c.members, func(candidate *member) bool {
 		if !shouldRemove(candidate) {
@@ -168,6 +204,16 @@ func (c *coordinator) removeMembers(shouldRemove func(*member) bool) {
 		delete(c.membersByID, candidate.id)
 		return true
 	})
+	now, replicaCount := c.loop.GetElapsed(), 0
+	for _, current := range c.members {
+		if now <= current.quorumExpiry {
+			replicaCount += c.replicaCounts[current.id]
+		}
+	}
+	c.hasMajority = replicaCount > c.totalReplicaCount/2
+	for index := range c.pools {
+		c.summarizeCalls(&c.pools[index], now)
+	}
 }
 
 // updateTargets expires members and computes the share toward which each grant moves.
@@ -190,7 +236,7 @@ func (c *coordinator) updateTargets() {
 			rates[index], concurrencies[index] = entry.demand.rate, entry.demand.concurrency
 		}
 		divideCapacity(source.size.rate, weights, rates)
-		divideCapacity(source.size.concurrency, weights, concurrencies)
+		divideCapacity(source.getCapacity().concurrency, weights, concurrencies)
 		roundAmounts(concurrencies, c.loop.GetRandom().Float64())
 		for index, current := range c.members {
 			entry := &current.accounts[poolIndex]

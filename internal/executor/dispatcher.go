@@ -62,6 +62,7 @@ type Dispatcher struct {
 	reportSequence   uint64
 	reportTime       time.Duration
 	awaitingGrant    bool
+	relay            relaySelection
 	// delegates is keyed by the node whose sends each makes.
 	delegates map[group.NodeID]*delegate
 }
@@ -103,7 +104,7 @@ func (d *Dispatcher) Receive(from group.NodeID, payload []byte) {
 	}
 }
 
-// NotifyDisconnect frees the share of peer without waiting for its lease to expire.
+// NotifyDisconnect ends the lease of peer without waiting for it to expire.
 func (d *Dispatcher) NotifyDisconnect(peer group.NodeID) {
 	d.config.Loop.Post(func() { d.coordinator.removeMember(peer) })
 }
@@ -124,7 +125,11 @@ func (d *Dispatcher) handleMessage(from group.NodeID, message *budgetpb.BudgetMe
 			d.sendMessage(from, answer)
 		}
 	case budgetpb.MessageType_MESSAGE_TYPE_GRANT:
-		d.acceptGrants(message)
+		if d.acceptGrants(message) {
+			if d.awaitingGrant = false; len(message.Grants) > 0 {
+				d.relay.directReportCount = 0
+			}
+		}
 	case budgetpb.MessageType_MESSAGE_TYPE_PING:
 		d.sendMessage(from, &budgetpb.BudgetMessage{Type: budgetpb.MessageType_MESSAGE_TYPE_PONG})
 	case budgetpb.MessageType_MESSAGE_TYPE_PONG:
@@ -133,21 +138,26 @@ func (d *Dispatcher) handleMessage(from group.NodeID, message *budgetpb.BudgetMe
 				d.coordinatorIndex, d.awaitingGrant = index, false
 			}
 		}
+	default:
+		d.handleRelayMessage(from, message)
 	}
 }
 
-// acceptGrants ignores answers to all but the latest report, because the
+// acceptGrants returns false for answers to all but the latest report, because the
 // coordinator accounts only for that report's holdings and its own answer.
-func (d *Dispatcher) acceptGrants(message *budgetpb.BudgetMessage) {
+func (d *Dispatcher) acceptGrants(message *budgetpb.BudgetMessage) bool {
 	if message.Incarnation != d.incarnation || message.Sequence != d.reportSequence {
-		return
+		return false
 	}
-	d.awaitingGrant = false
 	for _, grant := range message.Grants {
 		if target := d.getLimiter(grant.Gateway); target != nil {
 			target.setLease(decodeShare(grant.Share), d.reportTime+leaseDuration)
 		}
+		if !d.coordinator.hasMajority {
+			d.coordinator.adoptCalls(grant)
+		}
 	}
+	return true
 }
 
 func (d *Dispatcher) runTick() {
@@ -182,10 +192,11 @@ func (d *Dispatcher) sendReport() {
 	}
 	for range d.coordinators {
 		if d.sendMessage(d.coordinators[d.coordinatorIndex], report) {
-			return
+			break
 		}
 		d.selectNextCoordinator()
 	}
+	d.relayReport(report)
 }
 
 func (d *Dispatcher) selectNextCoordinator() {

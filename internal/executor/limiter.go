@@ -217,7 +217,10 @@ func (l *limiter) collectUsage() *budgetpb.Usage {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	held := getMaxShare(l.getShare(l.loop.GetElapsed()), share{concurrency: float64(l.inFlightCount)})
-	return &budgetpb.Usage{Gateway: l.gateway.Name, Held: held.encodeShare(), Demand: l.demand.encodeShare(), Backlog: l.backlog}
+	return &budgetpb.Usage{
+		Gateway: l.gateway.Name, Held: held.encodeShare(), Demand: l.demand.encodeShare(), Backlog: l.backlog,
+		InFlightCount: uint32(max(l.inFlightCount, l.lastPeakInFlightCount)),
+	}
 }
 
 func (l *limiter) getShare(now time.Duration) share {

@@ -13,25 +13,27 @@ const (
 	idleReportInterval = leaseDuration / 2
 )
 
-// SetNodes sets the nodes that may coordinate, in order of preference, and the number of all nodes.
-func (d *Dispatcher) SetNodes(coordinators []group.NodeID, nodeCount int) {
+// SetNodes sets the nodes that may coordinate, in order of preference, and the replica count of every node.
+func (d *Dispatcher) SetNodes(coordinators []group.NodeID, replicaCounts map[group.NodeID]int) {
 	d.config.Loop.Post(func() {
 		if !slices.Equal(coordinators, d.coordinators) {
 			d.coordinators, d.coordinatorIndex, d.awaitingGrant = coordinators, 0, false
 		}
-		d.coordinator.setNodeCount(d.config.Cluster.Gateways, nodeCount)
+		d.coordinator.setNodes(d.config.Cluster.Gateways, replicaCounts)
 		for _, target := range d.limiters {
 			target.mutex.Lock()
-			target.fallback = getFallbackShare(target.gateway, nodeCount)
+			target.fallback = getFallbackShare(target.gateway, len(replicaCounts))
 			target.mutex.Unlock()
 		}
 	})
 }
 
 func (d *Dispatcher) isReportDue() bool {
-	return d.coordinator.nodeCount <= maxEagerNodeCount || d.config.Loop.GetElapsed()-d.reportTime >= idleReportInterval-reportPeriod/2 ||
-		slices.ContainsFunc(d.limiters, (*limiter).hasWork)
+	return len(d.coordinator.replicaCounts) <= maxEagerNodeCount || d.config.Loop.GetElapsed()-d.reportTime >= idleReportInterval-reportPeriod/2 ||
+		d.hasWork()
 }
+
+func (d *Dispatcher) hasWork() bool { return slices.ContainsFunc(d.limiters, (*limiter).hasWork) }
 
 func (l *limiter) hasWork() bool {
 	l.mutex.Lock()

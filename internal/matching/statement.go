@@ -84,14 +84,11 @@ func parsePage(encoded []byte) (*Statement, error) {
 
 // ParseStatement returns an error unless encoded is a complete listing.
 func ParseStatement(encoded []byte) (*Statement, error) {
-	statement, err := parsePage(encoded)
-	if err != nil {
-		return nil, err
+	statement, isComplete, err := new(Upload).AddPage("", encoded)
+	if err == nil && !isComplete {
+		err = errors.New("next_cursor is set, expected a complete listing")
 	}
-	if statement.NextCursor != "" {
-		return nil, errors.New("next_cursor is set, expected a complete listing")
-	}
-	return statement, statement.checkCount(len(statement.Payments))
+	return statement, err
 }
 
 // checkCount checks the count of payments in all pages up to s.

@@ -176,7 +176,7 @@ func (n *Node) Start() {
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
 		GetBusyShare: n.GetBusyShare, ListFollowers: n.listFollowers,
 	})
-	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), len(topology.ListMembers(n.topology.Load())))
+	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
 	n.uncreatedCount.Store(1)
 	storedGroups := n.config.Store.GetGroups()
 	for _, entry := range n.directory {

@@ -47,7 +47,7 @@ func (n *Node) adoptTopology(next *wire.Topology) {
 	if !n.isStarted.Load() {
 		return
 	}
-	n.dispatcher.SetNodes(topology.ListCoordinators(next), len(members))
+	n.dispatcher.SetNodes(topology.ListCoordinators(next), topology.CountVotes(next))
 	for _, entry := range n.directory {
 		if hosted := entry.hosted.Load(); hosted != nil {
 			hosted.replica.SetTarget(entry.getTarget())

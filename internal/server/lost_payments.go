@@ -118,9 +118,13 @@ func (s *Server) postStatement(w http.ResponseWriter, r *http.Request) (any, *pr
 	if failure != nil {
 		return nil, failure
 	}
-	statement, err := matching.ParseStatement(body)
+	statement, isComplete, err := s.statementUpload.AddPage(r.URL.Query().Get("cursor"), body)
 	if err != nil {
 		return nil, newInvalidRequest("statement: %v", err)
+	}
+	if !isComplete {
+		describeAction(r, "page of a statement with SHA-256 %x", sha256.Sum256(body))
+		return struct{}{}, nil
 	}
 	describeAction(r, "statement of %d payments with SHA-256 %x", len(statement.Payments), sha256.Sum256(body))
 	holds, failure := s.listPaymentHolds(r)

@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/connlimit"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -82,6 +83,8 @@ type Server struct {
 	reservedBytes atomic.Int64
 	streamCount   atomic.Int32
 	feedLimiter   feedLimiter
+
+	statementUpload matching.Upload
 }
 
 // endpoint returns the JSON document of a successful request: encoded, or as a Go value.

@@ -32,6 +32,11 @@ const (
 	// Asks whether a node that precedes the coordinator is reachable again.
 	MessageType_MESSAGE_TYPE_PING MessageType = 3
 	MessageType_MESSAGE_TYPE_PONG MessageType = 4
+	// A report of a node without a lease, which the receiver passes to its own coordinator.
+	MessageType_MESSAGE_TYPE_RELAY_REQUEST MessageType = 5
+	// That report and its answer, between the relay and the coordinator.
+	MessageType_MESSAGE_TYPE_RELAYED_REPORT MessageType = 6
+	MessageType_MESSAGE_TYPE_RELAYED_GRANT  MessageType = 7
 )
 
 // Enum value maps for MessageType.
@@ -42,13 +47,19 @@ var (
 		2: "MESSAGE_TYPE_GRANT",
 		3: "MESSAGE_TYPE_PING",
 		4: "MESSAGE_TYPE_PONG",
+		5: "MESSAGE_TYPE_RELAY_REQUEST",
+		6: "MESSAGE_TYPE_RELAYED_REPORT",
+		7: "MESSAGE_TYPE_RELAYED_GRANT",
 	}
 	MessageType_value = map[string]int32{
-		"MESSAGE_TYPE_UNSPECIFIED": 0,
-		"MESSAGE_TYPE_REPORT":      1,
-		"MESSAGE_TYPE_GRANT":       2,
-		"MESSAGE_TYPE_PING":        3,
-		"MESSAGE_TYPE_PONG":        4,
+		"MESSAGE_TYPE_UNSPECIFIED":    0,
+		"MESSAGE_TYPE_REPORT":         1,
+		"MESSAGE_TYPE_GRANT":          2,
+		"MESSAGE_TYPE_PING":           3,
+		"MESSAGE_TYPE_PONG":           4,
+		"MESSAGE_TYPE_RELAY_REQUEST":  5,
+		"MESSAGE_TYPE_RELAYED_REPORT": 6,
+		"MESSAGE_TYPE_RELAYED_GRANT":  7,
 	}
 )
 
@@ -141,7 +152,9 @@ type Usage struct {
 	// The most that it could use.
 	Demand *Share `protobuf:"bytes,3,opt,name=demand,proto3" json:"demand,omitempty"`
 	// The count of its pending intents.
-	Backlog       uint64 `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	Backlog uint64 `protobuf:"varint,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
+	// The most calls that it has had in flight in the last report period.
+	InFlightCount uint32 `protobuf:"varint,5,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,18 +217,80 @@ func (x *Usage) GetBacklog() uint64 {
 	return 0
 }
 
+func (x *Usage) GetInFlightCount() uint32 {
+	if x != nil {
+		return x.InFlightCount
+	}
+	return 0
+}
+
+// NodeCalls repeats the Usage.in_flight_count of a node.
+type NodeCalls struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	InFlightCount uint32                 `protobuf:"varint,2,opt,name=in_flight_count,json=inFlightCount,proto3" json:"in_flight_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeCalls) Reset() {
+	*x = NodeCalls{}
+	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeCalls) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeCalls) ProtoMessage() {}
+
+func (x *NodeCalls) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeCalls.ProtoReflect.Descriptor instead.
+func (*NodeCalls) Descriptor() ([]byte, []int) {
+	return file_internal_executor_budgetpb_budget_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeCalls) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *NodeCalls) GetInFlightCount() uint32 {
+	if x != nil {
+		return x.InFlightCount
+	}
+	return 0
+}
+
 // Grant is a lease that starts when the report that it answers was sent.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	Share         *Share                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Gateway string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Share   *Share                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
+	// The members with calls in flight, in case the receiver becomes the coordinator without them.
+	Calls         []*NodeCalls `protobuf:"bytes,3,rep,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[2]
+	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -227,7 +302,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[2]
+	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -240,7 +315,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_executor_budgetpb_budget_proto_rawDescGZIP(), []int{2}
+	return file_internal_executor_budgetpb_budget_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grant) GetGateway() string {
@@ -257,6 +332,13 @@ func (x *Grant) GetShare() *Share {
 	return nil
 }
 
+func (x *Grant) GetCalls() []*NodeCalls {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 // BudgetMessage is the payload of network.KindGatewayBudget.
 type BudgetMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -264,16 +346,18 @@ type BudgetMessage struct {
 	// Random for each start of the reporting process.
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Counts the reports of an incarnation.
-	Sequence      uint64   `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Usages        []*Usage `protobuf:"bytes,4,rep,name=usages,proto3" json:"usages,omitempty"`
-	Grants        []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	Sequence uint64   `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Usages   []*Usage `protobuf:"bytes,4,rep,name=usages,proto3" json:"usages,omitempty"`
+	Grants   []*Grant `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The node whose report is relayed.
+	Origin        uint32 `protobuf:"varint,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BudgetMessage) Reset() {
 	*x = BudgetMessage{}
-	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[3]
+	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +369,7 @@ func (x *BudgetMessage) String() string {
 func (*BudgetMessage) ProtoMessage() {}
 
 func (x *BudgetMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[3]
+	mi := &file_internal_executor_budgetpb_budget_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +382,7 @@ func (x *BudgetMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BudgetMessage.ProtoReflect.Descriptor instead.
 func (*BudgetMessage) Descriptor() ([]byte, []int) {
-	return file_internal_executor_budgetpb_budget_proto_rawDescGZIP(), []int{3}
+	return file_internal_executor_budgetpb_budget_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BudgetMessage) GetType() MessageType {
@@ -336,6 +420,13 @@ func (x *BudgetMessage) GetGrants() []*Grant {
 	return nil
 }
 
+func (x *BudgetMessage) GetOrigin() uint32 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
 var File_internal_executor_budgetpb_budget_proto protoreflect.FileDescriptor
 
 const file_internal_executor_budgetpb_budget_proto_rawDesc = "" +
@@ -343,27 +434,36 @@ const file_internal_executor_budgetpb_budget_proto_rawDesc = "" +
 	"'internal/executor/budgetpb/budget.proto\x12\x11quorate.budget.v1\"Y\n" +
 	"\x05Share\x12.\n" +
 	"\x13requests_per_second\x18\x01 \x01(\x01R\x11requestsPerSecond\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x9b\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc3\x01\n" +
 	"\x05Usage\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12,\n" +
 	"\x04held\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x04held\x120\n" +
 	"\x06demand\x18\x03 \x01(\v2\x18.quorate.budget.v1.ShareR\x06demand\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x04R\abacklog\"Q\n" +
+	"\abacklog\x18\x04 \x01(\x04R\abacklog\x12&\n" +
+	"\x0fin_flight_count\x18\x05 \x01(\rR\rinFlightCount\"G\n" +
+	"\tNodeCalls\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12&\n" +
+	"\x0fin_flight_count\x18\x02 \x01(\rR\rinFlightCount\"\x85\x01\n" +
 	"\x05Grant\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
-	"\x05share\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x05share\"\xe5\x01\n" +
+	"\x05share\x18\x02 \x01(\v2\x18.quorate.budget.v1.ShareR\x05share\x122\n" +
+	"\x05calls\x18\x03 \x03(\v2\x1c.quorate.budget.v1.NodeCallsR\x05calls\"\xfd\x01\n" +
 	"\rBudgetMessage\x122\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x1e.quorate.budget.v1.MessageTypeR\x04type\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x120\n" +
 	"\x06usages\x18\x04 \x03(\v2\x18.quorate.budget.v1.UsageR\x06usages\x120\n" +
-	"\x06grants\x18\x05 \x03(\v2\x18.quorate.budget.v1.GrantR\x06grants*\x8a\x01\n" +
+	"\x06grants\x18\x05 \x03(\v2\x18.quorate.budget.v1.GrantR\x06grants\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\rR\x06origin*\xeb\x01\n" +
 	"\vMessageType\x12\x1c\n" +
 	"\x18MESSAGE_TYPE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13MESSAGE_TYPE_REPORT\x10\x01\x12\x16\n" +
 	"\x12MESSAGE_TYPE_GRANT\x10\x02\x12\x15\n" +
 	"\x11MESSAGE_TYPE_PING\x10\x03\x12\x15\n" +
-	"\x11MESSAGE_TYPE_PONG\x10\x04B=Z;github.com/nivara-health/quorate/internal/executor/budgetpbb\x06proto3"
+	"\x11MESSAGE_TYPE_PONG\x10\x04\x12\x1e\n" +
+	"\x1aMESSAGE_TYPE_RELAY_REQUEST\x10\x05\x12\x1f\n" +
+	"\x1bMESSAGE_TYPE_RELAYED_REPORT\x10\x06\x12\x1e\n" +
+	"\x1aMESSAGE_TYPE_RELAYED_GRANT\x10\aB=Z;github.com/nivara-health/quorate/internal/executor/budgetpbb\x06proto3"
 
 var (
 	file_internal_executor_budgetpb_budget_proto_rawDescOnce sync.Once
@@ -378,26 +478,28 @@ func file_internal_executor_budgetpb_budget_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_executor_budgetpb_budget_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_executor_budgetpb_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_executor_budgetpb_budget_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_executor_budgetpb_budget_proto_goTypes = []any{
 	(MessageType)(0),      // 0: quorate.budget.v1.MessageType
 	(*Share)(nil),         // 1: quorate.budget.v1.Share
 	(*Usage)(nil),         // 2: quorate.budget.v1.Usage
-	(*Grant)(nil),         // 3: quorate.budget.v1.Grant
-	(*BudgetMessage)(nil), // 4: quorate.budget.v1.BudgetMessage
+	(*NodeCalls)(nil),     // 3: quorate.budget.v1.NodeCalls
+	(*Grant)(nil),         // 4: quorate.budget.v1.Grant
+	(*BudgetMessage)(nil), // 5: quorate.budget.v1.BudgetMessage
 }
 var file_internal_executor_budgetpb_budget_proto_depIdxs = []int32{
 	1, // 0: quorate.budget.v1.Usage.held:type_name -> quorate.budget.v1.Share
 	1, // 1: quorate.budget.v1.Usage.demand:type_name -> quorate.budget.v1.Share
 	1, // 2: quorate.budget.v1.Grant.share:type_name -> quorate.budget.v1.Share
-	0, // 3: quorate.budget.v1.BudgetMessage.type:type_name -> quorate.budget.v1.MessageType
-	2, // 4: quorate.budget.v1.BudgetMessage.usages:type_name -> quorate.budget.v1.Usage
-	3, // 5: quorate.budget.v1.BudgetMessage.grants:type_name -> quorate.budget.v1.Grant
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 3: quorate.budget.v1.Grant.calls:type_name -> quorate.budget.v1.NodeCalls
+	0, // 4: quorate.budget.v1.BudgetMessage.type:type_name -> quorate.budget.v1.MessageType
+	2, // 5: quorate.budget.v1.BudgetMessage.usages:type_name -> quorate.budget.v1.Usage
+	4, // 6: quorate.budget.v1.BudgetMessage.grants:type_name -> quorate.budget.v1.Grant
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_executor_budgetpb_budget_proto_init() }
@@ -411,7 +513,7 @@ func file_internal_executor_budgetpb_budget_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_executor_budgetpb_budget_proto_rawDesc), len(file_internal_executor_budgetpb_budget_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
