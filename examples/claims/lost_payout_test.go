@@ -74,3 +74,11 @@ func TestLostPayoutIsBookedBeforeItsProviderIsRegisteredAgain(t *testing.T) {
 	require.Equal(t, payout.Ledger{PayoutIssuedCents: 100, PayoutSettledCents: 100, OverpaymentCents: 100},
 		requireResult[payout.Ledger](f, "get_ledger", request))
 }
+
+func TestLostClaimResubmittedInAnotherLetterCaseIsNotPaidAgain(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	f.reportLostPayout(newReference("Clm-1A"), 100)
+	f.submitClaim(newClaim("cLM-1a", 100))
+	require.Empty(t, f.GetPendingIntents())
+	require.Zero(t, f.getLedger().OverpaymentCents)
+}

@@ -109,3 +109,10 @@ type Client interface {
 	// goroutine. done must not block.
 	StartCall(call Call, done func(Reply))
 }
+
+// CredentialReloader is implemented by a Client whose credentials are in files.
+type CredentialReloader interface {
+	// ReloadCredentials never blocks. It calls done, from any goroutine, once GetScope
+	// reflects a reading of the files of gateway that began after the call.
+	ReloadCredentials(gateway *config.Gateway, done func())
+}

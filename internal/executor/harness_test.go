@@ -81,6 +81,12 @@ func (n *testNode) GetScope(*config.Gateway) uint64 {
 	return simgateway.DefaultScope + n.credentialIndex
 }
 
+// ReloadCredentials implements executor.CredentialReloader.
+func (n *testNode) ReloadCredentials(_ *config.Gateway, done func()) {
+	n.credentialIndex, n.unreadCredentialCount = n.credentialIndex+n.unreadCredentialCount, 0
+	done()
+}
+
 // StartCall implements executor.Client.
 func (n *testNode) StartCall(call executor.Call, done func(executor.Reply)) {
 	if n.callCount++; n.isGatewayUnreachable {
@@ -159,16 +165,17 @@ func (c *testCluster) drainAndVerify(timeout time.Duration) {
 
 type testNode struct {
 	*simloop.Process
-	cluster              *testCluster
-	id                   group.NodeID
-	dispatcher           *executor.Dispatcher
-	isClockUntrusted     bool
-	isDead               bool
-	credentialIndex      uint64
-	sentMessageCount     int
-	callCount            int
-	busyShare            float64
-	isGatewayUnreachable bool
+	cluster               *testCluster
+	id                    group.NodeID
+	dispatcher            *executor.Dispatcher
+	isClockUntrusted      bool
+	isDead                bool
+	credentialIndex       uint64
+	unreadCredentialCount uint64
+	sentMessageCount      int
+	callCount             int
+	busyShare             float64
+	isGatewayUnreachable  bool
 }
 
 func (n *testNode) startProcess() {

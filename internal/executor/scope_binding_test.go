@@ -24,3 +24,18 @@ func TestRefusedSendIsRepeatedUnderANewCredentialOnlyAfterStatus401(t *testing.T
 		require.Equal(t, expected, p.outcomes[0], "status %d", status)
 	}
 }
+
+func TestResumeWaitsForTheCredentialThatWasReplacedDuringThePause(t *testing.T) {
+	c, p := newLedPartition(t, nil)
+	p.state.Paused = true
+	p.addIntents(10)
+	c.RunFor(time.Second)
+	oldScope := p.state.KeyScope
+	c.interceptCall = func(call executor.Call) *executor.Reply {
+		require.NotEqual(t, oldScope, call.Scope)
+		return nil
+	}
+	c.nodes[0].unreadCredentialCount, p.state.Paused = 1, false
+	c.drainAndVerify(time.Second)
+	require.Equal(t, 10, p.countOutcomes(applied))
+}

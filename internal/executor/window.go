@@ -52,6 +52,8 @@ type window struct {
 	preferDue bool
 
 	scopes scopeTracker
+	// reload is nil until the first run outside a pause.
+	reload *credentialReload
 	// lastLeafIndex is the greatest loaded one. An intent that an operator has resent has an earlier leaf.
 	lastLeafIndex uint64
 	nextSequence  uint64
@@ -89,7 +91,8 @@ func (w *window) getSendLimit(state *wire.OutboxState) uint64 {
 
 func (w *window) startCalls(state *wire.OutboxState) {
 	e := w.executor
-	isScopeRecorded := w.scopes.recordScope(e.outbox, state, e.dispatcher.config.Client.GetScope(w.limiter.gateway))
+	isScopeRecorded := w.hasCurrentCredentials(state.Paused) &&
+		w.scopes.recordScope(e.outbox, state, e.dispatcher.config.Client.GetScope(w.limiter.gateway))
 	hasWork := !state.Paused && state.PendingCount > 0
 	if hasWork {
 		e.renewSendLease()

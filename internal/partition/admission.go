@@ -59,8 +59,18 @@ func (l *leader) refuseQueuedIfUnavailable() {
 		return
 	}
 	if reason := l.getUnavailableReason(); reason != "" {
+		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resolve them.
+		admitsOperations := l.isArchiveBacklogFull() && l.getUnreadableReason() == ""
+		var admitted []*request
 		for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {
-			l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
+			if admitsOperations && r.GetEffectOperation().GetGateway() != "" {
+				admitted = append(admitted, r)
+			} else {
+				l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: %s", l.config.ID, reason)
+			}
+		}
+		for _, r := range admitted {
+			l.requests.flow.Enqueue(r, getPriority(r.Request), r.arrival)
 		}
 	}
 }
@@ -72,6 +82,6 @@ func (l *leader) redirectQueued() {
 	}
 }
 
-func (l *leader) hasGateway(name string) bool {
-	return slices.ContainsFunc(l.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
+func (p *Partition) hasGateway(name string) bool {
+	return slices.ContainsFunc(p.config.Cluster.Gateways, func(gateway config.Gateway) bool { return gateway.Name == name })
 }

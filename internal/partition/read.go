@@ -143,6 +143,10 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 }
 
 func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsRequest) {
+	if p.leader != nil && !p.hasGateway(operation.Gateway) && p.leader.findOutbox(operation.Gateway) == nil {
+		p.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "gateway is not configured")
+		return
+	}
 	if operation.Scan != nil {
 		p.serveMatchingScan(r, operation)
 		return

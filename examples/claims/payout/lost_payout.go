@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/sdk"
 )
 
@@ -14,6 +15,16 @@ type lostPayout struct {
 	AmountCents int64 `quorate:"1,amount_cents"`
 	// IsReserved is true if the amount counts in Provider.ReservedCents.
 	IsReserved bool `quorate:"2,is_reserved"`
+}
+
+type lostClaim struct {
+	sdk.UnknownFields
+	ClaimID string `quorate:"1,claim_id"`
+}
+
+// formatCaselessKey is equal for the claims that submit_claim treats as duplicates.
+func (r *ClaimReference) formatCaselessKey() string {
+	return sdk.EffectKey(r.MemberID, strings.ToUpper(identifier.TrimPadding(r.ClaimID)))
 }
 
 // AcceptLostPayout books a payout that a restore has lost as settled, and as an overpayment.
@@ -48,10 +59,21 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	} else if !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending {
 		row.IsReserved = true
 		provider.ReservedCents += amountCents
+		lostClaims.Put(ctx, providerID, lost.Payload.formatCaselessKey(), lostClaim{ClaimID: lost.Payload.ClaimID})
 	}
 	lostPayouts.Put(ctx, providerID, key, row)
 	record.Put(ctx, providerID, provider)
 	return result, nil
+}
+
+// findLostClaim returns claim with the letter case in which its lost payout, if any, names it.
+func (p *Provider) findLostClaim(ctx *sdk.Context, claim ClaimReference) ClaimReference {
+	if p.LostPayoutCount > 0 {
+		if lost, found := lostClaims.Get(ctx, claim.ProviderID, claim.formatCaselessKey()); found {
+			claim.ClaimID = lost.ClaimID
+		}
+	}
+	return claim
 }
 
 // offsetLostPayout answers an issued payout of payoutCents if the bank has already paid under its key. That payout

@@ -40,7 +40,8 @@ func PayClaim(ctx *sdk.Context, provider Provider, claim ClaimReference, planPai
 	row := providerClaim{
 		ClaimID: claim.ClaimID, MemberID: claim.MemberID, PlanPaidCents: planPaidCents, PayoutCents: payoutCents,
 	}
-	if row.Answer = provider.offsetLostPayout(ctx, &claim, payoutCents); row.Answer != answerPending {
+	original := provider.findLostClaim(ctx, claim)
+	if row.Answer = provider.offsetLostPayout(ctx, &original, payoutCents); row.Answer != answerPending {
 		row.ReissueCountAtAnswer = provider.ReissueCount
 	}
 	Providers.Put(ctx, claim.ProviderID, provider)

@@ -17,6 +17,8 @@ var (
 	Payouts        = sdk.NewEffect[Payout](ProviderEntity, "payout", "bank")
 	// lostPayouts is keyed like providerClaims. A row ends when its key is used again.
 	lostPayouts = sdk.NewTable[lostPayout](ProviderEntity, "lost_payouts")
+	// lostClaims finds the claim of a lost payout by formatCaselessKey.
+	lostClaims = sdk.NewTable[lostClaim](ProviderEntity, "lost_claims")
 	// unregisteredProviders holds the ledger of a provider whose registration was lost with its payouts.
 	unregisteredProviders = sdk.NewRecord[Provider](ProviderEntity, "unregistered_provider")
 )

@@ -34,6 +34,9 @@ type Client struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	// reloadMutex keeps an older reading of the files from replacing a newer one. It is taken before mutex.
+	reloadMutex sync.Mutex
+
 	mutex sync.Mutex
 	// profiles holds the current profile of each gateway, by name.
 	profiles map[string]*profile
@@ -69,7 +72,7 @@ func (c *Client) AddGateways(gateways []config.Gateway, logger *slog.Logger) err
 	c.gatewayCount = len(gateways)
 	for index := range gateways {
 		gateway := &gateways[index]
-		if _, err := c.reloadProfile(gateway); err != nil {
+		if err := c.reloadProfile(gateway); err != nil {
 			return fmt.Errorf("gateway %s: %w", gateway.Name, err)
 		}
 		if gateway.BearerTokenFile+gateway.HeadersFile+gateway.CertificateFile+gateway.AuthorityFile != "" {
@@ -82,36 +85,48 @@ func (c *Client) AddGateways(gateways []config.Gateway, logger *slog.Logger) err
 func (c *Client) watchFiles(gateway *config.Gateway, logger *slog.Logger) {
 	ticker := time.NewTicker(reloadPeriod)
 	defer ticker.Stop()
+	reported := c.getProfile(gateway)
 	for hasFailed := false; ; {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		isChanged, err := c.reloadProfile(gateway)
+		err := c.reloadProfile(gateway)
 		if err != nil && !hasFailed {
 			logger.Error("cannot load the gateway's credentials; the previous ones stay in use", "error", err)
-		} else if isChanged {
+		} else if current := c.getProfile(gateway); current != reported {
+			reported = current
 			logger.Info("loaded new credentials for the gateway")
 		}
 		hasFailed = err != nil
 	}
 }
 
+// ReloadCredentials implements executor.CredentialReloader.
+func (c *Client) ReloadCredentials(gateway *config.Gateway, done func()) {
+	go func() {
+		_ = c.reloadProfile(gateway) // watchFiles reports errors and changes.
+		done()
+	}()
+}
+
 // reloadProfile replaces the profile of gateway if its files have changed. The old profile's connections time out.
-func (c *Client) reloadProfile(gateway *config.Gateway) (isChanged bool, err error) {
+func (c *Client) reloadProfile(gateway *config.Gateway) error {
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
 	files, err := readCredentialFiles(gateway)
 	if current := c.getProfile(gateway); err != nil || current != nil && current.files == files {
-		return false, err
+		return err
 	}
 	created, err := newProfile(gateway, files, c.MaxConnectionCount/c.gatewayCount)
 	if err != nil {
-		return false, err
+		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.profiles[gateway.Name] = created
-	return true, nil
+	return nil
 }
 
 func (c *Client) getProfile(gateway *config.Gateway) *profile {

@@ -12,6 +12,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +24,8 @@ import (
 // maxResponseBytes bounds a response, headers included.
 const maxResponseBytes = 4 << 20
 
+var invisiblePattern = regexp.MustCompile(`[^!-~]+`)
+
 // endpoint is a parsed gateway URL.
 type endpoint struct {
 	address string
@@ -31,6 +35,8 @@ type endpoint struct {
 	target, lookupTarget string
 	// commonHeaders ends the request line and holds the headers of every call.
 	commonHeaders string
+	// hasIrregularQuery is true if the query has a semicolon or a malformed escape. It is then sent as written.
+	hasIrregularQuery bool
 
 	// Client.mutex guards the remaining fields. idle is a stack, so that surplus connections time out.
 	// Each of its workers has a connection.
@@ -49,15 +55,22 @@ func parseEndpoint(rawURL, headers string, tlsConfig *tls.Config) (*endpoint, er
 		// The parser's error would quote the URL's password.
 		return nil, errors.New("gateway URL is not an absolute http or https URL")
 	}
-	parsed.RawQuery = parsed.Query().Encode()
+	query, err := url.ParseQuery(parsed.RawQuery)
+	hasIrregularQuery := err != nil
+	if hasIrregularQuery {
+		parsed.RawQuery = invisiblePattern.ReplaceAllStringFunc(parsed.RawQuery, url.PathEscape)
+	} else {
+		parsed.RawQuery = query.Encode()
+	}
 	if !strings.Contains("\n"+headers, "\nAccept-Encoding:") {
 		// A request without this header accepts any content coding (RFC 9110, section 12.5.3).
 		headers += "Accept-Encoding: identity\r\n"
 	}
 	result := &endpoint{
-		address:       net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
-		target:        parsed.RequestURI(),
-		commonHeaders: " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: quorate\r\n" + headers,
+		hasIrregularQuery: hasIrregularQuery,
+		address:           net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)),
+		target:            parsed.RequestURI(),
+		commonHeaders:     " HTTP/1.1\r\nHost: " + parsed.Host + "\r\nUser-Agent: quorate\r\n" + headers,
 	}
 	if parsed.Scheme == "https" {
 		result.tlsConfig = tlsConfig.Clone()
@@ -94,6 +107,10 @@ func (e *endpoint) appendRequest(request []byte, call *executor.Call) []byte {
 		appendText("POST ", e.target, e.commonHeaders, "Idempotency-Key: ", call.Key,
 			"\r\nContent-Type: application/json\r\nContent-Length: ", strconv.Itoa(len(call.Body)), "\r\n")
 	}
+	if call.IsLookup {
+		// A cached not_found would authorize a second send.
+		appendText("Cache-Control: no-cache, no-store\r\n")
+	}
 	appendText("Not-After: ")
 	request = time.Unix(0, call.NotAfterUnixNanos).UTC().AppendFormat(request, time.RFC3339Nano)
 	appendText("\r\n\r\n")
@@ -109,6 +126,8 @@ type worker struct {
 	// connection is socket, or a TLS connection over it.
 	connection net.Conn
 	socket     *pollableSocket
+	// hasReceivedData is true once an earlier call on the connection has had a response.
+	hasReceivedData bool
 	// stopAbort unregisters the function that closes connection when the client closes.
 	stopAbort     func() bool
 	limitedReader io.LimitedReader
@@ -146,9 +165,10 @@ func (w *worker) makeCall(ctx context.Context, next *job) executor.Reply {
 		reply, err = w.readReply(next.call.ReceiveLines)
 	}
 	if err != nil {
-		w.closeConnection()
-		return executor.Reply{Err: err}
+		defer w.closeConnection()
+		return executor.Reply{Err: err, NotSent: !w.hasReceivedData && w.limitedReader.N == maxResponseBytes && isCertificateRefusal(err)}
 	}
+	w.hasReceivedData = true
 	if mayPrecedeAnotherResponse(&reply, next.call.Key) {
 		w.closeConnection()
 	}
@@ -215,6 +235,17 @@ func (w *worker) readReply(receiveLines func([]byte)) (executor.Reply, error) {
 		w.closeConnection()
 	}
 	return reply, nil
+}
+
+// certificateAlerts are the TLS alerts from bad_certificate to certificate_unknown, unknown_ca and certificate_required.
+var certificateAlerts = []tls.AlertError{42, 43, 44, 45, 46, 48, 116}
+
+// isCertificateRefusal reports whether the server has aborted its handshake, and so read no request. In
+// TLS 1.3 that shows only at the first read. Package tls exports the type of a received alert only for QUIC.
+func isCertificateRefusal(err error) bool {
+	remote, isOperation := errors.AsType[*net.OpError](err)
+	return isOperation && remote.Op == "remote error" &&
+		slices.ContainsFunc(certificateAlerts, func(alert tls.AlertError) bool { return alert.Error() == remote.Err.Error() })
 }
 
 // redactReadError replaces an error of the HTTP parser, which quotes the response.

@@ -100,8 +100,14 @@ func newProfile(gateway *config.Gateway, files credentialFiles, maxConnectionCou
 			return nil, err
 		}
 	}
+	hasIrregularQuery := false
 	for _, target := range endpoints {
 		target.maxWorkerCount = max(maxConnectionCount/len(endpoints), 1)
+		hasIrregularQuery = hasIrregularQuery || target.hasIrregularQuery
+	}
+	if hasIrregularQuery {
+		// Earlier releases dropped such parameters, so their calls had another scope.
+		headers += "\n"
 	}
 	endpoints[""] = endpoints[gateway.URL]
 	created.sendEndpoint, created.lookupEndpoint = endpoints[gateway.URL], endpoints[gateway.LookupURL]

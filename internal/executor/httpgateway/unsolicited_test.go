@@ -26,6 +26,13 @@ func writeResponse(connection net.Conn, status int, body string) error {
 	return err
 }
 
+func writeServerAuthority(t *testing.T, server *httptest.Server) (path string) {
+	path = filepath.Join(t.TempDir(), "authority.pem")
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	require.NoError(t, os.WriteFile(path, certificate, 0o600))
+	return path
+}
+
 // answerFirstCall makes one call to a new server, which answers it with status and body and declines calls
 // on other connections. It returns the server's end of the first call's connection.
 func answerFirstCall(t *testing.T, usesTLS bool, status int, body string) (*httpgateway.Client, net.Conn) {
@@ -43,9 +50,7 @@ func answerFirstCall(t *testing.T, usesTLS bool, status int, body string) (*http
 	var gateway config.Gateway
 	if usesTLS {
 		server.StartTLS()
-		gateway.AuthorityFile = filepath.Join(t.TempDir(), "authority.pem")
-		certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
-		require.NoError(t, os.WriteFile(gateway.AuthorityFile, certificate, 0o600))
+		gateway.AuthorityFile = writeServerAuthority(t, server)
 	} else {
 		server.Start()
 	}

@@ -1,0 +1,26 @@
+package partition
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestPauseIsAcceptedWhileTheArchiveBacklogIsFull(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.groups[0].getLeader().config.Archive = &checkpoint.Archive{MaxBacklogBytes: 1}
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")
+	require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE).Code)
+}
+
+func TestListsOfAnUnknownGatewayAreRefused(t *testing.T) {
+	leader := newTestCluster(t, 1, 1, 3).groups[0].getLeader()
+	for _, scan := range []*wire.MatchingScan{nil, {Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_LOST_PAYMENTS}} {
+		list := &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: "other", Scan: scan}}
+		require.Equal(t, wire.Code_CODE_NOT_FOUND, leader.call(&wire.Request{Operation: list}).Code)
+	}
+}
