@@ -1,0 +1,17 @@
+# K14: a partition serves its half of a transaction that another has lost
+
+The simulator had shown it. On seven real processes, at `fc25118` and now, all three disks of partition 1 were replaced by copies from before a transaction. While they were down,
+partition 0 returned its half. After their start, both halted.
+
+## Cause
+
+A partition that has kept its epoch learns of the loss only from the other's first message. The partition with the cold start serves nothing meanwhile, so no read shows the lost half as absent.
+
+## Why it stays open
+
+Until that message, partition 0 has the same state and inputs as when partition 1 is merely down, in which case it must go on serving. No rule can separate the two, short of
+stopping all partitions whenever one is unreachable. What it returns was acknowledged, but the restore that follows the halt may discard it.
+
+## Test
+
+`TestKnownBugPartitionServesItsHalfOfALostTransaction` is an expected failure.

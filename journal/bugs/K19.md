@@ -1,0 +1,22 @@
+# K19: a running majority waits for a second witness of a snapshot
+
+The simulator had shown it. On three real processes with a log of 2 MiB, at `fc25118` and now, one follower lagged past compaction and the other was killed.
+No command succeeded in 30 s.
+
+## Cause
+
+The quorum needs the lagging follower, and its snapshot needs a second replica's digest.
+
+## Why it stays open
+
+| Option | Verdict |
+|---|---|
+| Send on the leader's digest after a timeout | A diverged leader would copy its state into a majority. `TestSnapshotOfADivergedLeaderIsNeverReleased` has that case, and the two running replicas cannot tell it from this one. |
+| Keep the log for an absent follower | Its size has no bound, so a full disk would replace the wait. |
+| Keep an incremental hash of the whole state in the output digest, and check the snapshot against it | Sound, but every write would have to read the value that it replaces. Not built. |
+
+Nothing is lost: the group continues when the other follower returns, or after `cluster recover`. The simulator's `startMissingWitnesses` therefore stays.
+
+## Test
+
+`TestKnownBugRunningMajorityWaitsForASecondWitness` is an expected failure.
