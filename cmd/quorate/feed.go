@@ -78,7 +78,7 @@ func (f *feedFlags) useSource(ctx context.Context, tables []string, action func(
 
 type feedReadCommand struct {
 	CursorFile string            `placeholder:"FILE" help:"Resume from the cursors in this file, and keep it up to date."`
-	Output     string            `placeholder:"FILE" help:"Append to this file, which then has each record exactly once. Requires --cursor-file."`
+	Output     string            `placeholder:"FILE" help:"Write each record exactly once to this file, which must be empty at first. Requires --cursor-file."`
 	From       client.FeedOrigin `default:"start" enum:"start,end" help:"Where a partition without a cursor begins: start or end."`
 	Table      []string          `placeholder:"TYPE/TABLE" help:"Only the changes of these tables."`
 	Follow     bool              `help:"Wait for further records until interrupted."`

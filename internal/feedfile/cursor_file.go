@@ -20,7 +20,7 @@ const (
 // cursorFile is a consumer's progress. Without a path, it is never stored.
 type cursorFile struct {
 	FormatVersion int `json:"format_version"`
-	// Cursors is indexed by partition.
+	// Cursors is indexed by partition. It is empty for one that a run has begun to read from its start.
 	Cursors map[int]string `json:"cursors"`
 	// The first OutputBytes of the file OutputPath hold the records before Cursors.
 	// OutputPath is relative to this file's directory, so that the two can be moved or copied together.
@@ -28,7 +28,10 @@ type cursorFile struct {
 	OutputBytes int64  `json:"output_bytes,omitempty"`
 	// OwnerPath is the absolute path that this file had when it last opened OutputPath. A copy has another.
 	OwnerPath string `json:"owner_path,omitempty"`
+	// Tables is the filter of the last run that wrote to OutputPath.
+	Tables []string `json:"tables,omitempty"`
 
+	// path is absolute.
 	path string
 	// lock is a second file, because each save replaces the first.
 	lock, output *os.File
@@ -36,16 +39,19 @@ type cursorFile struct {
 
 // openCursorFile returns an empty cursorFile if path does not exist. The caller must close it.
 func openCursorFile(path string) (_ *cursorFile, err error) {
-	f := &cursorFile{path: path, Cursors: map[int]string{}}
+	f := &cursorFile{Cursors: map[int]string{}}
 	if path == "" {
 		return f, nil
+	}
+	if f.path, err = filepath.Abs(path); err != nil {
+		return nil, err
 	}
 	if f.lock, err = os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, fileMode); err != nil {
 		return nil, err
 	}
 	if err = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		err = fmt.Errorf("another process uses the cursor file %s: %w", path, err)
-	} else if err = jsonfile.Load(path, f, f.validateFields); errors.Is(err, fs.ErrNotExist) {
+	} else if err = f.loadFields(); errors.Is(err, fs.ErrNotExist) {
 		f.FormatVersion, err = formatVersion, nil
 	}
 	if err != nil {
@@ -54,6 +60,8 @@ func openCursorFile(path string) (_ *cursorFile, err error) {
 	}
 	return f, nil
 }
+
+func (f *cursorFile) loadFields() error { return jsonfile.Load(f.path, f, f.validateFields) }
 
 func (f *cursorFile) validateFields() error {
 	if f.FormatVersion != formatVersion || f.OutputBytes < 0 {
@@ -67,60 +75,6 @@ func (f *cursorFile) validateFields() error {
 func (f *cursorFile) closeFiles() {
 	_ = f.output.Close()
 	_ = f.lock.Close()
-}
-
-// openOutput removes the records that the last run wrote after its last save, and opens path for appending.
-func (f *cursorFile) openOutput(path string) (err error) {
-	if path, err = filepath.Abs(path); err != nil {
-		return err
-	}
-	ownPath, err := filepath.Abs(f.path)
-	if err != nil {
-		return err
-	}
-	if ownPath == path {
-		return fmt.Errorf("the output and the cursor file are both %s", path)
-	}
-	if f.OutputPath != "" {
-		if err := f.truncatePreviousOutput(ownPath, path); err != nil {
-			return err
-		}
-	}
-	if f.output, err = os.OpenFile(path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, fileMode); err != nil {
-		return err
-	}
-	f.OwnerPath = ownPath
-	if f.OutputPath, err = filepath.Rel(filepath.Dir(ownPath), path); err != nil {
-		return err
-	}
-	return config.SyncDirectory(filepath.Dir(path))
-}
-
-// truncatePreviousOutput fails unless nextPath is then empty, or ends with the last record before Cursors.
-func (f *cursorFile) truncatePreviousOutput(ownPath, nextPath string) error {
-	previousPath := filepath.Join(filepath.Dir(ownPath), f.OutputPath)
-	previous, previousBytes := statFile(previousPath)
-	next, nextBytes := statFile(nextPath)
-	switch isSame := previousPath == nextPath || os.SameFile(previous, next); {
-	case !isSame && nextBytes > 0:
-		return fmt.Errorf("%s has %d bytes, but output_path in %s names %s; expected that file or an empty one",
-			nextPath, nextBytes, f.path, previousPath)
-	case isSame && previousBytes < f.OutputBytes:
-		return fmt.Errorf("%s has %d bytes, but %s records %d; name another output to continue without them",
-			nextPath, previousBytes, f.path, f.OutputBytes)
-	case previousBytes > f.OutputBytes && (isSame || ownPath == f.OwnerPath):
-		return os.Truncate(previousPath, f.OutputBytes)
-	}
-	return nil
-}
-
-// statFile returns nil and 0 if path is inaccessible.
-func statFile(path string) (info fs.FileInfo, byteCount int64) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, 0
-	}
-	return info, info.Size()
 }
 
 // saveCursors requires that the output ends with the last record before Cursors.

@@ -116,7 +116,14 @@ func ReadChanges(ctx context.Context, source Source, options ReadOptions) error 
 		if err := cursors.openOutput(options.OutputPath); err != nil {
 			return err
 		}
-		writer.output = cursors.output
+		writer.output, cursors.Tables = cursors.output, source.Tables
+	} else if err := cursors.finishOutput(); err != nil {
+		return err
+	}
+	for _, partition := range source.Partitions {
+		if _, isListed := cursors.Cursors[partition]; !isListed {
+			cursors.Cursors[partition] = ""
+		}
 	}
 	if options.From == client.FeedEnd {
 		// These cursors are saved before any record is written, or a resumed run would begin at a later end.
@@ -198,14 +205,40 @@ func (s Source) copyPartition(ctx context.Context, request client.ChangeRequest,
 	return ctx.Err()
 }
 
-// ExportRows writes the rows of source.Tables. Only once it has all does it replace
-// the partitions' cursors in the file cursorPath, unless that is empty.
+// checkCursorsAreLost fails if a partition's feed continues from its cursor. Replacing that would skip records.
+func (s Source) checkCursorsAreLost(ctx context.Context, cursors *cursorFile) error {
+	var validPartitions []int
+	for _, partition := range s.Partitions {
+		if cursor := cursors.Cursors[partition]; cursor != "" {
+			_, err := s.Client.ReadChanges(ctx, client.ChangeRequest{Partition: partition, Cursor: cursor, Limit: 1})
+			if err == nil {
+				validPartitions = append(validPartitions, partition)
+			} else if client.GetCode(err) != client.CodeCursorLost {
+				return fmt.Errorf("check the cursor of partition %d in %s: %w", partition, cursors.path, err)
+			}
+		}
+	}
+	if len(validPartitions) > 0 {
+		return fmt.Errorf("%s has valid cursors for partitions %v, and replacing them would skip their unread records; "+
+			"name a new cursor file, or select the other partitions with --partition", cursors.path, validPartitions)
+	}
+	return nil
+}
+
+// ExportRows writes the rows of source.Tables. Only once it has all does it save the partitions' cursors
+// in the file cursorPath, unless that is empty. It replaces only cursors that are lost.
 func ExportRows(ctx context.Context, source Source, cursorPath string, output io.Writer) error {
 	cursors, err := openCursorFile(cursorPath)
 	if err != nil {
 		return err
 	}
 	defer cursors.closeFiles()
+	if err := source.checkCursorsAreLost(ctx, cursors); err != nil {
+		return err
+	}
+	if err := cursors.finishOutput(); err != nil {
+		return err
+	}
 	writer := &pageWriter{output: output, cursors: cursors}
 	err = source.runPartitions(ctx, maxExportConcurrency, func(ctx context.Context, partition int) error {
 		for page, err := range source.Client.ExportRows(ctx, partition, source.Tables...) {
