@@ -38,7 +38,7 @@ type Config struct {
 	TrustRootFile string
 	// MaxInFlight bounds the unfinished commands and queries; further calls block.
 	MaxInFlight int
-	// RequestTimeout bounds a request with all its retries.
+	// RequestTimeout bounds a request with all its retries. It does not end a page of the feed that keeps arriving.
 	RequestTimeout time.Duration
 	// DisableRetries makes every request a single attempt.
 	DisableRetries bool

@@ -202,7 +202,8 @@ func decodeDocument(body []byte, target any) error {
 
 func (c *Client) fetchPage(ctx context.Context, path string, wait time.Duration, target any) (body []byte, err error) {
 	document := &largeDocument{target: target}
-	err = c.callHTTP(ctx, httpCall{method: http.MethodGet, path: path, extraTimeout: wait + feedPageTimeout}, document)
+	call := httpCall{method: http.MethodGet, path: path, extraTimeout: wait + feedPageTimeout, isDownload: true}
+	err = c.callHTTP(ctx, call, document)
 	return document.body, err
 }
 

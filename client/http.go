@@ -30,6 +30,10 @@ type httpCall struct {
 	timeout time.Duration
 	// extraTimeout is added to the timeout of each attempt.
 	extraTimeout time.Duration
+	// isDownload exempts a response from both timeouts while its body keeps arriving.
+	isDownload bool
+	// onProgress, unless it is nil, follows each read of a successful response's body.
+	onProgress func()
 }
 
 // retry repeats attempt until it succeeds or fails for good. id is zero for a read.
@@ -62,7 +66,7 @@ func (c *Client) runAttempts(ctx context.Context, id CommandID, timeout time.Dur
 // callHTTP sends call, with retries, and decodes the answer into target.
 func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error {
 	var previous *node
-	readTimeout := readAttemptTimeout
+	readTimeout, callerContext := readAttemptTimeout, ctx
 	return c.retry(ctx, call.id, cmp.Or(call.timeout, c.config.RequestTimeout), func(ctx context.Context) *Error {
 		timeout := cmp.Or(call.timeout, attemptTimeout)
 		if call.nodeURL != "" {
@@ -73,6 +77,9 @@ func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error 
 		}
 		ctx, cancel := context.WithTimeout(ctx, timeout+call.extraTimeout)
 		defer cancel()
+		if call.isDownload {
+			return c.downloadDocument(callerContext, ctx, previous, call, target)
+		}
 		return c.sendHTTP(ctx, previous, call, target)
 	})
 }
@@ -97,7 +104,11 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 	}
 	defer response.Body.Close()
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(response.ContentLength, 0), maxResponseBytes)+bytes.MinRead))
-	_, err = buffer.ReadFrom(io.LimitReader(response.Body, maxResponseBytes))
+	reader := io.LimitReader(response.Body, maxResponseBytes)
+	if call.onProgress != nil && response.StatusCode == http.StatusOK {
+		reader = io.TeeReader(reader, progressWriter(call.onProgress))
+	}
+	_, err = buffer.ReadFrom(reader)
 	body := buffer.Bytes()
 	if err == nil && response.StatusCode == http.StatusOK {
 		if err = decodeDocument(body, target); err == nil {

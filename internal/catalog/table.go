@@ -15,21 +15,17 @@ func (c *Catalog) FindTableModule(entityType, table string) string {
 	return ""
 }
 
-// ListLaterVersions returns the versions of a module that were accepted after version, which GetVersion has returned.
-// c may be nil.
-func (c *Catalog) ListLaterVersions(version *schema.Module) (later []*schema.Module) {
+// ListVersions returns the accepted versions of the module name. c may be nil.
+func (c *Catalog) ListVersions(name string) (versions []*schema.Module) {
 	if c == nil {
 		return nil
 	}
 	for _, module := range c.source.GetModules() {
-		isLater := false
-		for _, accepted := range module.Versions {
-			if compiled := c.GetVersion(accepted.CodeHash); isLater {
-				later = append(later, compiled)
-			} else {
-				isLater = compiled == version
+		if module.Name == name {
+			for _, accepted := range module.Versions {
+				versions = append(versions, c.GetVersion(accepted.CodeHash))
 			}
 		}
 	}
-	return later
+	return versions
 }

@@ -8,12 +8,14 @@ import (
 
 	"github.com/nivara-health/quorate/internal/feed"
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
-	// maxExportVisitCount bounds the rows that one page visits, those of other tables included.
+	// These bound the rows that one page visits, those of other tables included.
 	maxExportVisitCount = 32 << 10
+	maxExportVisitBytes = 8 << 20
 	// After maxSkippedRowCount consecutive rows of other tables, a scan seeks to the end of the current table.
 	maxSkippedRowCount = 32
 )
@@ -56,11 +58,46 @@ type ExportPage struct {
 	NextKey []byte
 }
 
+// RowFields holds the fields of tables by "ENTITY_TYPE/TABLE".
+type RowFields map[string][]*wire.Field
+
+// GetRowFields takes a result of ResolveTables. Check Err afterwards.
+func (t *ModuleTable) GetRowFields(tables []*wire.ExportedTable) RowFields {
+	fields := RowFields{}
+	for _, table := range tables {
+		if version := t.getVersion(table.CodeHash); version != nil {
+			fields[table.EntityType+"/"+table.Name] = version.GetTables(table.EntityType)[table.Name].Row
+		}
+	}
+	return fields
+}
+
+// LimitJSONBytes leaves the rows after feed.MaxPageJSONBytes to the next page.
+// Zero values are not stored, so the stored size of a row does not bound its JSON.
+func (p *ExportPage) LimitJSONBytes(fields RowFields) {
+	var rowKey, converted []byte
+	keptRows, jsonBytes := make([]byte, 0, len(p.Rows)), 0
+	for row, err := range feed.DecodeRows(p.Rows) {
+		if rowKey = appendRowKey(rowKey[:0], string(row.Entity), string(row.Table), string(row.Key)); jsonBytes >= feed.MaxPageJSONBytes {
+			p.Rows, p.NextKey = keptRows, rowKey
+			return
+		}
+		keptRows = feed.AppendRow(keptRows, rowKey[1:], row.Row)
+		entityType, _, _ := bytes.Cut(row.Entity, []byte{':'})
+		if err == nil {
+			converted, err = schema.AppendJSON(converted[:0], fields[string(entityType)+"/"+string(row.Table)], row.Row)
+		}
+		if jsonBytes += len(converted); err != nil {
+			jsonBytes = feed.MaxPageJSONBytes // The JSON of this row alone may be above every limit.
+		}
+	}
+}
+
 type exportPageReader struct {
 	ExportPage
-	snapshot             RowScanner
-	checksums            checksumStore
-	maxBytes, visitCount int
+	snapshot                         RowScanner
+	checksums                        checksumStore
+	maxBytes, visitCount, visitBytes int
 }
 
 // ReadExportPage returns about maxBytes of the rows of tables from startKey on, which is nil for the first page.
@@ -94,11 +131,11 @@ func ReadExportPage(snapshot RowScanner, tables []*wire.ExportedTable, startKey 
 func (r *exportPageReader) scanRows(start, end []byte, tableNames map[string]bool) (seekKey []byte, err error) {
 	skippedCount := 0
 	err = r.snapshot.Scan(start, end, func(key, stored []byte) bool {
-		if len(r.Rows) >= r.maxBytes || r.visitCount == maxExportVisitCount {
+		if len(r.Rows) >= r.maxBytes || r.visitCount == maxExportVisitCount || r.visitBytes >= maxExportVisitBytes {
 			r.NextKey = bytes.Clone(key)
 			return false
 		}
-		r.visitCount++
+		r.visitCount, r.visitBytes = r.visitCount+1, r.visitBytes+len(key)+len(stored)
 		if table := getRowTable(key); tableNames[string(table)] {
 			r.Rows, skippedCount = feed.AppendRow(r.Rows, key[1:], r.checksums.verifyValue(key, stored)[1:]), 0
 		} else if skippedCount++; skippedCount == maxSkippedRowCount {

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	// Once a record's JSON has maxRecordJSONBytes, its further values are left in binary form.
-	maxRecordJSONBytes = 16 << 20
+	// Once the JSON of a record or of an exported row has maxRecordJSONBytes, its further values are left in binary form.
+	// The rest of a page then stays within schema.MaxJSONOutputBytes, which every client accepts.
+	maxRecordJSONBytes = 40 << 20
 	sentIDVersion      = 8
 )
 
@@ -32,8 +33,10 @@ type Converter struct {
 	Partition uint32
 	// GetVersion returns the manifest of a code hash.
 	GetVersion func(codeHash []byte) (*schema.Module, error)
-	// ListLaterVersions, unless it is nil, returns the versions of a module that were first deployed after version.
-	ListLaterVersions func(version *schema.Module) []*schema.Module
+	// ListVersions, unless it is nil, returns the known versions of a module.
+	ListVersions func(module string) []*schema.Module
+	// HasOmittedField is set once a row has had a field that none of those versions declares.
+	HasOmittedField bool
 	// Modules, unless it is empty, lists the modules whose data the consumer may see.
 	Modules []string
 	// Tables, unless it is empty, selects the changes of these tables, and the records that have one.
@@ -308,5 +311,7 @@ func (c *Converter) appendChange(output []byte, change Change) ([]byte, error) {
 	if change.IsDeleted {
 		return append(appendName(output, "is_deleted"), "true}"...), nil
 	}
-	return append(c.appendValue(output, "row", c.getRowFields(owner, entityType, table), change.Row), '}'), nil
+	fields := c.getRowFields(owner, entityType, table)
+	c.HasOmittedField = c.HasOmittedField || hasUndeclaredField(fields, change.Row)
+	return append(c.appendValue(output, "row", fields, change.Row), '}'), nil
 }

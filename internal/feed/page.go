@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A page takes no further record once its JSON has maxPageJSONBytes.
-	maxPageJSONBytes = 4 << 20
+	// MaxPageJSONBytes is the size of its JSON at which a page takes no further record or row.
+	MaxPageJSONBytes = 4 << 20
 	// jsonExpansion estimates the size of JSON over that of the binary form.
 	jsonExpansion = 5
 )
@@ -30,7 +30,7 @@ func (c *Converter) FormatChangePage(read *wire.ReadFeedRequest, response *wire.
 		if position = record.GetPosition(); isSelected {
 			recordCount++
 		}
-		if recordCount >= read.MaxRecordCount || len(output) >= maxPageJSONBytes {
+		if recordCount >= read.MaxRecordCount || len(output) >= MaxPageJSONBytes {
 			break
 		}
 	}
@@ -53,9 +53,8 @@ func (c *Converter) FormatRowPage(response *wire.FeedResponse) ([]byte, error) {
 		return nil, err
 	}
 	output := append(make([]byte, 0, 256+jsonExpansion*len(response.Rows)), `{"rows":[`...)
-	c.recordOffset = 0
 	for row, err := range DecodeRows(response.Rows) {
-		if err == nil {
+		if c.recordOffset = len(output); err == nil {
 			output, err = c.appendChange(output, row)
 		}
 		if err != nil {

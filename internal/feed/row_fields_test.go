@@ -28,8 +28,8 @@ func TestRowKeepsTheFieldsOfLaterVersionsThatItsWriterPreserved(t *testing.T) {
 		schematest.NewCatalog(newLedgerManifest(paid), newLedgerManifest(paid, held), newLedgerManifest(paid)))
 	require.NoError(t, err)
 	converter := feed.Converter{
-		GetVersion:        func(codeHash []byte) (*schema.Module, error) { return modules.GetVersion(codeHash), nil },
-		ListLaterVersions: modules.ListLaterVersions,
+		GetVersion:   func(codeHash []byte) (*schema.Module, error) { return modules.GetVersion(codeHash), nil },
+		ListVersions: modules.ListVersions,
 	}
 	const rowWithHeld = "\x08\x02\x10\x04\x1a\x02\x10\x06"
 	for _, test := range []struct {
@@ -39,7 +39,7 @@ func TestRowKeepsTheFieldsOfLaterVersionsThatItsWriterPreserved(t *testing.T) {
 		{0, "\x08\x02", `{"paid":1,"year":{"paid":0}}`},
 		{0, rowWithHeld, `{"paid":1,"year":{"paid":0,"held":3},"held":2}`},
 		{1, "\x08\x02", `{"paid":1,"held":0,"year":{"paid":0,"held":0}}`},
-		{2, rowWithHeld, `{"paid":1,"year":{"paid":0}}`}, // This version has dropped the field.
+		{2, rowWithHeld, `{"paid":1,"year":{"paid":0,"held":3},"held":2}`}, // This version has dropped the field.
 	} {
 		var encoder feed.Encoder
 		encoder.BeginBlock(1, 1, 0)

@@ -32,6 +32,11 @@ func (r *router) selectTarget(c *call, leader group.NodeID) group.NodeID {
 	return holder
 }
 
+// isAtExportHolder reports whether the only attempt of c asks for a page of an export, which needs no leader.
+func isAtExportHolder(c *call) bool {
+	return c.attemptCount == 1 && c.request.GetFeed().GetReadExport() != nil
+}
+
 // selectResponseLane keeps pages of the feed from delaying log entries.
 func selectResponseLane(response *wire.Response) network.Lane {
 	if page := response.GetFeed(); len(page.GetBlocks())+len(page.GetRows()) > 0 {

@@ -231,7 +231,7 @@ func (r *router) advance(c *call, now time.Duration) {
 		if isNewLeader || now >= c.nextAttemptTime {
 			r.beginAttempt(c, leader, now)
 		}
-	case isNewLeader || now >= c.resendTime:
+	case isNewLeader && !isAtExportHolder(c) || now >= c.resendTime:
 		requestResentStep.Record()
 		r.beginAttempt(c, leader, now)
 	}

@@ -36,6 +36,7 @@ type feedReader struct {
 	partition *Partition
 	// waiters are at the end of the released records.
 	waiters    []*request
+	barriers   []*feedBarrier
 	fetchCount int
 }
 
@@ -51,7 +52,9 @@ func (p *Partition) serveFeedRequest(r *request, message *wire.FeedRequest) {
 	case *wire.FeedRequest_ReadManifest:
 		p.runWhenCurrent(r, func() { p.feedReader.serveManifest(r, operation.ReadManifest) })
 	case *wire.FeedRequest_BeginExport:
-		p.runWhenReadable(r, func() { p.exports.beginExport(r, operation.BeginExport.GetTables()) })
+		p.runWhenReadable(r, func() {
+			p.feedReader.runAfterOutcomes(r, func() { p.exports.beginExport(r, operation.BeginExport.GetTables()) })
+		})
 	case *wire.FeedRequest_ReadExport:
 		p.exports.servePage(r, operation.ReadExport)
 	default:
@@ -71,15 +74,17 @@ func (p *Partition) refuseFeedUnderFirstProtocol(r *request) bool {
 
 // runWhenReadable is runWhenCurrent for a partition that would answer a query.
 func (p *Partition) runWhenReadable(r *request, read func()) {
-	p.runWhenCurrent(r, func() {
-		if p.leader == nil {
-			p.requests.redirect(r)
-		} else if reason := p.getUnreadableReason(); reason != "" {
-			p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
-		} else {
-			read()
-		}
-	})
+	p.runWhenCurrent(r, func() { p.runIfReadable(r, read) })
+}
+
+func (p *Partition) runIfReadable(r *request, read func()) {
+	if p.leader == nil {
+		p.requests.redirect(r)
+	} else if reason := p.getUnreadableReason(); reason != "" {
+		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
+	} else {
+		read()
+	}
 }
 
 func (p *Partition) getFeedPageBytes() int {
@@ -93,7 +98,12 @@ func newFeedResponse(detail *wire.FeedResponse) *wire.Response {
 	return &wire.Response{Detail: &wire.Response_Feed{Feed: detail}}
 }
 
-func getFeedPosition(summary core.Summary) *wire.FeedPosition {
+// getFeedPosition returns the position after the last leaf. Check machine.Err afterwards.
+func getFeedPosition(machine *core.Machine) *wire.FeedPosition {
+	if changes := machine.GetChangeLog(); changes.GetState().IsEnabled {
+		return changes.GetEndPosition()
+	}
+	summary := machine.Summarize()
 	position := summary.TokenPosition
 	term, logIndex := session.UnpackIndex(position.Index)
 	return &wire.FeedPosition{Epoch: position.Epoch, Term: term, LogIndex: logIndex, LeafIndex: summary.TreeSize}
@@ -109,15 +119,26 @@ func (p *Partition) hasFeedPosition(position *wire.FeedPosition) bool {
 
 func (f *feedReader) locatePosition(r *request, isEnd bool) {
 	p := f.partition
-	position := p.machine.GetChangeLog().GetState().Start.CloneVT()
-	if isEnd || position == nil {
-		position = getFeedPosition(p.machine.Summarize())
+	switch state := p.machine.GetChangeLog().GetState(); {
+	case !state.IsEnabled:
+		f.answerPosition(r, getFeedPosition(p.machine))
+	case isEnd:
+		f.runAfterOutcomes(r, func() {
+			if position := getFeedPosition(p.machine); p.checkMachine() {
+				f.answerPosition(r, position)
+			}
+		})
+	default:
+		f.answerPosition(r, state.Start.CloneVT())
 	}
+}
+
+func (f *feedReader) answerPosition(r *request, position *wire.FeedPosition) {
 	response := f.checkPosition(position)
 	if response == nil {
 		response = newFeedResponse(&wire.FeedResponse{Position: position})
 	}
-	p.holdAnswer(r, response)
+	f.partition.holdAnswer(r, response)
 }
 
 // checkPosition returns nil if the feed continues from position, and otherwise a refusal.
@@ -170,17 +191,25 @@ func (f *feedReader) serveRead(r *request) {
 func (f *feedReader) confirmEnd(r *request) {
 	p, after := f.partition, r.GetFeed().GetRead().GetAfter()
 	p.runWhenReadable(r, func() {
-		switch refusal := f.checkPosition(after); {
-		case refusal != nil:
+		if refusal := f.checkPosition(after); refusal != nil {
 			p.holdAnswer(r, refusal)
-		case after.LeafIndex >= p.outputs.committed.TreeSize:
-			p.requests.answer(r, newFeedResponse(&wire.FeedResponse{TreeSize: after.LeafIndex, IsCaughtUp: true}))
-		case after.LeafIndex < p.leader.released.TreeSize:
-			f.readPage(r, r.GetFeed().GetRead())
-		default:
-			f.addWaiter(r)
+		} else {
+			f.runAfterOutcomes(r, func() { f.answerAtEnd(r, after) })
 		}
 	})
+}
+
+func (f *feedReader) answerAtEnd(r *request, after *wire.FeedPosition) {
+	switch p, refusal := f.partition, f.checkPosition(after); {
+	case refusal != nil:
+		p.holdAnswer(r, refusal)
+	case after.LeafIndex >= p.outputs.committed.TreeSize:
+		p.requests.answer(r, newFeedResponse(&wire.FeedResponse{TreeSize: after.LeafIndex, IsCaughtUp: true}))
+	case after.LeafIndex < p.leader.released.TreeSize:
+		f.readPage(r, r.GetFeed().GetRead())
+	default:
+		f.addWaiter(r)
+	}
 }
 
 // addWaiter reports whether r waits for the next release. Otherwise it is refused.
@@ -196,6 +225,7 @@ func (f *feedReader) addWaiter(r *request) bool {
 
 // wakeWaiters follows a release. The waiters run in later tasks, so that they delay none of its answers.
 func (f *feedReader) wakeWaiters(releasedTreeSize uint64) {
+	f.wakeBarriers()
 	f.waiters = slices.DeleteFunc(f.waiters, func(r *request) bool {
 		hasRecord := r.GetFeed().GetRead().After.LeafIndex < releasedTreeSize
 		if hasRecord {
@@ -282,5 +312,8 @@ func (f *feedReader) redirectWaiters() {
 	for _, r := range f.waiters {
 		f.partition.requests.redirect(r)
 	}
-	f.waiters = nil
+	for _, barrier := range f.barriers {
+		f.partition.requests.redirect(barrier.request)
+	}
+	f.waiters, f.barriers = nil, nil
 }

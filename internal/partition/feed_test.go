@@ -204,6 +204,7 @@ func TestExportHasTheCommittedRowsOfOnePositionAndOutlivesLeadership(t *testing.
 	c.start(c.newCommand("put:a/1:a:2 delete:a/1:c", "a/1"))
 	c.RunFor(busyTickInterval)
 	first := holder.beginExport()
+	g.status.CurrentNodes = []group.NodeID{2, 3}
 	g.elect(2, true)
 
 	var allRows []string

@@ -55,6 +55,7 @@ type tableExport struct {
 	snapshot      Snapshot
 	position      *wire.FeedPosition
 	tables        []*wire.ExportedTable
+	rowFields     core.RowFields
 	isFeedEnabled bool
 
 	isComparing bool
@@ -139,6 +140,7 @@ func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTab
 		return errStopped
 	}
 	tables, refusal := machine.GetModules().ResolveTables(requested)
+	position, rowFields := getFeedPosition(machine), machine.GetModules().GetRowFields(tables)
 	if !p.checkRead(machine.Err()) {
 		return errStopped
 	} else if refusal.Code != wire.Code_CODE_OK {
@@ -149,7 +151,7 @@ func (t *exportTable) captureState(e *tableExport, requested []*wire.ExportedTab
 		return err
 	}
 	summary := machine.Summarize()
-	e.snapshot, e.position, e.tables = snapshot, getFeedPosition(summary), tables
+	e.snapshot, e.position, e.tables, e.rowFields = snapshot, position, tables, rowFields
 	if e.isFeedEnabled = machine.GetChangeLog().GetState().IsEnabled; logIndex != summary.Position.Index {
 		return fmt.Errorf("the snapshot is at log index %d, expected %d", logIndex, summary.Position.Index)
 	}
@@ -187,7 +189,8 @@ func (t *exportTable) servePage(r *request, token *wire.ExportToken) {
 	switch {
 	case holder != p.config.NodeID && p.leader == nil:
 		p.requests.redirect(r)
-	case holder != p.config.NodeID && slices.Contains(p.status.CurrentNodes, holder):
+	// A new leader has no CurrentNodes before its first tick.
+	case holder != p.config.NodeID && (len(p.status.CurrentNodes) == 0 || slices.Contains(p.status.CurrentNodes, holder)):
 		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "node %s, which holds the export, has not answered", holder)
 	case index < 0:
 		p.requests.refuse(r, wire.Code_CODE_CURSOR_LOST,
@@ -225,6 +228,7 @@ func (t *exportTable) readPage(r *request, e *tableExport, pageIndex uint64, sta
 			return
 		}
 		page, err := core.ReadExportPage(snapshot, e.tables, startKey, maxBytes)
+		page.LimitJSONBytes(e.rowFields)
 		p.loop.Post(func() {
 			if r.IsAnswered() || !p.checkRead(err) {
 				return

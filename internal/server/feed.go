@@ -114,8 +114,24 @@ func (f partitionFeed) executeRequest(message *wire.FeedRequest) (*wire.FeedResp
 	return response.GetFeed(), failure
 }
 
-// convertPage calls format with the node's turn to convert.
+// convertPage omits a field of a row only if the current catalog has no version that declares it.
 func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error)) (any, *problem) {
+	page, hasOmittedField, failure := f.convertWithCatalog(format)
+	if hasOmittedField {
+		if failure = confirmCatalog(f.ctx, f.server.backend); failure == nil {
+			page, _, failure = f.convertWithCatalog(format)
+		}
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	return page, nil
+}
+
+// convertWithCatalog calls format with the node's turn to convert.
+func (f partitionFeed) convertWithCatalog(
+	format func(*feed.Converter) ([]byte, error),
+) (page []byte, hasOmittedField bool, _ *problem) {
 	mutex, modules := &f.server.feedLimiter.conversionMutex, f.server.backend.GetCatalog()
 	fetched := map[execution.CodeHash]*schema.Module{}
 	getVersion := func(codeHash []byte) (_ *schema.Module, err error) {
@@ -130,16 +146,17 @@ func (f partitionFeed) convertPage(format func(*feed.Converter) ([]byte, error))
 	mutex.Lock()
 	defer mutex.Unlock()
 	if err := f.ctx.Err(); err != nil {
-		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
+		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "%v", err)
 	}
-	page, err := format(&feed.Converter{
-		Partition: f.partition, GetVersion: getVersion, ListLaterVersions: modules.ListLaterVersions,
+	converter := &feed.Converter{
+		Partition: f.partition, GetVersion: getVersion, ListVersions: modules.ListVersions,
 		Modules: getCredential(f.ctx).Modules,
-	})
-	if err != nil {
-		return nil, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
 	}
-	return page, nil
+	page, err := format(converter)
+	if err != nil {
+		return nil, false, newProblem(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", f.partition, err)
+	}
+	return page, converter.HasOmittedField, nil
 }
 
 // fetchVersion serves a catalog that lags or has been rolled back. A partition keeps every version that it has run.

@@ -16,6 +16,8 @@ type Host struct {
 	// LastAction is the newest action that has ended.
 	LastAction   atomic.Pointer[wire.OperatorAction]
 	RestartCount atomic.Int64
+	// ProtocolVersion is version.First if it is 0.
+	ProtocolVersion atomic.Uint32
 }
 
 // BeginAction implements server.Host.
@@ -33,7 +35,7 @@ func (h *Host) EndAction(action *wire.OperatorAction) { h.LastAction.Store(actio
 func (*Host) SaveCredentials() error { return nil }
 
 // GetProtocolVersion implements server.Host.
-func (*Host) GetProtocolVersion() uint32 { return version.First }
+func (h *Host) GetProtocolVersion() uint32 { return max(h.ProtocolVersion.Load(), version.First) }
 
 // Restart implements server.Host.
 func (h *Host) Restart(context.Context) error {

@@ -1,0 +1,59 @@
+package core
+
+// The end of a partition's change feed: its position, and the records that may still have to precede it.
+
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/feed"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// GetEndPosition names the entry of the last leaf, so that the loss of later entries without leaves keeps the position
+// valid. It requires GetState().IsEnabled. Check Err afterwards.
+func (c *ChangeLog) GetEndPosition() *wire.FeedPosition {
+	treeSize := c.metadata.TreeSize
+	if c.state.Start.LeafIndex == treeSize {
+		return c.state.Start.CloneVT()
+	}
+	// If the last block is pruned, the last archived entry follows it, and a restore keeps that entry too.
+	logIndex := c.metadata.Archive.ArchivedIndex
+	position := &wire.FeedPosition{
+		Epoch: c.lineage.GetEpoch(), Term: c.lineage.findTerm(logIndex), LogIndex: logIndex, LeafIndex: treeSize,
+	}
+	c.ScanBlocks(treeSize-1, func(header feed.BlockHeader, _ []byte) bool {
+		position.Term, position.LogIndex = header.Term, header.LogIndex
+		return false
+	})
+	return position
+}
+
+// findTerm returns the first term of the current epoch that has an entry at or after logIndex.
+func (l *Lineage) findTerm(logIndex uint64) uint32 {
+	term := l.metadata.Term
+	for id, lastIndex := range l.lastIndexByTerm {
+		if id.epoch == l.GetEpoch() && lastIndex >= logIndex {
+			term = min(term, id.term)
+		}
+	}
+	return term
+}
+
+// ParticipantHolds are holds of commands whose home is another partition, which may have acknowledged them already.
+type ParticipantHolds struct{ ids []attemptID }
+
+// ListParticipantHolds returns the current ones.
+func (t *HoldTable) ListParticipantHolds() *ParticipantHolds {
+	holds := &ParticipantHolds{}
+	for id, held := range t.byAttempt {
+		if id.home != t.partition && len(held.Attempt.Command.Id) > 0 {
+			holds.ids = append(holds.ids, id)
+		}
+	}
+	return holds
+}
+
+// HaveEnded reports whether table has none of the holds.
+func (h *ParticipantHolds) HaveEnded(table *HoldTable) bool {
+	return !slices.ContainsFunc(h.ids, func(id attemptID) bool { return table.byAttempt[id] != nil })
+}
