@@ -57,7 +57,7 @@ func (r *handlerRunner) listLocalReads(attempt *corepb.Attempt, c *call) *localR
 			if entity != referenceOwnerEntity {
 				local.addEntity(entity)
 			}
-			*extendList(&local.reads) = corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit}
+			*extendList(&local.reads) = corepb.Read{Key: read.Key, End: read.End, Limit: read.Limit, IsLookahead: read.IsLookahead}
 		}
 	}
 	return local
@@ -76,8 +76,11 @@ func (r *handlerRunner) fetchLocalRows(attempt *corepb.Attempt, c *call) (entiti
 	}
 	attempt.Fetched = slices.Grow(attempt.Fetched, len(local.reads))
 	for index, read := range local.reads {
-		read.Rows = r.store.performRead(read)
-		if size := read.SizeVT(); index >= local.hintCount || size <= maxSmallRowBytes || byteCount < maxHintBytes {
+		if read.Rows = r.store.performRead(read); read.IsLookahead {
+			trimLookahead(read, maxHintBytes-byteCount)
+		}
+		isHint := index < local.hintCount || read.IsLookahead
+		if size := read.SizeVT(); !isHint || size <= maxSmallRowBytes || byteCount < maxHintBytes {
 			attempt.Fetched, byteCount = append(attempt.Fetched, read), byteCount+size
 		}
 	}

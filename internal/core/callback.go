@@ -123,7 +123,7 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 			intent.CallbackError = leaf.outcome.Rejection.GetCode()
 			c.outboxes.insertIntent(intent)
 		}
-		c.settleCallback(intent, callback, failure, leaf.outcome.Rejection)
+		c.settleCallback(intent, callback, failure, leaf.outcome)
 	}
 	c.committer.commitOutcome(leaf)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/session"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -123,8 +124,12 @@ func (t *ChannelTable) sendMessage(peer group.ID, message *corepb.ChannelMessage
 	t.scratch.messageBuffer = wire.MarshalInto(resetBuffer(t.scratch.messageBuffer), message)
 	channel, encoded := t.changeChannel(peer), t.scratch.messageBuffer
 	channel.Sent = t.advanceCursor(channel.Sent, encoded)
-	key := t.scratch.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence)
-	t.store.writeRecord(key, &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded})
+	stored := &corepb.StoredMessage{Hash: channel.Sent.Hash, Message: encoded}
+	if senderModule := message.GetSend().GetSenderModule(); senderModule != "" && t.metadata.Version >= version.Third {
+		stored.SenderModule = senderModule
+		t.addForwardedBytes(peer, senderModule, len(encoded))
+	}
+	t.store.writeRecord(t.scratch.buildSequenceKey(messagePrefix, peer, channel.Sent.Sequence), stored)
 }
 
 func (t *ChannelTable) readMessage(peer group.ID, sequence uint64) *corepb.StoredMessage {
@@ -245,6 +250,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 
 func (t *ChannelTable) deleteAcknowledgedMessages(channel *corepb.Channel, peerReceived *corepb.ChannelCursor) {
 	for sequence := channel.Acknowledged.GetSequence(); sequence < peerReceived.GetSequence(); sequence++ {
+		t.releaseForwardedBytes(group.ID(channel.Peer), sequence+1)
 		t.store.Delete(t.scratch.buildSequenceKey(messagePrefix, group.ID(channel.Peer), sequence+1))
 	}
 	if peerReceived.GetSequence() > channel.Acknowledged.GetSequence() {

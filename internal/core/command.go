@@ -104,6 +104,9 @@ func (m *Machine) applyCommand(planned *plannedCommand) Result {
 	if planned.refusal.Code != wire.Code_CODE_OK {
 		return planned.refusal
 	}
+	if m.entry.budget.isSpent(workRequests) {
+		return m.refuseOverBudget()
+	}
 	return m.runCall(&planned.call, planned.identity)
 }
 
@@ -120,6 +123,9 @@ func (m *Machine) applyQuery(query *wire.Query, sessionToken []byte) (result Res
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
+	if m.entry.budget.isSpent(workRequests) {
+		return m.refuseOverBudget()
+	}
 	resolved.sessionToken = sessionToken
 	m.scrubber.addChecksumsAfter(func() { result = m.runCall(&resolved, requestIdentity{}) })
 	return result
@@ -134,7 +140,7 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		return m.beginAttempt(resolved, identity, &corepb.Attempt{})
 	}
 	seed := m.entry.deriveSeed()
-	outcome := m.runner.runThrottled(m.runner.getEntryThrottle(resolved), resolved, false, func() *corepb.Outcome {
+	outcome := m.runner.runInEntry(resolved, false, func() *corepb.Outcome {
 		if speculated := m.speculator.takeSpeculation(resolved, seed); speculated != nil {
 			return speculated
 		}
@@ -167,7 +173,7 @@ func (m *Machine) finishCall(
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
 		return Result{SendFailure: outcome.Rejection}
 	case isAborted(outcome) && !isSent(c.command.Id):
-		return refuseThrottled(c)
+		return refuseThrottled(c, outcome.Rejection)
 	case outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	case c.isQuery():

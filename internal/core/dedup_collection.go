@@ -78,3 +78,16 @@ func (d *DedupTable) countDedupRecords(start, end []byte) (recordCount uint64, n
 	})
 	return recordCount, nextKey
 }
+
+// adoptRetention raises the floor by a decrease of the retention, which advanceFloor would never make up for.
+func (d *DedupTable) adoptRetention(entry *corepb.Entry) {
+	metadata := d.metadata
+	if metadata.Version < version.Third {
+		return
+	}
+	if decreaseNanos := metadata.DedupRetentionNanos - entry.DedupRetentionNanos; decreaseNanos > 0 {
+		raised := min(metadata.FloorUnixNanos+decreaseNanos, entry.UnixNanos-entry.DedupRetentionNanos)
+		metadata.FloorUnixNanos = max(metadata.FloorUnixNanos, raised)
+	}
+	metadata.DedupRetentionNanos = entry.DedupRetentionNanos
+}

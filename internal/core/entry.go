@@ -12,6 +12,7 @@ type entryState struct {
 	seed    []byte
 	// seedNumber is the number of the next seed.
 	seedNumber uint64
+	budget     entryBudget
 
 	scratch *scratchSlot
 }

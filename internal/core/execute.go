@@ -76,8 +76,8 @@ func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos in
 	space := &r.scratch.workspace
 	space.resetForRun(r, c, fetched)
 	space.invocation = execution.Invocation{
-		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos, Seed: seed,
-		FuelLimit: c.fuelLimit,
+		HandlerIndex: c.handler.Index, Request: c.command.Payload, UnixNanos: unixNanos,
+		Seed: r.getHandlerSeed(c, seed), FuelLimit: c.fuelLimit,
 	}
 	copy(space.invocation.CommandID[:], c.command.Id)
 	space.prepareReferences()

@@ -46,6 +46,8 @@ type Result struct {
 	Conflict bool
 	// LockedEntity is the cause of a Conflict, if it is on this partition.
 	LockedEntity string
+	// IsAtCapacity marks a refusal that fewer requests to this partition would have avoided.
+	IsAtCapacity bool
 	// SendFailure is why the run of a sent command has not committed.
 	SendFailure *wire.Rejection
 }
@@ -158,8 +160,11 @@ func (m *Machine) applyItems(data []byte) {
 	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.boundFirstReconciliation(entry)
+	m.renewCommandSeed(entry)
+	m.entry.budget = newEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
+	m.dedup.adoptRetention(entry)
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	var remaining []plannedCommand
 	for index, item := range entry.Items {
@@ -178,6 +183,8 @@ func (m *Machine) applyItems(data []byte) {
 		m.entry.seedNumber = getFirstSeedNumber(index)
 		m.entry.applied.Results = append(m.entry.applied.Results, m.applyItem(item, planned, intent))
 	}
+	m.applyAttemptMessage(m.entry.budget.deferredMessage, nil)
+	m.entry.budget.deferredMessage = nil
 	m.deliverDueSends()
 }
 
@@ -282,10 +289,8 @@ func (m *Machine) applyMessage(encoded []byte) {
 	err := message.UnmarshalVTUnsafe(encoded)
 	m.references.adoptVersion(message)
 	switch {
-	case err == nil && message.GetPrepare() != nil:
-		m.applyPrepare(message.GetPrepare())
-	case err == nil && message.GetOutcome() != nil:
-		m.applyOutcome(message.GetOutcome())
+	case err == nil && (message.GetPrepare() != nil || message.GetOutcome() != nil):
+		m.applyWithinBudget(message)
 	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
 		m.sends.queueSend(message.GetSend())
 	case err == nil && message.GetReferenceUpdate() != nil:

@@ -22,7 +22,7 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 		return Result{Conflict: true, LockedEntity: referenceOwnerEntity}
 	}
 	seed := m.entry.deriveSeed()
-	outcome := m.runner.runThrottled(m.runner.getEntryThrottle(c), c, false, func() *corepb.Outcome {
+	outcome := m.runner.runInEntry(c, false, func() *corepb.Outcome {
 		return m.runner.runHandler(c, nil, m.metadata.LogUnixNanos, seed)
 	})
 	changes, err := m.references.findChanges(outcome.Writes)
@@ -57,6 +57,6 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 // commitPublished ends the attempt of a published outcome, which may be nil.
 func (m *Machine) commitPublished(outcome *corepb.Outcome) {
 	if outcome != nil {
-		m.applyOutcome(outcome)
+		m.applyOutcome(outcome, nil)
 	}
 }

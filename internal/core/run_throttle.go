@@ -140,7 +140,19 @@ func (r *handlerRunner) runThrottled(
 	return outcome
 }
 
-func refuseThrottled(c *call) Result {
+// runInEntry is runThrottled with the replicated throttle. It also charges the run to the entry's budget.
+func (r *handlerRunner) runInEntry(c *call, isRestart bool, run func() *corepb.Outcome) *corepb.Outcome {
+	return r.runThrottled(r.getEntryThrottle(c), c, isRestart, func() *corepb.Outcome {
+		outcome := run()
+		r.entry.budget.chargeRun(r.entry.budget.class, outcome, r.scratch.workspace.consumedFuel)
+		return outcome
+	})
+}
+
+func refuseThrottled(c *call, overload *wire.Rejection) Result {
+	if overload != nil {
+		return newRefusal(wire.Code_CODE_OVERLOADED, "%s", overload.Message)
+	}
 	stepThrottleRun.Record()
 	return newRefusal(wire.Code_CODE_OVERLOADED,
 		"module %s is throttled after runs that used too much fuel, and runs of %s have needed more than %d fuel",

@@ -193,11 +193,16 @@ func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 // settleSendAttempt is settleSend for an attempt that has ended on its home with outcome and result.
 func (q *SendQueue) settleSendAttempt(attempt *corepb.Attempt, outcome *corepb.Outcome, result Result) {
 	send := cmp.Or(attempt.Send.CloneVT(), &corepb.Send{})
-	send.Command, send.AcceptingCodeHash = attempt.Command, attempt.CodeHash
+	if send.Command = attempt.Command; len(send.AcceptingCodeHash) == 0 {
+		send.AcceptingCodeHash = attempt.CodeHash
+	}
 	// A run that throttles its own module would otherwise never get beyond its first missing read.
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED && len(attempt.Discovered) > 0 {
 		send.ThrottledAttempt = &corepb.Attempt{
 			Discovered: attempt.Discovered, FirstRun: attempt.FirstRun, RestartCount: attempt.RestartCount,
+		}
+		if q.metadata.Version >= version.Third {
+			send.ThrottledAttempt.CodeHash = attempt.CodeHash
 		}
 	}
 	// A deployment during the attempt ends the decider's throttle.

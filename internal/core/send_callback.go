@@ -18,10 +18,12 @@ func (q *SendQueue) newCallbackReference(intent *wire.Intent, module string, fai
 	}
 }
 
-// deferThrottledCallback reports whether the callback must wait for its module's throttle, and then queues it.
+// deferThrottledCallback reports whether the callback must wait for
+// its module's throttle or for another entry's budget, and then queues it.
 func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, callback *call, failure *wire.SendFailure) bool {
 	module := callback.version.Manifest.Module
-	if !isThrottled(c.metadata, budgetKey{module, failure != nil}) {
+	if budget := &c.entry.budget; !budget.isSpent(budget.getCallbackClass()) &&
+		!isThrottled(c.metadata, budgetKey{module, failure != nil}) {
 		return false
 	}
 	intent.State = wire.IntentState_INTENT_STATE_CALLBACK_PENDING
@@ -30,16 +32,17 @@ func (c *callbackRunner) deferThrottledCallback(intent *wire.Intent, callback *c
 	return true
 }
 
-// settleCallback charges a callback's run, and schedules a retry if the runtime ended it with rejection.
+// settleCallback charges a callback's run, and schedules a retry if the runtime has rejected it.
 func (c *callbackRunner) settleCallback(
-	intent *wire.Intent, callback *call, failure *wire.SendFailure, rejection *wire.Rejection,
+	intent *wire.Intent, callback *call, failure *wire.SendFailure, outcome *corepb.Outcome,
 ) {
 	if !hasSubqueues(c.metadata) {
 		return
 	}
 	module := callback.version.Manifest.Module
 	c.sends.budget.chargeFuel(c.metadata, budgetKey{module, failure != nil}, c.scratch.workspace.consumedFuel)
-	if execution.IsRuntimeRejection(rejection.GetCode()) {
+	c.entry.budget.chargeRun(c.entry.budget.getCallbackClass(), outcome, c.scratch.workspace.consumedFuel)
+	if rejection := outcome.Rejection; execution.IsRuntimeRejection(rejection.GetCode()) {
 		c.sends.scheduleRetry(c.sends.newCallbackReference(intent, module, failure), rejection)
 	}
 }

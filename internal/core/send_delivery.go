@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -18,25 +19,30 @@ func (m *Machine) deliverDueSends() {
 	nextUnixNanos, isQueued := m.sends.GetNextSendTime()
 	queue, now := m.metadata.Sends, m.metadata.LogUnixNanos
 	if !isQueued || nextUnixNanos > now || now <= m.metadata.FenceUnixNanos || m.channels.IsHalted() ||
-		len(m.channels.ListUnconfirmedPeers()) > 0 {
+		len(m.channels.ListUnconfirmedPeers()) > 0 || m.entry.budget.isArchiveBacklogFull {
 		return
 	}
+	m.entry.budget.class = workSends
 	if queue.NextDueUnixNanos <= now {
 		for _, send := range m.sends.takeDueSharedSends() {
 			m.dispatchSend(send.Send)
 		}
 	}
 	for _, summary := range slices.Clone(queue.Subqueues) {
-		if s := (subqueue{summary}); s.getDueTime() <= now && !isThrottled(m.metadata, s.getBudgetKey()) {
+		if s := (subqueue{summary}); s.getDueTime() <= now && !m.mustDelaySends(s.getBudgetKey()) {
 			m.serveSubqueue(s)
 		}
 	}
 }
 
-// serveSubqueue delivers the due sends of s until its module is throttled.
+func (m *Machine) mustDelaySends(key budgetKey) bool {
+	return isThrottled(m.metadata, key) || m.entry.budget.isSpent(workSends)
+}
+
+// serveSubqueue delivers the due sends of s until its module is throttled or the entry's budget is spent.
 func (m *Machine) serveSubqueue(s subqueue) {
 	for _, send := range m.sends.readDueSends(s) {
-		if isThrottled(m.metadata, s.getBudgetKey()) {
+		if m.mustDelaySends(s.getBudgetKey()) {
 			s.lowerFirstKey(send.generation, send.DueUnixNanos)
 			break
 		}
@@ -55,7 +61,7 @@ func (m *Machine) dispatchSend(send *corepb.Send) {
 	case send == nil || m.Err() != nil:
 	case len(send.IntentKey) > 0:
 		m.callbacks.resumeCallback(send)
-	case isThrottled(m.metadata, getBudgetKey(send.Command.Module, send)):
+	case m.mustDelaySends(getBudgetKey(send.Command.Module, send)):
 		// Only a send of protocol 1 leaves a queue while its module is throttled.
 		m.sends.queueSend(send)
 	case send.Failure != nil && m.sends.isDiscarded(send.Command, send.Failure.FirstUnixNanos+1):
@@ -79,34 +85,44 @@ func findReceivingHandler(command *wire.Command, receiver *moduleVersion) (*sche
 
 // resolveSend sets the home of send's command. The version that accepted
 // the send serves where the active one cannot, as it may after a rollback.
-func (t *ModuleTable) resolveSend(send *corepb.Send) (call, error) {
-	command := send.Command
-	receiver := t.getActiveVersion(command.Module)
-	handler, err := findReceivingHandler(command, receiver)
-	if accepting := t.getVersion(send.AcceptingCodeHash); err != nil && accepting != nil {
-		receiver = accepting
-		handler, err = findReceivingHandler(command, receiver)
+func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (call, error) {
+	resolved, err := t.resolveSentCommand(send.Command, t.getActiveVersion(send.Command.Module))
+	accepting := t.getVersion(send.AcceptingCodeHash)
+	if err != nil && accepting != nil && (resolved.handler == nil || protocolVersion >= version.Third) {
+		resolved, err = t.resolveSentCommand(send.Command, accepting)
 	}
+	if err != nil {
+		return call{}, err
+	}
+	// Below protocol 3, the last version that has tried the send counts as the accepting one.
+	throttledCodeHash := send.ThrottledAttempt.GetCodeHash()
+	if accepting == nil || protocolVersion < version.Third {
+		throttledCodeHash, send.AcceptingCodeHash = send.AcceptingCodeHash, resolved.version.codeHash[:]
+	}
+	if !bytes.Equal(throttledCodeHash, resolved.version.codeHash[:]) {
+		send.ThrottledAttempt = nil // Another version may read other rows.
+	}
+	send.Command.Home = resolved.declared[0].Entity
+	return resolved, nil
+}
+
+// resolveSentCommand accepts a nil receiver. After an error, the call has a handler if only its declarations failed.
+func (t *ModuleTable) resolveSentCommand(command *wire.Command, receiver *moduleVersion) (call, error) {
+	handler, err := findReceivingHandler(command, receiver)
 	if err != nil {
 		return call{}, err
 	}
 	linked := t.linkActiveVersions(receiver)
 	declared, err := new(schema.Resolver).ResolveWithCalls(handler, command.Payload, linked.getCallees())
-	if err != nil {
-		return call{}, err
-	}
-	if !bytes.Equal(send.AcceptingCodeHash, receiver.codeHash[:]) {
-		send.ThrottledAttempt = nil // Another version may read other rows.
-	}
-	command.Home, send.AcceptingCodeHash = declared[0].Entity, receiver.codeHash[:]
 	return call{
 		command: command, version: receiver, linkage: linked, handler: handler, declared: declared,
 		isAllLocal: t.locator.areAllLocal(declared),
-	}, nil
+	}, err
 }
 
 func (m *Machine) deliverSend(send *corepb.Send) {
-	resolved, err := m.modules.resolveSend(send)
+	m.entry.budget.chargeBytes(workSends, len(send.Command.Payload))
+	resolved, err := m.modules.resolveSend(send, m.metadata.Version)
 	if err != nil {
 		m.sends.blockSend(send, err)
 		return
@@ -133,6 +149,9 @@ func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
 	resolved.send = &corepb.Send{
 		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
 		ActiveCodeHash: m.modules.joinActiveCodeHashes(send.Command.Module),
+	}
+	if m.metadata.Version >= version.Third {
+		resolved.send.AcceptingCodeHash = send.AcceptingCodeHash
 	}
 	send.ActiveCodeHash = nil
 	if attempt := send.ThrottledAttempt; attempt != nil {

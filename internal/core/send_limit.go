@@ -32,6 +32,11 @@ func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) 
 			queuedBytes -= summary.QueuedBytes
 		}
 	}
+	for _, forwarded := range q.metadata.ForwardedSends {
+		if forwarded.SenderModule == senderModule {
+			queuedBytes += forwarded.ByteCount
+		}
+	}
 	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= maxQueuedSendBytesForClients && !isSent(command.Id)
 }
 

@@ -77,7 +77,7 @@ type speculator struct {
 
 // speculateCommands executes commands, the first of which has firstIndex in the entry.
 func (s *speculator) speculateCommands(commands []plannedCommand, firstIndex int) {
-	if s.workers == nil {
+	if budget := &s.entry.budget; s.workers == nil || budget.isSpent(workRequests) || budget.isSpent(workSpeculation) {
 		return
 	}
 	workerCount := s.workers.GetWorkerCount(len(commands))
@@ -155,7 +155,7 @@ func (s *speculator) prepareShadows(workerCount int) {
 }
 
 // runChain runs on a shadowRunner. A fault leaves no outcome, so the Machine itself meets it again.
-// A run that may throttle its module stops every worker, since the throttle would have prevented their runs.
+// A run that may throttle its module or spend the entry's budget stops every worker: either would prevent their runs.
 func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped *atomic.Bool) {
 	overlay := r.store.Store.(*overlayStore)
 	clear(overlay.written)
@@ -166,7 +166,8 @@ func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped 
 		}
 		overlay.reads, overlay.hasScanned, r.store.fault = make([]observedRow, 0, 4), false, nil
 		outcome := r.runHandler(current.call, nil, unixNanos, current.seed)
-		if current.consumedFuel = r.scratch.workspace.consumedFuel; throttle.isCharged(outcome, current.consumedFuel) {
+		current.consumedFuel = r.scratch.workspace.consumedFuel
+		if r.chargeSpeculation(outcome, overlay.mutex) || throttle.isCharged(outcome, current.consumedFuel) {
 			isStopped.Store(true)
 		}
 		if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || overlay.hasScanned ||
@@ -184,6 +185,15 @@ func (r *handlerRunner) runChain(first *speculation, unixNanos int64, isStopped 
 			}
 		}
 	}
+}
+
+// chargeSpeculation reports whether the workers have spent their budget. A speculation also keeps the rows that it has read.
+func (r *handlerRunner) chargeSpeculation(outcome *corepb.Outcome, mutex *sync.Mutex) bool {
+	mutex.Lock()
+	defer mutex.Unlock()
+	r.entry.budget.chargeRun(workSpeculation, outcome, r.scratch.workspace.consumedFuel)
+	r.entry.budget.chargeBytes(workSpeculation, r.scratch.workspace.readBytes)
+	return r.entry.budget.isSpent(workSpeculation)
 }
 
 // takeSpeculation returns what executing c with seed would return now, or nil if that is not known.

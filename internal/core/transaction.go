@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -79,7 +80,8 @@ func (m *Machine) passAttempt(
 	if m.sends.isAnySendShareFull(c) {
 		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.partition))
 	}
-	if attempt.SizeVT() > maxAttemptBytes {
+	byteCount := attempt.SizeVT()
+	if m.entry.budget.chargeBytes(m.entry.budget.class, byteCount); byteCount > maxAttemptBytes {
 		attempt.Fetched = nil
 		return false, ""
 	}
@@ -91,7 +93,8 @@ func (m *Machine) passAttempt(
 }
 
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
-func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
+// Unless overload is nil, it ends the attempt.
+func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection) {
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
@@ -104,6 +107,8 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 	case !m.lineage.hasSession(attempt.SessionToken):
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST
 	case refusal.Code != wire.Code_CODE_OK:
+	case overload != nil:
+		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
 	case routeIndex < len(attempt.Route)-1:
 		if passed, _ := m.passAttempt(attempt, routeIndex, &resolved, identity); passed {
 			stepPassAttempt.Record()
@@ -120,14 +125,26 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt) {
 
 // runAttempt runs the handler on the decider. It replaces seed if the run used another.
 func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
+	first, hasStableInputs := attempt.FirstRun, r.metadata.Version >= version.Third
+	if first != nil && hasStableInputs {
+		copy(seed[:], first.Seed)
+	}
 	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, r.metadata.LogUnixNanos), *seed)
+	missingRead, earlierFuel := outcome.MissingRead, r.scratch.workspace.consumedFuel
+	if first == nil || missingRead == nil {
+		return outcome
+	}
 	// If a row key depends on the time or the seed, each fresh run misses another
 	// row, and only the first run's inputs lead to the rows that were fetched.
-	if first := attempt.FirstRun; first != nil && outcome.MissingRead != nil {
-		earlierFuel := r.scratch.workspace.consumedFuel
-		copy(seed[:], first.Seed)
-		outcome = r.runHandler(c, attempt.Fetched, first.UnixNanos, *seed)
-		r.scratch.workspace.consumedFuel += earlierFuel
+	copy(seed[:], first.Seed)
+	outcome = r.runHandler(c, attempt.Fetched, first.UnixNanos, *seed)
+	r.scratch.workspace.consumedFuel += earlierFuel
+	if hasStableInputs && !isAborted(outcome) && !isSameRead(missingRead, outcome.MissingRead) {
+		if lookahead := planLookahead(missingRead, attempt.Discovered); lookahead != nil {
+			return &corepb.Outcome{
+				Status: corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ, MissingRead: lookahead, MissingReadRun: first,
+			}
+		}
 	}
 	return outcome
 }
@@ -136,7 +153,7 @@ func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit
 func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	seed := m.entry.deriveSeed()
 	isRestart := len(attempt.Discovered) > 0
-	outcome := m.runner.runThrottled(m.runner.getEntryThrottle(c), c, isRestart, func() *corepb.Outcome {
+	outcome := m.runner.runInEntry(c, isRestart, func() *corepb.Outcome {
 		return m.runner.runAttempt(attempt, c, &seed)
 	})
 	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
@@ -196,7 +213,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
 		}
 		if group.ID(holder) == m.partition {
-			m.applyOutcome(share)
+			m.applyOutcome(share, nil)
 		} else {
 			message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: share}}
 			m.channels.sendMessage(group.ID(holder), message)
@@ -205,7 +222,8 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 }
 
 // applyOutcome applies this partition's share of an attempt and releases its locks.
-func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
+// Unless overload is nil, the attempt does not restart.
+func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection) {
 	held := m.holds.byAttempt[attemptID{group.ID(outcome.Home), outcome.Number}]
 	if held == nil {
 		// Only lost history removes a hold early, and the channel that carried its attempt reports that.
@@ -215,7 +233,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 	m.holds.removeHold(held)
 	attempt := held.Attempt
 	if group.ID(outcome.Home) == m.partition {
-		completion := Completion{attempt.Number, m.finishAttempt(held, outcome)}
+		completion := Completion{attempt.Number, m.finishAttempt(held, outcome, overload)}
 		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
 		if isSent(attempt.Command.Id) {
 			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
@@ -233,7 +251,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome) {
 }
 
 // finishAttempt runs on the home. It answers the command, or restarts it with one more read.
-func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
+func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *wire.Rejection) Result {
 	attempt := held.Attempt
 	resolved, refusal := findHandler(attempt.Command, m.modules.getVersion(attempt.CodeHash))
 	needsRestart := outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ &&
@@ -245,16 +263,19 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome) Result {
 		m.store.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal
 	}
-	if needsRestart {
-		if resolved.isQuery() || !m.dedup.isBeforeFence(attempt.Command.Id) {
-			stepRestartAttempt.Record()
-			resolved.send = attempt.Send
-			return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
-				Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
-				RestartCount: attempt.RestartCount + 1,
-			})
-		}
+	switch {
+	case !needsRestart:
+	case !resolved.isQuery() && m.dedup.isBeforeFence(attempt.Command.Id):
 		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_TOO_OLD
+	case overload != nil:
+		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
+	default:
+		stepRestartAttempt.Record()
+		resolved.send = attempt.Send
+		return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
+			Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
+			RestartCount: attempt.RestartCount + 1,
+		})
 	}
 	return m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")
 }

@@ -247,7 +247,11 @@ func (w *workspace) countReadBytes(byteCount int) error {
 // findFetchedRows returns the rows of a read on another partition, or errMissingRead.
 func (w *workspace) findFetchedRows(read *corepb.Read) ([]*corepb.Row, error) {
 	for _, fetched := range w.fetched {
-		if fetched.Limit == read.Limit && bytes.Equal(fetched.Key, read.Key) && bytes.Equal(fetched.End, read.End) {
+		if fetched.IsLookahead {
+			if rows, isCovered := readLookahead(fetched, read); isCovered {
+				return rows, nil
+			}
+		} else if isSameRead(fetched, read) {
 			return fetched.Rows, nil
 		}
 	}

@@ -66,7 +66,7 @@ func newLeader(p *Partition) *leader {
 	l.channels = channel.NewTable(channel.Config{
 		PartitionCount: p.config.Cluster.Placement.PartitionCount, Loop: p.loop, Machine: p.machine, Router: &p.router,
 		CheckMachine: p.checkMachine, Propose: l.addInternalItem, CountProposed: func() int { return len(l.internalItems) },
-		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick,
+		OnLaterEpoch: l.checkLostEpoch, ArmTick: p.armBusyTick, AcceptsMessages: p.acceptsMessages,
 	})
 	l.collector, l.pacing.firstIndex = l.newCollector(), p.outputs.getExecutedIndex()
 	l.archiver = checkpoint.NewArchiver(checkpoint.ArchiverConfig{
@@ -153,7 +153,7 @@ func (l *leader) proposeEntries() {
 		hasItems := len(l.internalItems) > l.deferral.itemCount || queuedCount > 0
 		itemCount := len(l.internalItems) + normalCount
 		if hasItems && !l.status.HandingOver &&
-			(!flow.HasWindow(len(l.proposals), itemCount) || l.waitForSlot(itemCount)) {
+			(!l.hasWindow(itemCount) || l.waitForSlot(itemCount)) {
 			return
 		}
 		if !hasItems || l.status.HandingOver || !l.proposeEntry() {
@@ -185,11 +185,13 @@ func (l *leader) proposeEntry() bool {
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
-	byteCount := 0
-	for len(entry.Items) < min(len(l.internalItems), flow.MaxEntryItems) && byteCount < maxEntryBytes {
+	entry.IsArchiveBacklogFull = entry.Version >= version.Third && l.isArchiveBacklogFull()
+
+	byteCount, itemWeight := 0, 0
+	for len(entry.Items) < len(l.internalItems) && itemWeight < flow.MaxEntryItems && byteCount < maxEntryBytes {
 		item := l.internalItems[len(entry.Items)]
 		entry.Items = append(entry.Items, item)
-		byteCount += item.SizeVT()
+		byteCount, itemWeight = byteCount+item.SizeVT(), itemWeight+getItemWeight(item, entry.Version)
 	}
 	l.internalItems = slices.Delete(l.internalItems, 0, len(entry.Items))
 

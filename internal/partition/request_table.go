@@ -83,7 +83,11 @@ func (t *requestTable) expireRequests() {
 // makeResponse returns a response without a receipt.
 func (t *requestTable) makeResponse(r *request, result core.Result, summary *core.Summary) *wire.Response {
 	if result.Code != wire.Code_CODE_OK {
-		return wire.NewErrorResponse(result.Code, "%s", result.Message)
+		refusal := wire.NewErrorResponse(result.Code, "%s", result.Message)
+		if result.IsAtCapacity {
+			refusal.AtCapacity, refusal.RetryDelayMillis = true, uint32(overBudgetRetryDelay.Milliseconds())
+		}
+		return refusal
 	}
 	response := &wire.Response{Replayed: result.Replayed, SessionToken: t.makeSessionToken(r, summary)}
 	if record := result.Record; record != nil {

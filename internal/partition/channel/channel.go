@@ -84,6 +84,8 @@ type Config struct {
 	// Propose queues item for the log. CountProposed counts the items that wait there.
 	Propose       func(item *corepb.Item)
 	CountProposed func() int
+	// AcceptsMessages is false while no further message may be logged. Peers resend them.
+	AcceptsMessages func() bool
 	// OnLaterEpoch reports a batch for an epoch that this partition has not reached, or has lost.
 	OnLaterEpoch func(epoch uint64)
 	// ArmTick asks for a call of Tick.
@@ -294,7 +296,8 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 	switch {
 	case t.config.CountProposed() >= maxQueuedChannelBatches:
 		return
-	case !mismatch && start <= received && end > received && len(t.machine.GetChannels().ListUnconfirmedPeers()) == 0:
+	case !mismatch && start <= received && end > received && t.config.AcceptsMessages() &&
+		len(t.machine.GetChannels().ListUnconfirmedPeers()) == 0:
 		channel.proposedSequence = end
 		t.proposeBatch(batch)
 	case mismatch && !state.GetMismatch() && t.config.Loop.GetElapsed() >= channel.nextMismatchTime:

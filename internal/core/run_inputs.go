@@ -1,0 +1,93 @@
+package core
+
+// A command may run several times before it commits: after a missing read, a conflict or a refusal. From protocol 3,
+// that shows neither in its randomness nor in its time. Every run has the same seed, or the branches that cause another
+// run would be drawn less often. Every run has the current time, or it could precede the writes that it reads.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const (
+	// commandSeedPeriodNanos bounds for how long a copy of the state predicts the seeds of commands.
+	commandSeedPeriodNanos = 600_000 * nanosPerMillisecond
+	// lookaheadRowCount is how many rows a key may advance by between two runs.
+	lookaheadRowCount = 256
+)
+
+// renewCommandSeed precedes the change of the log time to that of entry.
+func (m *Machine) renewCommandSeed(entry *corepb.Entry) {
+	isExpired := entry.UnixNanos/commandSeedPeriodNanos > m.metadata.LogUnixNanos/commandSeedPeriodNanos
+	if m.metadata.Version >= version.Third && (isExpired || len(m.metadata.CommandSeed) == 0) {
+		seed := m.scratch.digester.AddString("command seed").AddBytes(entry.Seed).Sum()
+		m.metadata.CommandSeed = seed[:]
+	}
+}
+
+// getHandlerSeed returns entrySeed below protocol 3, and for a query or a callback.
+func (r *handlerRunner) getHandlerSeed(c *call, entrySeed audit.Hash) audit.Hash {
+	if len(r.metadata.CommandSeed) == 0 || c.handler.Kind != wire.HandlerKind_HANDLER_KIND_COMMAND {
+		return entrySeed
+	}
+	return r.scratch.digester.AddBytes(r.metadata.CommandSeed).AddBytes(c.command.Id).AddString(c.command.Home).Sum()
+}
+
+func isSameRead(a, b *corepb.Read) bool {
+	return a.GetLimit() == b.GetLimit() && bytes.Equal(a.GetKey(), b.GetKey()) && bytes.Equal(a.GetEnd(), b.GetEnd())
+}
+
+// planLookahead takes a missing read that depends on the time, and returns a range that may cover that of the next run,
+// or nil. The first range of a table is for keys that rise with the time, and the second for any key of a small table.
+func planLookahead(missing *corepb.Read, discovered []*corepb.Read) *corepb.Read {
+	tablePrefix := appendRowKey(nil, getRowEntity(missing.Key), string(getRowTable(missing.Key)), "")
+	starts := [][]byte{missing.Key, tablePrefix}
+	for _, read := range discovered {
+		if read.IsLookahead && bytes.HasPrefix(read.Key, tablePrefix) && len(starts) > 0 {
+			starts = starts[1:]
+		}
+	}
+	if len(starts) == 0 || getRowEntity(missing.Key) == referenceOwnerEntity {
+		return nil
+	}
+	return &corepb.Read{
+		Key: starts[0], End: kv.GetPrefixEnd(tablePrefix), Limit: missing.Limit + lookaheadRowCount, IsLookahead: true,
+	}
+}
+
+// trimLookahead drops the rows of read after those that reach maxBytes. The limit then shows that others may follow.
+func trimLookahead(read *corepb.Read, maxBytes int) {
+	for index, row := range read.Rows {
+		if maxBytes -= row.SizeVT(); maxBytes <= 0 {
+			read.Rows, read.Limit = read.Rows[:index+1], uint32(index+1)
+			return
+		}
+	}
+}
+
+// readLookahead returns what performRead returned for read when lookahead was fetched, if lookahead covers it.
+func readLookahead(lookahead, read *corepb.Read) (rows []*corepb.Row, isCovered bool) {
+	if bytes.Compare(read.Key, lookahead.Key) < 0 || bytes.Compare(read.Key, lookahead.End) >= 0 {
+		return nil, false
+	}
+	findRow := func(key []byte) (int, bool) {
+		return slices.BinarySearchFunc(lookahead.Rows, key, func(row *corepb.Row, key []byte) int { return bytes.Compare(row.Key, key) })
+	}
+	start, isFound := findRow(read.Key)
+	end := start
+	if read.Limit > 0 {
+		end, _ = findRow(read.End)
+	} else if isFound {
+		end++
+	}
+	if limit := max(int(read.Limit), 1); end-start >= limit {
+		return lookahead.Rows[start : start+limit], true
+	}
+	return lookahead.Rows[start:end], end < len(lookahead.Rows) || len(lookahead.Rows) < int(lookahead.Limit)
+}

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// seedRecorder is a Loader that records the seeds of each command's runs.
+type seedRecorder struct {
+	coretest.Loader
+	program execution.Program
+	seeds   map[[commandIDBytes]byte][][32]byte
+}
+
+func (r *seedRecorder) Load(codeHash execution.CodeHash, read func() (*wire.Artifact, error)) (execution.Program, error) {
+	program, err := r.Loader.Load(codeHash, read)
+	return &seedRecorder{program: program, seeds: r.seeds}, err
+}
+
+func (r *seedRecorder) Invoke(invocation *execution.Invocation, host execution.Host) (execution.Outcome, error) {
+	r.seeds[invocation.CommandID] = append(r.seeds[invocation.CommandID], invocation.Seed)
+	return r.program.Invoke(invocation, host)
+}
+
+func TestEveryRunOfACommandHasTheSameSeed(t *testing.T) {
+	c := newTestCluster(t, 0, 1, 2)
+	recorder := &seedRecorder{seeds: map[[commandIDBytes]byte][][32]byte{}}
+	c.partitions[0].runner.loader = recorder
+	c.submit(c.newCommand("add:b/1:a", "b/1", "c/1"))
+	command := c.newCommand("add:b/1:a", "a/1")
+	require.True(t, c.execute(command).Conflict)
+	require.Equal(t, "2", c.formatResult(c.execute(command)))
+	other := c.newCommand("add:a/1:a", "a/1")
+	c.execute(other)
+
+	seeds := recorder.seeds[[commandIDBytes]byte(command.Id)]
+	require.Equal(t, [][32]byte{seeds[0], seeds[0], seeds[0]}, seeds, "before the conflict, in the retry, and in its restart")
+	require.NotEqual(t, seeds[0], recorder.seeds[[commandIDBytes]byte(other.Id)][0])
+}
+
+func TestRemoteKeyThatDependsOnTheTimeKeepsNoEarlierTime(t *testing.T) {
+	for _, step := range []string{"add:a/1:$time", "scan:a/1:$time::5", "scan:a/1::$time:5", "emit:a/1:$time"} {
+		c := newTestCluster(t, 0, 1)
+		command := c.newCommand(step+" put:b/1:read:$time", "a/1", "b/1")
+		result := c.submit(command)
+		c.deliver(0, 1)
+		c.advanceTime(time.Millisecond)
+		writeUnixNanos := c.unixNanos
+		c.deliverAll()
+		c.formatResult(c.getFinalResult(command.Home, result))
+		runUnixNanos, err := strconv.ParseInt(c.run("get:b/1:read", "b/1"), 10, 64)
+		require.NoError(t, err)
+		require.Greater(t, runUnixNanos, writeUnixNanos, step)
+		c.requireIdle()
+		c.requireReplayMatches()
+	}
+}
+
+func TestRemoteReadThatDependsOnTheTimeEqualsALocalOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		c := newTestCluster(t, 0, 1)
+		// Each entry advances the time by a microsecond.
+		stepNanos, script := rapid.SampledFrom([]int{10, 100, 1000, 3000}).Draw(t, "stepNanos"), "get:a/1:a"
+		for index := range rapid.SampledFrom([]int{0, 5, 255, 256, 257, 600}).Draw(t, "rowCount") {
+			script += fmt.Sprintf(" put:a/1:%d:%d", c.unixNanos+int64(index*stepNanos), index)
+		}
+		c.run(script, "a/1")
+		format := rapid.SampledFrom([]string{"get:a/1:%s", "scan:a/1:%s::3", "scan:a/1:%s::300", "scan:a/1::%s:300"}).Draw(t, "format")
+		remote := c.run(fmt.Sprintf(format, "$time")+" put:b/1:read:$time", "a/1", "b/1")
+		require.Equal(t, c.run(fmt.Sprintf(format, c.run("get:b/1:read", "b/1")), "a/1"), remote)
+	})
+}

@@ -1,0 +1,56 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestTimerFallsBackIfTheActiveVersionCannotExpandItsDeclarations(t *testing.T) {
+	c := newSendingCluster(t, 0)
+	c.run("timer:a/1:key:1000:add.a/1.fired", "a/1")
+	c.deployChanged("v3", 3, func(manifest *wire.Manifest) {
+		// The ID exceeds the limit of 256 bytes.
+		const template = "{script}{script}{script}{script}{script}"
+		run1 := manifest.Handlers[2]
+		run1.Entities = append(run1.Entities, &wire.EntityDeclaration{EntityType: "account", IdTemplate: template + template + template + template})
+	})
+	c.runSendsFor(time.Second)
+	require.Equal(t, "1", c.run("get:a/1:fired", "a/1", "a/2"))
+	c.requireNoSends()
+}
+
+func TestFailedSendFallsBackOnTheVersionThatAcceptedIt(t *testing.T) {
+	for _, partitions := range sendPlacements {
+		c := newSendingCluster(t, partitions...)
+		c.deployReceiver("accepting", 3)
+		// The first send throttles the module, so the second one waits for the next version.
+		c.run("send:a/1:receiver:burn send:a/1:receiver:burn", "a/1")
+		c.run("send:b/1+c/1:receiver:panic.faulty,add.c/1.a", "a/1")
+		c.deployReceiver("faulty", 4)
+		c.runSendsFor(time.Second)
+		c.runSendsFor(time.Second)
+		require.Len(t, c.listFailedSends(), 1)
+		c.deployChanged("renaming", 5, func(manifest *wire.Manifest) { manifest.Module, manifest.Handlers[4].Name = "receiver", "renamed" })
+		c.runSendsFor(time.Second)
+		require.Equal(t, "1", c.run("get:c/1:a", "c/1"))
+		c.requireNoSends()
+		c.requireReplayMatches()
+	}
+}
+
+func TestUnacknowledgedSendsCountTowardTheirModulesLimit(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	submitSend := func() Result { return c.submit(c.newCommand("send:b/1:script:add.b/1.a", "a/1")) }
+	require.NotNil(t, submitSend().Record)
+	c.reopen(0)
+	// Stands for other sends that leave room for one byte.
+	c.partitions[0].metadata.Sends.QueuedBytes += maxQueuedSendBytesForClients - 1
+	require.Equal(t, wire.Code_CODE_OVERLOADED, submitSend().Code)
+	c.deliverAll()
+	require.Empty(t, c.partitions[0].metadata.ForwardedSends)
+	require.NotNil(t, submitSend().Record)
+}
