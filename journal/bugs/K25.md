@@ -1,0 +1,13 @@
+# Status 400 for everything, or a wrong `lookup_url`, moved the backlog to review
+
+`K25`. Found by: the project's journal.
+
+**How it showed.** On real processes of `fc25118`, a bank that answered 400 moved 3,000 of 3,000 payouts to review. With a look-up that answered 404, 6 payouts with lost replies needed review after 150 s.
+
+**Cause.** A refusal never counted toward the breaker, and a successful send counted as evidence that look-ups work.
+
+**Fix.** Refusals count toward the breaker, and are retried once it is open. A look-up's failure with a status below 500 counts only if other look-ups work. The same runs now have 383 reviews, about the breaker's 128 entities on each of 3 nodes, and 0.
+
+**Cost.** Refused payouts of 128 entities in a row now delay others, as other failures do.
+
+**Test.** `TestRefusalOfEveryBodyOpensTheBreaker` and `TestWrongLookupURLMovesNothingToReview` fail without the fix.

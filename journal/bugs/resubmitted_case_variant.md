@@ -1,0 +1,16 @@
+# A lost claim was paid again in another letter case (partly open)
+
+`backup/resubmitted_case_variant`. Found by: an independent model tester.
+
+**How it showed.** The lost claim `CLM-1A` was resubmitted as `clm-1a`, or with another provider. The bank paid 20,000 cents, and the ledger showed 10,000.
+
+**Cause.** A payout's key has the exact claim ID and the provider, and the lost payout was not booked.
+
+**Fix.** The lost payout is [booked](resubmission_order.md), and indexed by its claim ID in upper case. `PayClaim` offsets it in any letter case.
+
+**Cost.** One row for each lost payout.
+
+**Test.** `TestLostClaimResubmittedInAnotherLetterCaseIsNotPaidAgain` fails without the fix. The script now has 10,000 cents paid.
+
+**Open.** A claim with another provider is paid again, as is a case variant that is submitted before the handler has run. The ledger now shows the first payment as an overpayment.
+A lost-payment handler may access only the provider, so it cannot mark the member. `TestLostClaimResubmittedForAnotherProviderIsNotPaidAgain` is the expected failure.
