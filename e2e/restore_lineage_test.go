@@ -21,6 +21,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
@@ -227,7 +228,7 @@ func TestRestoreWithoutRollForwardConsultsTheArchive(t *testing.T) {
 	}
 	second := l.restoreToNode("--name", firstBackup).report
 	l.requireKept(second, kept)
-	require.Equal(t, []backup.KeptEpoch{
+	require.Equal(t, []ledger.KeptEpoch{
 		{Epoch: voided.Epoch, LastLogIndex: first.report.Partitions[0].LogIndex},
 		{Epoch: kept.Epoch, LastLogIndex: second.Partitions[0].LogIndex},
 	}, second.Partitions[0].KeptEpochs)
@@ -243,9 +244,7 @@ func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 			node.Cluster.PartitionReplicas, node.Cluster.DisableBalancing = [][]group.NodeID{{1}, {2}, {3}}, true
 		},
 	})
-	submitAccepted(t, l.old.Client, "claims", "enroll_member", `{"member_id": "r00/M", "deductible_cents": 0,
-		"coinsurance_percent": 0, "out_of_pocket_max_cents": 0, "coverage_start": "2027-01-01", "coverage_end": "2027-12-31"}`)
-	submitAccepted(t, l.old.Client, "claims", "register_provider", `{"provider_id": "r01/P", "bank_account": "A"}`)
+	l.enrollEntities()
 	firstBackup := l.createBackup(l.old.GetClusterFilePath())
 	node, copyPath := l.old.Nodes[1], filepath.Join(t.TempDir(), "copy")
 	node.Kill()
@@ -267,6 +266,21 @@ func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 	restored := l.restoreToNode()
 	l.requireKept(restored.report, receipts...)
 	require.NoError(t, restored.Start())
-	l.registerAndArchive(restored.client, 1)
+	receipts = []client.Receipt{l.registerAndArchive(restored.client, 1), l.registerAndArchive(restored.client, 2)}
 	runCommand(t, 0, "audit", "replay", "--cluster", restored.clusterFilePath)
+	l.requireKept(l.restoreToNode("--name", firstBackup).report, receipts...)
+}
+
+func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	firstBackup := l.createBackup(l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	l.createBackup(l.old.GetClusterFilePath())
+	l.old.Nodes[0].Kill()
+	first := l.restoreToNode("--name", firstBackup, "--no-roll-forward")
+	require.NoError(t, first.Start())
+	waitForLogLine(t, first.Process, "recorded the restore")
+	first.Kill()
+	require.Equal(t, first.report.Partitions[0].AuditRoot, l.restoreToNode("--name", firstBackup).report.Partitions[0].AuditRoot)
+	require.Contains(t, l.runRestore(1, filepath.Join(t.TempDir(), "second"), "--dry-run").stderr, "an earlier backup")
 }

@@ -106,7 +106,7 @@ func (f archiveSourceFlags) loadNodeConfig() (*config.Node, error) {
 // fetchArchivedIndexes returns how far each partition says it has archived, or nothing if no cluster answers.
 func (f archiveSourceFlags) fetchArchivedIndexes(ctx context.Context) map[group.ID]uint64 {
 	indexes := map[group.ID]uint64{}
-	if f.Cluster == "" || f.Config != "" || f.Archive != "" {
+	if f.Cluster == "" {
 		return indexes
 	}
 	ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)

@@ -137,6 +137,9 @@ func printRestoreReport(report *backup.Report) error {
 			kept.PendingAttemptCount, kept.LostAfter.Format(time.RFC3339Nano))
 	}
 	err := rows.Flush()
+	if slices.ContainsFunc(report.Partitions, func(kept *backup.PartitionReport) bool { return kept.DiscardedIsIncomplete }) {
+		fmt.Println("The discarded commands are too many to list, or the archive after the cut cannot be read.")
+	}
 	fmt.Printf("Receipts with a log_index above their partition's last index are void. None was issued before %s.\n", report.LostAfter.Format(time.RFC3339Nano))
 	return err
 }

@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// probeLeafCount leaves give the time of a position: one alone may be that of a delayed transaction.
+	// probeLeafCount leaves give the time of a position: one alone may have kept that of an earlier attempt.
+	// Leaves with a decision do not count. They have their decider's time, and arrive in long runs after its outage.
 	probeLeafCount = 16
 	// scanLeafCount bounds the work of one step.
 	scanLeafCount = 1024
@@ -22,9 +23,28 @@ type ReceiptSearch struct {
 	earliestUnixNanos int64
 	// The scan begins in [low, high]. Once the two have met, next is the next leaf to scan.
 	low, high, next uint64
+	// probedCount leaves from the middle on have been read, and earlyCount of them date it before the command.
+	probedCount, earlyCount uint64
+	// hasReachedTime is true once the scan has read a leaf that is not before earliestUnixNanos.
+	hasReachedTime bool
 	// receipt is set once the leaf is found. It is complete at the end of that leaf's log entry.
 	receipt *wire.Receipt
+	match   SearchMatch
 }
+
+// SearchMatch is a leaf with the searched ID.
+type SearchMatch struct {
+	Leaf      *Leaf
+	LeafIndex uint64
+	// FirstLogIndex is at most that of the entry that logged its command.
+	FirstLogIndex uint64
+}
+
+// GetMatch returns the leaf of the receipt that AdvanceSearch has returned last.
+func (s *ReceiptSearch) GetMatch() SearchMatch { return s.match }
+
+// SkipLeaf continues the search after a match that is of another command with the same ID.
+func (s *ReceiptSearch) SkipLeaf(leafIndex uint64) { s.receipt, s.next = nil, leafIndex+1 }
 
 // NewReceiptSearch begins a search for a command that cannot have run before earliestUnixNanos.
 func (t *Tree) NewReceiptSearch(commandID []byte, earliestUnixNanos int64) *ReceiptSearch {
@@ -47,7 +67,12 @@ func (t *Tree) AdvanceSearch(s *ReceiptSearch) (receipt *wire.Receipt, isDone bo
 		if found != nil && leaf.LogIndex != found.LogIndex {
 			break
 		}
+		if s.hasReachedTime = s.hasReachedTime || leaf.UnixNanos >= s.earliestUnixNanos; !s.hasReachedTime &&
+			leaf.Decision == (LeafReference{}) {
+			s.match.FirstLogIndex = leaf.LogIndex
+		}
 		if found == nil && leaf.Kind == KindCommand && bytes.Equal(leaf.CommandID[:], s.commandID) {
+			s.match.Leaf, s.match.LeafIndex = leaf, end
 			found = &wire.Receipt{
 				CommandId: s.commandID, Partition: uint32(leaf.Partition), Epoch: leaf.Epoch, LogIndex: leaf.LogIndex, LeafIndex: end, CodeHash: leaf.CodeHash[:],
 			}
@@ -64,19 +89,32 @@ func (t *Tree) AdvanceSearch(s *ReceiptSearch) (receipt *wire.Receipt, isDone bo
 	return nil, found == nil && (isLastStep || end-s.low >= MaxSearchedLeaves), nil
 }
 
+// bisectLeaves reads on from the middle until it can move a bound. The leaf at low precedes the command's time.
 func (t *Tree) bisectLeaves(s *ReceiptSearch) error {
 	middle := s.low + (s.high-s.low)/2
-	leaves, err := t.readParsedLeaves(middle-probeLeafCount, middle)
+	begin := middle + s.probedCount
+	end := min(begin+min(max(s.probedCount, probeLeafCount), scanLeafCount), s.high)
+	leaves, err := t.readParsedLeaves(begin, end)
 	if err != nil || t.hasUsedPlaceholder {
 		return err
 	}
-	for _, leaf := range leaves {
+	mayBeLate := end == s.high
+	for offset, leaf := range leaves {
 		if leaf.UnixNanos >= s.earliestUnixNanos {
-			s.high = middle
+			mayBeLate = true
+			break
+		}
+		if leaf.Decision == (LeafReference{}) {
+			s.earlyCount++
+		}
+		if s.earlyCount == probeLeafCount {
+			s.low, s.probedCount, s.earlyCount = begin+uint64(offset), 0, 0
 			return nil
 		}
 	}
-	s.low = middle
+	if s.probedCount = end - middle; mayBeLate {
+		s.high, s.probedCount, s.earlyCount = middle, 0, 0
+	}
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/replica"
 	"github.com/nivara-health/quorate/internal/storage"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 var (
@@ -29,6 +30,7 @@ var (
 // Archive is the part of ledger.Archive that a restore uses.
 type Archive interface {
 	CheckEnd(ctx context.Context, end ledger.End) error
+	ReadLastRestore(ctx context.Context, clusterID string) (ledger.Restore, error)
 	ReadLineage(ctx context.Context, partition group.ID, epoch uint64) (*ledger.Lineage, error)
 	ReadEntries(ctx context.Context, partition group.ID, epoch uint64, after ledger.Position) iter.Seq2[*ledger.Entry, error]
 }
@@ -59,6 +61,14 @@ type Cut struct {
 	Report *Report
 	// ArchiveEnds has, for each partition, where the restored cluster continues the archive.
 	ArchiveEnds []ledger.End
+	// Restore is what the restored nodes record in the archive.
+	Restore ledger.Restore
+	// LogUnixNanos is the latest log time of the partitions.
+	LogUnixNanos int64
+	// HasFirstProtocol is true if a partition is at protocol 1, which logs no key scope.
+	HasFirstProtocol bool
+	// DiscardedScopes are the key scopes that the discarded entries have logged.
+	DiscardedScopes []ledger.KeyScopes
 
 	// mutex guards the states of groups.
 	mutex  sync.Mutex
@@ -115,7 +125,14 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		return nil, err
 	}
 	cut.Report = buildReport(manifest, partitions)
+	for _, p := range partitions {
+		cut.LogUnixNanos = max(cut.LogUnixNanos, p.machine.GetStatus().LogUnixNanos, 1)
+		cut.HasFirstProtocol = cut.HasFirstProtocol ||
+			max(p.machine.GetProtocolVersion(), manifest.Cluster.ProtocolVersion) <= version.First
+		cut.DiscardedScopes = append(cut.DiscardedScopes, p.discardedScopes...)
+	}
 	for _, partition := range cut.Report.Partitions {
+		cut.Restore.KeptEpochs = append(cut.Restore.KeptEpochs, partition.KeptEpochs)
 		cut.term = max(cut.term, replica.GetFirstTerm(partition.newestEpoch))
 	}
 	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)), ctx.Err())
@@ -127,8 +144,12 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 	if err != nil {
 		return nil, err
 	}
+	if logTime := convertTime(machine.GetStatus().LogUnixNanos); !options.Until.IsZero() && options.Until.Before(logTime) {
+		return nil, fmt.Errorf("until is %s, expected a time after its snapshot at %s, or an earlier backup",
+			options.Until.Format(time.RFC3339Nano), logTime.Format(time.RFC3339Nano))
+	}
 	p := &partitionReplay{loadedGroup: g, machine: machine, channels: make([]channelProgress, placement.PartitionCount)}
-	p.isArchiveExcluded = options.NoRollForward
+	p.isArchiveExcluded, p.modules.ModuleTable = options.NoRollForward, machine.GetModules()
 	p.epoch.Store(machine.GetLineage().GetEpoch())
 	for peer := range p.channels {
 		p.publishChannel(group.ID(peer))
@@ -143,11 +164,12 @@ func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*p
 
 func restoreControl(g *loadedGroup, partitions []*partitionReplay, options *CutOptions) error {
 	restore := control.RestoreOptions{Store: g.state, UnixNanos: options.Manifest.CutUnixNanos, KeepTokens: options.KeepTokens}
+	restore.Until = options.Until
 	for _, entry := range g.entries {
 		restore.Entries = append(restore.Entries, convertEntry(entry))
 	}
 	for _, p := range partitions {
-		restore.Partitions = append(restore.Partitions, p.machine.GetModules())
+		restore.Partitions = append(restore.Partitions, &p.modules)
 	}
 	if err := control.RestoreState(restore); err != nil {
 		return err

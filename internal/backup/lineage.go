@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
+	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
@@ -19,7 +20,7 @@ var ErrDiscardedBackup = errors.New(
 // selectLineage sets p.lineage to the archive's current history and, if that continues the backup, p.archiveEpoch.
 // It drops the backup's entries that an earlier restore has discarded from that history.
 func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions) error {
-	lineage, err := options.Archive.ReadLineage(ctx, p.id, 0)
+	lineage, err := p.readCurrentLineage(ctx, options)
 	switch {
 	case err != nil && options.NoRollForward && options.NewArchive:
 		return nil
@@ -34,6 +35,10 @@ func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions
 	lastEpochID := epochID
 	for _, entry := range p.entries {
 		lastEpochID = max(lastEpochID, entry.Epoch.GetId())
+	}
+	if !p.wasKept(epochID, p.manifest.Snapshot.Index) {
+		return fmt.Errorf("the last restore ended before index %d of epoch %d; %w",
+			p.manifest.Snapshot.Index, epochID, ErrDiscardedBackup)
 	}
 	_, restoreTime := config.SplitClusterID(options.Manifest.Cluster.ID)
 	if lastEpochID > lineage.GetEpochID() && restoreTime >= lineage.RestoreTime {
@@ -59,4 +64,38 @@ func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions
 	}
 	p.archiveEpoch = lineage.GetEpochID()
 	return nil
+}
+
+// readCurrentLineage sets p.keptEpochs if a cluster was restored after the backup's, and has archived nothing of p.
+// The current history is then the one that it began with.
+func (p *partitionReplay) readCurrentLineage(ctx context.Context, options *CutOptions) (*ledger.Lineage, error) {
+	selected, err := options.Archive.ReadLineage(ctx, p.id, 0)
+	if err != nil {
+		return nil, err
+	}
+	last, err := options.Archive.ReadLastRestore(ctx, options.Manifest.Cluster.ID)
+	_, restoreTime := config.SplitClusterID(options.Manifest.Cluster.ID)
+	if err != nil || last.Time <= max(restoreTime, selected.RestoreTime) || int(p.id) >= len(last.KeptEpochs) {
+		return selected, err
+	}
+	p.keptEpochs = last.KeptEpochs[p.id]
+	for _, kept := range slices.Backward(p.keptEpochs) {
+		if kept.Epoch == selected.GetEpochID() {
+			break
+		}
+		if lineage, err := options.Archive.ReadLineage(ctx, p.id, kept.Epoch); err == nil {
+			lineage.SkippedEpochIDs, lineage.GreatestEpochID = selected.SkippedEpochIDs, selected.GreatestEpochID
+			return lineage, nil
+		} else if !errors.Is(err, blobstore.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return selected, nil
+}
+
+// wasKept reports whether p.keptEpochs permit the entry at index, which belongs to epochID.
+func (p *partitionReplay) wasKept(epochID, index uint64) bool {
+	return p.keptEpochs == nil || slices.ContainsFunc(p.keptEpochs, func(kept ledger.KeptEpoch) bool {
+		return kept.Epoch == epochID && index <= kept.LastLogIndex
+	})
 }

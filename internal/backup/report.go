@@ -10,6 +10,7 @@ import (
 	"github.com/google/uuid"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -43,7 +44,7 @@ type PartitionReport struct {
 	TreeSize  uint64 `json:"tree_size"`
 	AuditRoot string `json:"audit_root"`
 	// KeptEpochs decides about every receipt, also those that an earlier restore or cold start has voided.
-	KeptEpochs []KeptEpoch `json:"kept_epochs"`
+	KeptEpochs []ledger.KeptEpoch `json:"kept_epochs"`
 	// LostAfter is a time before which no lost command was acknowledged.
 	LostAfter time.Time `json:"lost_after"`
 	// RolledForwardLeafCount counts the leaves after the backup's last entry.
@@ -55,19 +56,14 @@ type PartitionReport struct {
 
 	// DiscardedLeafCount counts the leaves after the cut that the backup or the archive holds.
 	DiscardedLeafCount uint64 `json:"discarded_leaf_count"`
-	// DiscardedCommandIDs were submitted in those entries. An ID may be a retry of a command that was kept.
+	// DiscardedCommandIDs were submitted in those entries, or are in flight at the cut.
+	// An ID may be a retry of a command that was kept.
 	DiscardedCommandIDs []uuid.UUID `json:"discarded_command_ids"`
 	// DiscardedIsIncomplete is true if there were too many IDs, or the rest of the archive could not be read.
 	DiscardedIsIncomplete bool `json:"discarded_is_incomplete"`
 
 	// newestEpoch includes the discarded entries.
 	newestEpoch uint64
-}
-
-// KeptEpoch says that the receipts of Epoch are valid up to LastLogIndex.
-type KeptEpoch struct {
-	Epoch        uint64 `json:"epoch"`
-	LastLogIndex uint64 `json:"last_log_index"`
 }
 
 // ReadReport returns the report in a restored cluster's directory.
@@ -114,7 +110,7 @@ func describePartition(status *wire.PartitionStatus, cutUnixNanos int64, backupT
 
 func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
 	for index, epoch := range epochs {
-		kept := KeptEpoch{epoch.Id, r.LogIndex}
+		kept := ledger.KeptEpoch{Epoch: epoch.Id, LastLogIndex: r.LogIndex}
 		if index+1 < len(epochs) {
 			kept.LastLogIndex = epochs[index+1].FirstIndex - 1
 		}
@@ -124,17 +120,27 @@ func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
 
 // addDiscardedEntries reads the entries of p that were not applied.
 func (r *PartitionReport) addDiscardedEntries(p *partitionReplay) {
+	isListed := map[uuid.UUID]bool{}
+	addCommandID := func(encoded []byte) {
+		switch id, err := uuid.FromBytes(encoded); {
+		case err != nil || isListed[id]:
+		case len(r.DiscardedCommandIDs) == maxReportedCommandIDs:
+			r.DiscardedIsIncomplete = true
+		default:
+			r.DiscardedCommandIDs, isListed[id] = append(r.DiscardedCommandIDs, id), true
+		}
+	}
+	// These were submitted before the cut, and any receipt of theirs is after it.
+	for _, id := range p.machine.GetHolds().ListPendingCommandIDs() {
+		addCommandID(id)
+	}
 	var err error
 	for entry := p.next; entry != nil && err == nil; entry, err, _ = p.readEntry() {
 		r.DiscardedLeafCount = entry.getTreeSize() - min(entry.getTreeSize(), r.TreeSize)
 		for _, item := range entry.decoded.Items {
-			id, idErr := uuid.FromBytes(item.GetCommand().GetId())
-			switch {
-			case idErr != nil:
-			case len(r.DiscardedCommandIDs) == maxReportedCommandIDs:
-				r.DiscardedIsIncomplete = true
-			default:
-				r.DiscardedCommandIDs = append(r.DiscardedCommandIDs, id)
+			addCommandID(item.GetCommand().GetId())
+			if change := item.GetScopeChange(); change != nil {
+				p.discardedScopes = append(p.discardedScopes, ledger.KeyScopes{change.Gateway: change.KeyScope})
 			}
 		}
 	}

@@ -66,15 +66,20 @@ type epochStart struct {
 type partitionReplay struct {
 	*loadedGroup
 	machine   *core.Machine
+	modules   stagedModules
 	readEntry func() (*pendingEntry, error, bool)
 	// lineage is the archive's current history, or nil if it has none.
 	lineage *ledger.Lineage
+	// keptEpochs, if not nil, limit the history to the cut of an earlier restore.
+	keptEpochs []ledger.KeptEpoch
 	// archiveEpoch selects the lineage that continues the backup; 0 if none does.
 	archiveEpoch uint64
 	// isArchiveExcluded is true if the archived entries are only reported, so that it may be unreadable.
 	isArchiveExcluded, isArchiveUnreadable bool
 	// next has been read and not applied; nil if there is none.
 	next *pendingEntry
+	// discardedScopes is set with the report.
+	discardedScopes []ledger.KeyScopes
 
 	epoch          atomic.Uint64
 	lastEpochStart atomic.Pointer[epochStart]
@@ -179,7 +184,16 @@ func (p *partitionReplay) recordEpochStart(epochID uint64) {
 	p.lastEpochStart.Store(start)
 }
 
-// advance applies entries until one lacks its causes, is archived after untilUnixNanos, or none is left.
+func (p *partitionReplay) isNextExcluded(untilUnixNanos int64) bool {
+	epochID := p.epoch.Load()
+	if p.next.Epoch != nil {
+		epochID = p.next.Epoch.ID
+	}
+	return p.next.archived != nil && p.isArchiveExcluded || p.next.getUnixNanos() > untilUnixNanos ||
+		!p.wasKept(epochID, p.next.Index)
+}
+
+// advance applies entries until one lacks its causes, is excluded, or none is left.
 func (p *partitionReplay) advance(ctx context.Context, partitions []*partitionReplay, untilUnixNanos int64) (hasAdvanced bool, err error) {
 	for ctx.Err() == nil {
 		if p.next == nil {
@@ -190,8 +204,7 @@ func (p *partitionReplay) advance(ctx context.Context, partitions []*partitionRe
 				return hasAdvanced, err
 			}
 		}
-		if p.next.archived != nil && (p.isArchiveExcluded || p.next.getUnixNanos() > untilUnixNanos) ||
-			!p.hasCauses(partitions) {
+		if p.isNextExcluded(untilUnixNanos) || !p.hasCauses(partitions) {
 			return hasAdvanced, nil
 		}
 		if err := p.applyEntry(p.next); err != nil {
@@ -219,6 +232,7 @@ func (p *partitionReplay) applyEntry(entry *pendingEntry) (err error) {
 		return err
 	}
 	p.state.FinishEntry(storage.Position{Index: entry.Index, Term: entry.Term})
+	p.modules.recordStagings(&entry.decoded)
 	for _, peer := range applied.ChangedChannels {
 		p.publishChannel(peer)
 	}

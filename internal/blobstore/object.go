@@ -177,8 +177,8 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 	return object, nil
 }
 
-// checkLength returns an error if the stored object ends before its last block does.
-func (o *Object) checkLength(ctx context.Context) error {
+// CheckLength returns an error if the stored object ends before its last block does.
+func (o *Object) CheckLength(ctx context.Context) error {
 	byteCount := int64(getHeaderBytes(len(o.header.blockSizes)))
 	for _, size := range o.header.blockSizes {
 		byteCount += int64(size)

@@ -18,7 +18,7 @@ func (s *Store) Rekey(ctx context.Context, name string) (bool, error) {
 	}
 	object, err := s.OpenObject(ctx, name)
 	if err == nil {
-		err = object.checkLength(ctx)
+		err = object.CheckLength(ctx)
 	}
 	if err != nil || object.header.keyID == keys[0].GetID() {
 		return false, err

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/control/controlpb"
 	"github.com/nivara-health/quorate/internal/group"
@@ -26,8 +27,10 @@ type RestoreOptions struct {
 	Store      kv.Store
 	Entries    []group.Entry
 	Partitions []RestoredPartition
-	// UnixNanos dates the versions that only the partitions know.
+	// UnixNanos dates the versions that only the partitions know, unless they do.
 	UnixNanos int64
+	// Until, if it is set, must follow every deployment in Store and Entries.
+	Until time.Time
 	// KeepTokens keeps the credentials, although one may have been revoked since.
 	KeepTokens bool
 }
@@ -49,9 +52,12 @@ func RestoreState(options RestoreOptions) error {
 			return err
 		}
 	}
+	if err := m.checkDeployedBefore(options.Until); err != nil {
+		return err
+	}
 	for _, partition := range options.Partitions {
 		for _, version := range partition.ListStagedVersions() {
-			version.DeployedUnixNanos = options.UnixNanos
+			version.DeployedUnixNanos = cmp.Or(version.DeployedUnixNanos, options.UnixNanos)
 			if m.addVersion(version); m.store.Get(getArtifactKey(version.CodeHash)) == nil {
 				m.storeArtifact(version.CodeHash, partition.ReadCompressedArtifact(version.CodeHash))
 			}
@@ -71,6 +77,18 @@ func RestoreState(options RestoreOptions) error {
 	m.state.Catalog = wire.Marshal(m.catalog)
 	m.store.Set(stateKey, wire.Marshal(m.state))
 	return m.store.Err()
+}
+
+func (m *machine) checkDeployedBefore(until time.Time) error {
+	for _, module := range m.catalog.Modules {
+		for _, version := range module.Versions {
+			if deployed := time.Unix(0, version.DeployedUnixNanos).UTC(); !until.IsZero() && until.Before(deployed) {
+				return fmt.Errorf("until is %s, expected a time after the deployment of %s at %s, or an earlier backup",
+					until.Format(time.RFC3339Nano), module.Name, deployed.Format(time.RFC3339Nano))
+			}
+		}
+	}
+	return nil
 }
 
 // addVersion adds version to the catalog unless it is there.

@@ -30,6 +30,8 @@ type PossibleLoss struct {
 	IsForced bool
 	// ReleasedClusterID is empty if no hold was ever released.
 	ReleasedClusterID string
+	// ReleasedEpoch is the epoch of the last release, or 0.
+	ReleasedEpoch uint64
 }
 
 // FindPossibleLoss reports whether a cold start has happened since the payments of gateway were last matched.
@@ -51,7 +53,7 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 	}
 	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
 	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
-	loss.ReleasedClusterID = state.GetReleasedClusterId()
+	loss.ReleasedClusterID, loss.ReleasedEpoch = state.GetReleasedClusterId(), state.GetReleasedEpoch()
 	return loss, true
 }
 

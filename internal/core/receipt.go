@@ -13,7 +13,7 @@ func (d *DedupTable) FindReceipt(id []byte, home string) Result {
 	if pending := d.holds.byDedupKey[key]; pending != nil {
 		return Result{PendingAttempt: pending.Attempt.Number}
 	}
-	if isStampedBefore(id, d.metadata.FloorUnixNanos) {
+	if d.IsBelowFloor(id) {
 		return newRefusal(wire.Code_CODE_TOO_OLD, "command ID is older than the dedup retention")
 	}
 	record := d.readDedupRecord(key)
@@ -24,6 +24,11 @@ func (d *DedupTable) FindReceipt(id []byte, home string) Result {
 		return refuseBeforeFence()
 	}
 	return newRefusal(wire.Code_CODE_NOT_FOUND, "no command with that ID and home entity has committed")
+}
+
+// IsBelowFloor reports whether the record of a command with the valid id may have been collected.
+func (d *DedupTable) IsBelowFloor(id []byte) bool {
+	return isStampedBefore(id, d.metadata.FloorUnixNanos)
 }
 
 // GetEarliestRunUnixNanos returns a time before that of any leaf of the command with id, and of the leaves around it.

@@ -83,6 +83,7 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		_ = store.Close() // The store buffers nothing.
 	}
 	client := ledger.NewArchive(store)
+	i.ledgerArchive = client
 	if isFirstStart {
 		if err := i.initializeArchive(ctx, client); err != nil {
 			closeArchive()

@@ -85,15 +85,19 @@ func readFirstScopes(configPath string, node *config.Node) (*firstScopes, error)
 func writeFirstScopes(configPath string, node *config.Node, gateways []config.Gateway) (_ *firstScopes, err error) {
 	saved := &firstScopes{ClusterID: node.Cluster.ID, Scopes: map[string]uint64{}}
 	for _, gateway := range gateways {
-		scope := gateway.FirstProtocolScope
-		if scope == wire.ScopeUnrecorded {
-			if scope, err = httpgateway.ComputeFirstScope(&gateway); err != nil {
-				return nil, err
-			}
+		if saved.Scopes[gateway.Name], err = getFirstScope(&gateway); err != nil {
+			return nil, err
 		}
-		saved.Scopes[gateway.Name] = scope
 	}
 	return saved, config.WriteJSONFile(configPath+firstScopesSuffix, saved)
+}
+
+// getFirstScope returns the scope of gateway under protocol 1. The first release does not record it.
+func getFirstScope(gateway *config.Gateway) (uint64, error) {
+	if gateway.FirstProtocolScope == wire.ScopeUnrecorded {
+		return httpgateway.ComputeFirstScope(gateway)
+	}
+	return gateway.FirstProtocolScope, nil
 }
 
 // isConfigUnchanged reports whether the config is provably older than the last opening of the store.

@@ -18,6 +18,7 @@ import (
 	"github.com/nivara-health/quorate/internal/executor/httpgateway"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/handlerlog"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/loop/systemloop"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
@@ -61,6 +62,7 @@ type instance struct {
 	transport     *transport.Transport
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
+	ledgerArchive *ledger.Archive
 	node          *node.Node
 }
 
@@ -194,6 +196,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	watchContext, stopWatching := context.WithCancel(ctx)
 	defer stopWatching()
 	go i.watchURLs(watchContext)
+	go i.recordKeyScopes(watchContext)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{

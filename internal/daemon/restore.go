@@ -105,6 +105,9 @@ func RestoreCluster(ctx context.Context, options RestoreOptions) (*CreatedCluste
 			return fmt.Errorf("read the earlier restores: %w", err)
 		}
 		options.Cluster.restoreTime = time.UnixMicro(max(time.Now().UnixMicro(), lastRestoreTime+1))
+		if err := addLostScopes(ctx, archive, &options.Cluster, cut); err != nil {
+			return err
+		}
 		if err := os.Mkdir(directory, 0o700); err != nil {
 			return err
 		}
@@ -180,7 +183,7 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, origin
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
 	if err == nil {
-		err = config.WriteFileAtomically(getRestoredFilePath(node), nil)
+		err = config.WriteJSONFile(getRestoredFilePath(node), cut.Restore)
 	}
 	if err != nil {
 		return err

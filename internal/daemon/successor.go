@@ -7,7 +7,9 @@ package daemon
 // restore than its own stops, and never starts again.
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -33,7 +35,7 @@ const (
 
 	// supersededSuffix extends the config's path. The file holds the ID of a cluster that must not run again.
 	supersededSuffix = ".superseded"
-	// restoredFileName is in a restored data directory until its node has waited for the old cluster to stop.
+	// restoredFileName holds a ledger.Restore, in a data directory, until its node has waited for the old cluster to stop.
 	restoredFileName = "RESTORED"
 )
 
@@ -75,7 +77,7 @@ func (w *successorWatch) check(ctx context.Context) error {
 	isRecorded, err := w.archive.CheckCurrent(ctx, w.node.Cluster.ID)
 	if err == nil && !isRecorded {
 		// The archive has moved without its markers, or an older release has restored the cluster.
-		err = w.archive.RecordRestore(ctx, &w.node.Cluster)
+		err = w.archive.RecordRestore(ctx, &w.node.Cluster, ledger.Restore{})
 	}
 	if errors.Is(err, ErrSuperseded) {
 		return w.storeVerdict(err)
@@ -88,11 +90,16 @@ func (w *successorWatch) check(ctx context.Context) error {
 // fencePredecessors returns at once unless this is the first start of a restored data directory.
 func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	path := getRestoredFilePath(w.node)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	var restore ledger.Restore
+	if err := cmp.Or(err, json.Unmarshal(content, &restore)); err != nil {
+		return fmt.Errorf("read %s, which another node's copy can replace: %w", path, err)
+	}
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		err := w.archive.RecordRestore(ctx, &w.node.Cluster)
+		err := w.archive.RecordRestore(ctx, &w.node.Cluster, restore)
 		if err == nil {
 			break
 		} else if errors.Is(err, ErrSuperseded) {

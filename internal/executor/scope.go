@@ -17,6 +17,8 @@ const (
 	foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
 	firstScopeError    = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
 		"this node's config may have another URL or credential than before the upgrade"
+	// unknownFirstScope can be logged, and differs from every fingerprint.
+	unknownFirstScope = wire.ScopeUnused + 1
 )
 
 // scopeTracker knows in which scope each intent of an outbox may have been sent.
@@ -74,12 +76,21 @@ func (t *scopeTracker) recordScope(outbox Outbox, state *wire.OutboxState, scope
 	}
 	// No send may follow the proposal of a change before it commits, since its foreign sequence would omit that send.
 	if t.proposed == 0 && state.KeyScope != scope && outbox.HasKeyScopes() {
-		t.proposed = scope
+		t.proposed = t.selectNextScope(state)
 		outbox.ProposeScopeChange(&wire.ScopeChange{
-			Gateway: t.gateway.Name, KeyScope: scope, ForeignSequence: t.foreignSequence,
+			Gateway: t.gateway.Name, KeyScope: t.proposed, ForeignSequence: t.foreignSequence,
 		})
 	}
 	return t.proposed == 0
+}
+
+// selectNextScope returns the scope to log. After a loss under protocol 1, that protocol's
+// scope precedes a different current one, so that the log shows a change during reconciliation.
+func (t *scopeTracker) selectNextScope(state *wire.OutboxState) uint64 {
+	if state.KeyScope != wire.ScopeUnrecorded || state.ReconcileSinceUnixNanos == 0 {
+		return t.current
+	}
+	return max(t.gateway.FirstProtocolScope, unknownFirstScope)
 }
 
 func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {
@@ -95,5 +106,6 @@ func (t *scopeTracker) isForeign(d *delivery, state *wire.OutboxState, reconcile
 	}
 	// Under reconciliation, a lost command may have sent any key in the scope of that time.
 	isChangeUnrecorded := state.KeyScope == wire.ScopeUnrecorded && t.current != t.initial
-	return reconcileSinceUnixNanos != 0 && (state.ScopeChangedUnixNanos >= reconcileSinceUnixNanos || isChangeUnrecorded)
+	return reconcileSinceUnixNanos != 0 && (state.ScopeChangedUnixNanos >= reconcileSinceUnixNanos || isChangeUnrecorded ||
+		t.gateway.LostScopes.HasOtherScope(t.current, reconcileSinceUnixNanos))
 }

@@ -51,7 +51,7 @@ type Lineage struct {
 	LastIndex uint64
 	// RestoreTime is that of the writer's cluster; see config.SplitClusterID.
 	RestoreTime int64
-	// These two are set only in the current history. SkippedEpochIDs are later epochs that lost some of it
+	// These two are set only in the current history. SkippedEpochIDs are other epochs that lost some of it
 	// and served nothing. GreatestEpochID covers every epoch of the partition that has written a segment.
 	SkippedEpochIDs []uint64
 	GreatestEpochID uint64

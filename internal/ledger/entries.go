@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/transparency-dev/merkle/compact"
+
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/group"
@@ -29,7 +31,8 @@ type Entry struct {
 	// Leaves are the encoded leaves that the entry appended, and TreeSize is the size after them.
 	Leaves   [][]byte
 	TreeSize uint64
-	// AuditRoot is the root after the entry if a segment ends there, and otherwise nil.
+	// AuditRoot is the root after the entry if a segment ends there or ReadEntries begins there, and otherwise nil.
+	// The first one shows whether the caller's state is in this history, which its Position does not.
 	AuditRoot []byte
 }
 
@@ -56,6 +59,7 @@ type entryReader struct {
 	// yield is nil to check only the segments' names, and only then may acceptedGaps hold the last indexes of gaps.
 	yield        func(*Entry, error) bool
 	acceptedGaps []uint64
+	hasYielded   bool
 }
 
 func (r *entryReader) readLineage(ctx context.Context, lineage *Lineage) error {
@@ -119,18 +123,34 @@ func (r *entryReader) readSegment(ctx context.Context, epochPrefix string, exten
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
+	for index, entry := range entries {
 		if entry.Index <= r.position.Index || entry.Index >= endIndex {
 			continue
 		}
 		if begin := entry.TreeSize - uint64(len(entry.Leaves)); begin != r.position.TreeSize {
 			return fmt.Errorf("%w: entry %d of partition %d begins at tree size %d, expected %d", ErrGap, entry.Index, r.partition, begin, r.position.TreeSize)
 		}
+		if !r.hasYielded && entry.AuditRoot == nil {
+			if entry.AuditRoot, err = segment.computeRoot(entries[:index+1]); err != nil {
+				return fmt.Errorf("segment %s: %w", segment.name, err)
+			}
+		}
+		r.hasYielded = true
 		if r.position = (Position{entry.Index, entry.TreeSize}); !r.yield(entry, nil) {
 			return errStopped
 		}
 	}
 	return nil
+}
+
+// computeRoot returns the root after firstEntries, which are a prefix of the segment's.
+func (s *segmentReader) computeRoot(firstEntries []*Entry) ([]byte, error) {
+	var leaves [][]byte
+	for _, entry := range firstEntries {
+		leaves = append(leaves, entry.Leaves...)
+	}
+	frontier := append([][]byte{}, s.header.Frontier...) // HashLeaves checks its length unless it is nil.
+	return audit.HashLeaves(s.beginLeaf, frontier, leaves, func(compact.NodeID, []byte) {})
 }
 
 func (s *segmentReader) readEntries(ctx context.Context) ([]*Entry, error) {
@@ -146,6 +166,12 @@ func (s *segmentReader) readEntries(ctx context.Context) ([]*Entry, error) {
 	list := &ledgerpb.EntryList{}
 	if err := s.decodeBlock(ctx, blockIndex, list); err != nil {
 		return nil, err
+	}
+	// Nothing here needs the feed, but a reader of whole segments must find damage in any block.
+	for listIndex := range s.header.ChangeListEnds {
+		if _, err := s.object.ReadBlock(ctx, blockIndex+1+listIndex); err != nil {
+			return nil, err
+		}
 	}
 	entries, treeSize := make([]*Entry, len(list.Entries)), s.beginLeaf
 	for index, record := range list.Entries {

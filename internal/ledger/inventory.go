@@ -16,7 +16,8 @@ import (
 var ErrIncomplete = errors.New("the archive is incomplete")
 
 var archiveNamePattern = regexp.MustCompile(strings.ReplaceAll(
-	`^ledger/(identity|\d{5}/((epochs|gaps)/(HEX)?|HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?)?)?)?$`, "HEX", "[0-9a-f]{16}"))
+	`^ledger/(identity|scopes/(HEX)?|\d{5}/((epochs|gaps)/(HEX)?|HEX/([0-9a-f]{13}/(HEX-HEX-HEX-HEX)?)?)?)?$`,
+	"HEX", "[0-9a-f]{16}"))
 
 // IsArchiveName reports whether name is that of an object of the ledger or, ending with "/", of a directory of them.
 func IsArchiveName(name string) bool { return archiveNamePattern.MatchString(name) }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,6 +54,9 @@ func (a *Archive) FetchTree(ctx context.Context, partition group.ID, epochs []*c
 	idsBySegment := map[segmentLocation][]compact.NodeID{}
 	for _, id := range missing {
 		location, err := f.findSegment(ctx, getLastLeafIndex(id))
+		if _, needsLeaf := archived.Leaves[id.Index]; errors.Is(err, ErrGap) && (id.Level > 0 || !needsLeaf) {
+			location, err = f.findSegmentWithFrontier(ctx, id, err)
+		}
 		if err != nil {
 			return err
 		}
@@ -83,6 +87,30 @@ func (f *treeFetcher) findSegment(ctx context.Context, leafIndex uint64) (segmen
 	})
 }
 
+// findSegmentWithFrontier returns the first segment after the gap in which id ends, if its frontier has id, or else
+// gapErr. That frontier has every node in the gap that the proof of a later leaf needs.
+func (f *treeFetcher) findSegmentWithFrontier(ctx context.Context, id compact.NodeID, gapErr error) (segmentLocation, error) {
+	leafIndex := getLastLeafIndex(id)
+	for index, epoch := range f.epochs {
+		epochPrefix := getEpochPrefix(f.partition, epoch.Id)
+		for extent, err := range f.archive.scanSegments(ctx, epochPrefix, leafIndex) {
+			if err != nil {
+				return segmentLocation{}, err
+			}
+			// What an epoch has archived beyond its successor's ArchivedTreeSize may have been discarded.
+			if index+1 < len(f.epochs) && extent.beginLeaf > f.epochs[index+1].ArchivedTreeSize {
+				break
+			}
+			if slices.Contains(compact.RangeNodes(0, extent.beginLeaf, nil), id) {
+				return segmentLocation{epochPrefix, extent}, nil
+			} else if extent.beginLeaf > leafIndex {
+				return segmentLocation{}, gapErr
+			}
+		}
+	}
+	return segmentLocation{}, gapErr
+}
+
 // segmentFinder lists each directory at most once.
 type segmentFinder struct {
 	archive  *Archive
@@ -110,13 +138,18 @@ func (f segmentFinder) searchSegments(
 	return segmentLocation{}, fmt.Errorf("%w: no segment under %s has leaf %d", ErrGap, epochPrefix, leafIndex)
 }
 
-// readNodes fetches the nodes with ids, whose last leaves are all in one segment.
+// readNodes fetches the nodes with ids, which all end in one segment or are in its frontier.
 func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, ids []compact.NodeID) error {
 	segment, err := openSegment(ctx, f.archive.store.OpenObject, location.epochPrefix, location.segmentRange)
 	if err != nil {
 		return err
 	}
 	hashes, leaves := map[compact.NodeID][]byte{}, map[uint64][]byte{}
+	if frontier := compact.RangeNodes(0, segment.beginLeaf, nil); len(frontier) == len(segment.header.Frontier) {
+		for index, id := range frontier {
+			hashes[id] = segment.header.Frontier[index]
+		}
+	}
 	for _, node := range segment.header.Nodes {
 		hashes[compact.NewNodeID(uint(node.Level), node.Index)] = node.Hash
 	}
@@ -126,7 +159,7 @@ func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, i
 		}
 	}
 	for _, id := range ids {
-		if hashes[id] == nil {
+		if hashes[id] == nil && getLastLeafIndex(id) >= segment.beginLeaf {
 			if err := segment.hashLeafBlock(ctx, getLastLeafIndex(id), hashes, leaves); err != nil {
 				return err
 			}
@@ -138,7 +171,7 @@ func (f *treeFetcher) readNodes(ctx context.Context, location segmentLocation, i
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, id := range ids {
-		if f.archived.Nodes[id] = hashes[id]; id.Level == 0 {
+		if f.archived.Nodes[id] = hashes[id]; id.Level == 0 && leaves[id.Index] != nil {
 			f.archived.Leaves[id.Index] = leaves[id.Index]
 		}
 	}

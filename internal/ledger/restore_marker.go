@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"path"
@@ -52,16 +53,49 @@ func (a *Archive) CheckCurrent(ctx context.Context, clusterID string) (isRecorde
 	return lastTime == ownTime, err
 }
 
+// KeptEpoch says that a restore has kept the entries of Epoch up to LastLogIndex.
+type KeptEpoch struct {
+	Epoch        uint64 `json:"epoch"`
+	LastLogIndex uint64 `json:"last_log_index"`
+}
+
+// Restore is the content of a marker. It defines a partition's history until the restored cluster has archived that.
+type Restore struct {
+	// KeptEpochs is indexed by partition, and begins with the oldest. It is empty if the cut is unknown.
+	KeptEpochs [][]KeptEpoch `json:"kept_epochs"`
+	// Time is in the marker's name.
+	Time int64 `json:"-"`
+}
+
+// ReadLastRestore returns the marker of ReadLastRestoreTime, or a zero Restore.
+func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, err error) {
+	if restore.Time, err = a.ReadLastRestoreTime(ctx, clusterID); restore.Time == 0 || err != nil {
+		return restore, err
+	}
+	originalID, _ := config.SplitClusterID(clusterID)
+	restoredID := config.MakeSuccessorID(originalID, time.UnixMicro(restore.Time))
+	content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
+	// The marker of an older release holds only the ID.
+	if err == nil && string(content) != restoredID {
+		err = json.Unmarshal(content, &restore)
+	}
+	return restore, err
+}
+
 // RecordRestore supersedes the predecessors of cluster. It writes nothing to a location that fails CheckOwner.
-func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster) error {
+func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster, restore Restore) error {
+	content, err := json.Marshal(restore)
+	if err != nil {
+		return err
+	}
 	return a.usePinned(ctx, func(pinned *Archive) error {
 		if err := pinned.CheckOwner(ctx, cluster); err != nil {
 			return err
 		}
-		if _, err := pinned.CheckCurrent(ctx, cluster.ID); err != nil {
+		if isRecorded, err := pinned.CheckCurrent(ctx, cluster.ID); isRecorded || err != nil {
 			return err
 		}
-		if err := pinned.store.Write(ctx, restoreMarkerPrefix+cluster.ID, []byte(cluster.ID)); err != nil {
+		if err := pinned.store.Write(ctx, restoreMarkerPrefix+cluster.ID, content); err != nil {
 			return err
 		}
 		// An endpoint cannot be pinned.

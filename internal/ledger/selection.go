@@ -47,7 +47,7 @@ func (a *Archive) readAllLineages(ctx context.Context, partition group.ID) ([]*L
 			return nil, err
 		}
 	}
-	return lineages, nil
+	return lineages, a.inferRestoreTimes(ctx, lineages)
 }
 
 // selectLineage returns the last epoch of the cluster that was restored last, but for unconfirmed truncations.
@@ -58,14 +58,12 @@ func (a *Archive) selectLineage(ctx context.Context, partition group.ID) (*Linea
 		return nil, err
 	}
 	lineages, err := a.readAllLineages(ctx, partition)
-	if err == nil {
-		err = a.inferRestoreTimes(ctx, lineages)
-	}
 	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(lineages, func(a, b *Lineage) int { return cmp.Compare(a.RestoreTime, b.RestoreTime) })
 	var selected *Lineage
+	var skippedIDs []uint64
 	for _, lineage := range lineages {
 		if selected == nil || !lineage.isUnconfirmedTruncationOf(selected) {
 			selected = lineage
@@ -73,7 +71,7 @@ func (a *Archive) selectLineage(ctx context.Context, partition group.ID) (*Linea
 		}
 		for _, epoch := range lineage.Epochs {
 			if epoch.Id > selected.GetEpochID() {
-				selected.SkippedEpochIDs = append(selected.SkippedEpochIDs, epoch.Id)
+				skippedIDs = append(skippedIDs, epoch.Id)
 			}
 		}
 	}
@@ -89,6 +87,9 @@ func (a *Archive) selectLineage(ctx context.Context, partition group.ID) (*Linea
 	if selected == nil {
 		return nil, fmt.Errorf("%w of partition %d", ErrEmpty, partition)
 	}
+	selected.SkippedEpochIDs = slices.DeleteFunc(skippedIDs, func(epochID uint64) bool {
+		return slices.ContainsFunc(selected.Epochs, func(epoch *corepb.Epoch) bool { return epoch.Id == epochID })
+	})
 	selected.GreatestEpochID = slices.Max(append(writtenIDs, selected.GetEpochID()))
 	return selected, nil
 }
@@ -130,4 +131,30 @@ func (a *Archive) inferRestoreTimes(ctx context.Context, lineages []*Lineage) er
 		lineage.RestoreTime, timesByMembership[lineage.FoundingMembership] = inferredTime, inferredTime
 	}
 	return nil
+}
+
+// FindDiscardingEpoch returns the last of epochs that began without entries that cluster has archived, or 0.
+func (a *Archive) FindDiscardingEpoch(
+	ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+) (discardingID uint64, _ error) {
+	var lineages []*Lineage
+	err := a.usePinned(ctx, func(pinned *Archive) (err error) {
+		if lineages, err = pinned.readAllLineages(ctx, partition); err != nil {
+			return err
+		}
+		return pinned.CheckOwner(ctx, cluster)
+	})
+	_, restoreTime := config.SplitClusterID(cluster.ID)
+	for _, lineage := range lineages {
+		if lineage.RestoreTime != restoreTime || !lineage.isDiscardedBy(epochs) {
+			continue
+		}
+		// A lost epoch can have a greater ID than any that followed it.
+		index := slices.IndexFunc(epochs, func(epoch *corepb.Epoch) bool { return epoch.Id > lineage.GetEpochID() })
+		if index < 0 {
+			index = len(epochs) - 1
+		}
+		discardingID = max(discardingID, epochs[index].Id)
+	}
+	return discardingID, err
 }

@@ -50,7 +50,7 @@ func TestRestoredClusterOutranksALaterEpochOfTheOriginal(t *testing.T) {
 	successor := buildCluster(config.MakeSuccessorID(cluster.ID, time.Unix(0, original.unixNanos)))
 	original.beginEpoch(9)
 	require.NoError(t, original.writeSegmentAs(cluster, 0))
-	require.NoError(t, restored.archive.RecordRestore(t.Context(), successor))
+	require.NoError(t, restored.archive.RecordRestore(t.Context(), successor, ledger.Restore{}))
 	for epochID := uint64(2); epochID <= 3; epochID++ {
 		restored.beginEpoch(epochID)
 		require.NoError(t, restored.writeSegmentAs(successor, 2))

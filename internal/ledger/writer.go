@@ -129,13 +129,18 @@ func (a *Archive) CheckEnd(ctx context.Context, end End) error {
 	return err
 }
 
-func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
-	var epochPrefix string
-	for _, epoch := range end.Epochs {
-		if epoch.ArchivedIndex < end.Index {
-			epochPrefix = getEpochPrefix(end.Partition, epoch.Id)
+// findEpochPrefix returns the prefix under which the history that epochs describes has archived the entry at index.
+func findEpochPrefix(partition group.ID, epochs []*corepb.Epoch, index uint64) (epochPrefix string) {
+	for _, epoch := range epochs {
+		if epoch.ArchivedIndex < index {
+			epochPrefix = getEpochPrefix(partition, epoch.Id)
 		}
 	}
+	return epochPrefix
+}
+
+func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
+	epochPrefix := findEpochPrefix(end.Partition, end.Epochs, end.Index)
 	isMatch := func(r segmentRange) bool { return r.lastIndex == end.Index && r.endLeaf == end.TreeSize }
 	cached, _ := a.lastSegments.Load(end.Partition)
 	location, _ := cached.(segmentLocation)
@@ -147,6 +152,9 @@ func (a *Archive) checkLastSegment(ctx context.Context, end End) error {
 		}
 	}
 	segment, err := openSegment(ctx, a.store.OpenObject, epochPrefix, location.segmentRange)
+	if err == nil {
+		err = segment.object.CheckLength(ctx)
+	}
 	if err == nil && !bytes.Equal(segment.header.AuditRoot, end.AuditRoot) {
 		err = fmt.Errorf("%w: %s ends with root %x, expected %x",
 			ErrGap, segment.name, segment.header.AuditRoot, end.AuditRoot)

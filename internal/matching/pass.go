@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -64,7 +65,7 @@ func (p *pass) readHolds(done func(error)) {
 				for _, outbox := range status.Outboxes {
 					if outbox.Gateway == p.gateway.Name {
 						p.holds[partition] = outbox.Hold
-						p.hasOtherScope = p.hasOtherScope || hasOtherScope(outbox, p.scope)
+						p.hasOtherScope = p.hasOtherScope || hasOtherScope(p.gateway, outbox, p.scope)
 					}
 				}
 				done(nil)
@@ -73,9 +74,17 @@ func (p *pass) readHolds(done func(error)) {
 	}, done)
 }
 
-// hasOtherScope reports whether a held outbox records a key scope other than scope for the period of its loss.
-func hasOtherScope(outbox *wire.OutboxState, scope uint64) bool {
-	return outbox.Hold != nil && outbox.KeyScope > wire.ScopeUnused &&
+// hasOtherScope reports whether a held outbox may have had a key scope other than scope in the period of its loss.
+func hasOtherScope(gateway *config.Gateway, outbox *wire.OutboxState, scope uint64) bool {
+	switch {
+	case outbox.Hold == nil:
+		return false
+	case gateway.LostScopes.HasOtherScope(scope, outbox.Hold.SinceUnixNanos):
+		return true
+	case outbox.KeyScope == wire.ScopeUnrecorded:
+		return outbox.LastSequence > 0 && gateway.FirstProtocolScope != scope
+	}
+	return outbox.KeyScope > wire.ScopeUnused &&
 		(outbox.KeyScope != scope || outbox.ScopeChangedUnixNanos >= outbox.Hold.SinceUnixNanos)
 }
 

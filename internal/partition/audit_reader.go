@@ -18,30 +18,51 @@ type auditReader struct {
 	partition *Partition
 	// archiveReadCount counts the fetches in flight.
 	archiveReadCount int
+	searches         savedSearches
 }
 
-// answerFromTree answers r with the response of read, which it repeats until
-// the tree has every archived leaf and node that read needs. A nil response asks for another step.
+// answerFromTree answers r with the response of readFromTree.
 func (a *auditReader) answerFromTree(r *request, archived *audit.Archived, read func() (*wire.Response, error)) {
+	a.readFromTree(r, archived, read, func(response *wire.Response) {
+		if r.readsCommittedLeaves {
+			a.partition.requests.answer(r, response)
+		} else {
+			a.partition.holdAnswer(r, response)
+		}
+	})
+}
+
+// readFromTree calls done with the response of read, or refuses r. It repeats read until
+// the tree has every archived leaf and node that it needs. A nil response asks for another step.
+func (a *auditReader) readFromTree(
+	r *request, archived *audit.Archived, read func() (*wire.Response, error), done func(*wire.Response),
+) {
 	p := a.partition
 	var response *wire.Response
 	var err error
-	machine, archive := p.machine, p.config.Archive
+	machine := p.machine
 	switch isComplete := machine.GetTree().ReadWithArchived(archived, func() { response, err = read() }); {
-	case isComplete && response == nil && err == nil:
+	case !isComplete:
+		epochs := machine.GetLineage().ListEpochs()
+		a.readArchive(r, func(ctx context.Context) error {
+			return p.config.Archive.Client.FetchTree(ctx, p.config.ID, epochs, archived)
+		}, func() { a.readFromTree(r, archived, read, done) })
+	case response == nil && err == nil:
 		p.loop.Post(func() {
 			if p.machine == machine && !r.IsAnswered() {
-				a.answerFromTree(r, audit.NewArchived(), read)
+				a.readFromTree(r, audit.NewArchived(), read, done)
 			}
 		})
-		return
-	case isComplete:
-		if isValid := p.checkRead(err); isValid && r.readsCommittedLeaves {
-			p.requests.answer(r, response)
-		} else if isValid {
-			p.holdAnswer(r, response)
-		}
-		return
+	case p.checkRead(err):
+		done(response)
+	}
+}
+
+// readArchive runs fetch outside the loop, and then calls done if r still waits, or refuses r.
+func (a *auditReader) readArchive(r *request, fetch func(context.Context) error, done func()) {
+	p := a.partition
+	machine, archive := p.machine, p.config.Archive
+	switch {
 	case archive == nil:
 		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, and node %s has none configured", p.config.NodeID)
 		return
@@ -51,16 +72,15 @@ func (a *auditReader) answerFromTree(r *request, archived *audit.Archived, read 
 	}
 	stepReadArchive.Record()
 	a.archiveReadCount++
-	epochs := machine.GetLineage().ListEpochs()
 	archive.RunTask(requestTimeout, func(ctx context.Context) {
-		err := archive.Client.FetchTree(ctx, p.config.ID, epochs, archived)
+		err := fetch(ctx)
 		p.loop.Post(func() {
 			switch a.archiveReadCount--; {
 			case err != nil:
 				p.config.Logger.Error("cannot read the archive", "partition", p.config.ID, "error", err)
 				p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, which cannot be read; see the log of node %s", p.config.NodeID)
 			case p.machine == machine && !r.IsAnswered():
-				a.answerFromTree(r, archived, read)
+				done()
 			}
 		})
 	})

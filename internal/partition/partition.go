@@ -220,21 +220,29 @@ func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMe
 	p.config.Network.Send(node, network.LaneUrgent, network.Message{Kind: network.KindPartition, Group: p.config.ID, Payload: wire.Marshal(message)})
 }
 
+// updateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
 func (p *Partition) updateReadiness() {
-	if !p.IsReady() && p.status.CaughtUp && p.getUnavailableReason() == "" &&
+	if !p.IsReady() && p.status.CaughtUp && p.getUnreadyReason() == "" &&
 		p.machine.GetModules().PreloadActiveVersions() {
 		p.ready.Store(true)
+		p.listPaymentHolds() // A follower asks the archive now, so that a later outage does not hold its payments.
 	}
 }
 
 // getUnavailableReason says why this replica may not stamp a new command, or is empty.
 func (p *Partition) getUnavailableReason() string {
+	reason := p.getUnreadyReason()
+	if reason == "" && p.isArchiveBacklogFull() {
+		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
+	}
+	return reason
+}
+
+func (p *Partition) getUnreadyReason() string {
 	unixNanos, trusted := p.config.ReadTrustedClock()
 	switch reason := p.getUnreadableReason(); {
 	case reason != "":
 		return reason
-	case p.isArchiveBacklogFull():
-		return "the ledger that waits for the archive has reached archive.max_backlog_bytes"
 	case !trusted:
 		return "the leader's clock is not trusted"
 	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos():

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -17,7 +15,8 @@ type paymentHolds struct {
 	// list is empty unless this replica leads.
 	list []*wire.PaymentHold
 	// isHolding publishes whether list has elements.
-	isHolding atomic.Bool
+	isHolding    atomic.Bool
+	archivedLoss archivedLoss
 }
 
 // IsHoldingPayments reports whether this replica leads and has a payment hold. It is safe for concurrent use.
@@ -25,13 +24,15 @@ func (p *Partition) IsHoldingPayments() bool { return p.paymentHolds.isHolding.L
 
 // listPaymentHolds derives the holds from the replicated state and the config. A
 // cold start cannot tell an old disk from a current one, so each is matched if the
-// gateway can list its payments. Otherwise only a known loss waits for an operator.
-func listPaymentHolds(machine *core.Machine, cluster *config.Cluster) (holds []*wire.PaymentHold) {
+// gateway can list its payments. Otherwise only a loss that is known, or that the archive shows, waits for an operator.
+func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
+	machine, cluster := p.machine, p.config.Cluster
 	for index := range cluster.Gateways {
 		gateway := &cluster.Gateways[index]
 		loss, found := machine.GetOutboxes().FindPossibleLoss(gateway.Name)
 		isRestored := cluster.IsRestored && loss.ReleasedClusterID != cluster.ID
-		if !found || gateway.ListURL == "" && !isRestored && !loss.IsForced {
+		if !found || gateway.ListURL == "" && !isRestored && !loss.IsForced &&
+			!p.mayHaveLostArchivedEntries(loss.ReleasedEpoch) {
 			continue
 		}
 		until := loss.UntilUnixNanos + int64(matching.GetSettlingTime(gateway))
@@ -108,7 +109,7 @@ func (l *leader) updatePaymentHolds(holds []*wire.PaymentHold) {
 
 // listCurrentHolds returns none under protocol version 1, which cannot release one.
 func (p *Partition) listCurrentHolds() []*wire.PaymentHold {
-	holds := listPaymentHolds(p.machine, p.config.Cluster)
+	holds := p.listPaymentHolds()
 	if len(holds) > 0 && max(p.getProtocolVersion(), p.machine.GetProtocolVersion()) < version.Second {
 		return nil
 	}

@@ -2,9 +2,8 @@ package partition
 
 import (
 	"cmp"
+	"strings"
 
-	"github.com/nivara-health/quorate/internal/audit"
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -80,31 +79,15 @@ func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 		case !p.checkMachine():
 		case result.PendingAttempt != 0:
 			p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the command is part of an undecided transaction")
-		case result.Code == wire.Code_CODE_TOO_OLD:
-			a.searchReceipt(r, operation.CommandId, result.Message)
+		// Above the floor, the lack of a record proves that this history has no such command.
+		case result.Code == wire.Code_CODE_TOO_OLD && p.machine.GetDedup().IsBelowFloor(operation.CommandId):
+			a.searchReceipt(r, searchKey{string(operation.CommandId), strings.Clone(operation.Home)})
 		case result.Code != wire.Code_CODE_OK:
 			p.holdAnswer(r, wire.NewErrorResponse(result.Code, "%s", result.Message))
 		default:
 			receipt := result.Record.Receipt.CloneVT()
 			receipt.CommandId = operation.CommandId
 			p.holdAnswer(r, &wire.Response{Receipt: receipt})
-		}
-	})
-}
-
-// searchReceipt looks in the audit tree for a command that has no dedup record, for the given reason.
-func (a *auditReader) searchReceipt(r *request, commandID []byte, reason string) {
-	p := a.partition
-	tree := p.machine.GetTree()
-	search := tree.NewReceiptSearch(commandID, core.GetEarliestRunUnixNanos(commandID))
-	a.answerFromTree(r, audit.NewArchived(), func() (*wire.Response, error) {
-		switch receipt, isDone, err := tree.AdvanceSearch(search); {
-		case !isDone || err != nil:
-			return nil, err
-		case receipt == nil:
-			return wire.NewErrorResponse(wire.Code_CODE_TOO_OLD, "%s, and is not among the first %d leaves after its time", reason, audit.MaxSearchedLeaves), nil
-		default:
-			return &wire.Response{Receipt: receipt}, nil
 		}
 	})
 }

@@ -59,7 +59,7 @@ func (r *replayer) recordComparison(report *Report, comparison *core.Comparison)
 	copy(change.CommandID[:], comparison.Command.Id)
 	switch candidate.Outcome.GetStatus() {
 	case corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED:
-		if change.Differences = listDifferences(recorded.Outcome, candidate.Outcome); len(change.Differences) == 0 {
+		if change.Differences = r.listDifferences(recorded.Outcome, candidate.Outcome); len(change.Differences) == 0 {
 			return
 		}
 		report.ChangedCount++
@@ -80,16 +80,16 @@ func (r *replayer) recordComparison(report *Report, comparison *core.Comparison)
 	r.OnChange(change)
 }
 
-func listDifferences(recorded, candidate *corepb.Outcome) (names []string) {
+func (r *replayer) listDifferences(recorded, candidate *corepb.Outcome) (names []string) {
 	for _, part := range []struct {
 		name    string
 		isEqual bool
 	}{
 		{"result", bytes.Equal(recorded.Result, candidate.Result)},
 		{"rejection", areEqual(recorded.Rejection, candidate.Rejection)},
-		{"writes", slices.EqualFunc(sortWrites(recorded.Writes), sortWrites(candidate.Writes), areEqual)},
-		{"intents", slices.EqualFunc(recorded.Intents, candidate.Intents, areIntentsEqual)},
-		{"sends", slices.EqualFunc(recorded.Sends, candidate.Sends, areEqual)},
+		{"writes", areEqualButForCodeHash(sortWrites(recorded.Writes), sortWrites(candidate.Writes), r.candidateHash)},
+		{"intents", areEqualButForCodeHash(recorded.Intents, candidate.Intents, r.candidateHash)},
+		{"sends", areEqualButForCodeHash(recorded.Sends, candidate.Sends, r.candidateHash)},
 	} {
 		if !part.isEqual {
 			names = append(names, part.name)
@@ -100,11 +100,23 @@ func listDifferences(recorded, candidate *corepb.Outcome) (names []string) {
 
 func areEqual[M wire.Message](a, b M) bool { return bytes.Equal(wire.Marshal(a), wire.Marshal(b)) }
 
-// areIntentsEqual ignores the code hash, which the intent of a callee has.
-func areIntentsEqual(a, b *wire.Intent) bool {
-	b = b.CloneVT()
-	b.CodeHash = a.CodeHash
-	return areEqual(a, b)
+// areEqualButForCodeHash ignores the bytes at which the candidate's messages have its codeHash. The runtime stamps it
+// on a callee's intents, on sends and their rejection notices, and on the encoded sends in the rows of timers.
+func areEqualButForCodeHash[M wire.Message](recorded, candidate []M, codeHash execution.CodeHash) bool {
+	return slices.EqualFunc(recorded, candidate, func(a, b M) bool {
+		expected, actual := wire.Marshal(a), wire.Marshal(b)
+		if len(expected) != len(actual) {
+			return false
+		}
+		offset := 0
+		for part := range bytes.SplitSeq(actual, codeHash[:]) {
+			if !bytes.HasPrefix(expected[offset:], part) {
+				return false
+			}
+			offset += len(part) + len(codeHash)
+		}
+		return true
+	})
 }
 
 // sortWrites returns a copy in key order, since the order of writes to different rows changes no state.

@@ -68,6 +68,8 @@ type replayer struct {
 	Options
 	runtime *systemloop.Runtime
 	store   *storage.Store
+	// candidateHash is the code hash of Candidate.
+	candidateHash execution.CodeHash
 	// changeMutex serializes OnChange.
 	changeMutex sync.Mutex
 }
@@ -89,7 +91,8 @@ func Run(ctx context.Context, options Options) (reports []Report, err error) {
 	defer disk.Close()
 	r := &replayer{Options: options, runtime: systemloop.New()}
 	if r.Candidate != nil {
-		r.Loader = candidateLoader{r.Loader, execution.ComputeCodeHash(r.Candidate), r.Candidate}
+		r.candidateHash = execution.ComputeCodeHash(r.Candidate)
+		r.Loader = candidateLoader{r.Loader, r.candidateHash, r.Candidate}
 	}
 	if r.store, err = storage.Open(storage.Options{Disk: disk, Runtime: r.runtime}); err != nil {
 		r.runtime.Stop()

@@ -35,6 +35,13 @@ type ArchiveClient interface {
 	WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error
 	FetchTree(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, archived *audit.Archived) error
 	FetchChanges(ctx context.Context, partition group.ID, epochs []*corepb.Epoch, leafIndex uint64) ([][]byte, error)
+	FindCommandHome(
+		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, match audit.SearchMatch,
+		archivedIndex, archivedTreeSize uint64,
+	) (string, error)
+	FindDiscardingEpoch(
+		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
+	) (uint64, error)
 }
 
 // Archive is where a node's partitions keep their ledgers.

@@ -1,0 +1,165 @@
+//go:build long
+
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/modulebuild"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// enrollEntities creates the member and the provider of submitClaim.
+func (l *lineageTest) enrollEntities() {
+	submitAccepted(l.T, l.old.Client, "claims", "enroll_member", `{"member_id": "r00/M", "deductible_cents": 0,
+		"coinsurance_percent": 0, "out_of_pocket_max_cents": 0, "coverage_start": "2027-01-01", "coverage_end": "2027-12-31"}`)
+	submitAccepted(l.T, l.old.Client, "claims", "register_provider", `{"provider_id": "r01/P", "bank_account": "A"}`)
+}
+
+// copyArchive pauses the original's one node meanwhile.
+func (l *lineageTest) copyArchive() (copyPath string) {
+	node, copyPath := l.old.Nodes[0], filepath.Join(l.TempDir(), "copy")
+	require.NoError(l, node.Pause())
+	waitUntil(l.T, func() error {
+		return errors.Join(os.RemoveAll(copyPath), os.CopyFS(copyPath, os.DirFS(l.location.URL)))
+	})
+	require.NoError(l, node.Resume())
+	return copyPath
+}
+
+func TestRestoreNoticesALostChangeOfTheGatewayURL(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{
+		NodeCount: 1, PartitionCount: 1, Gateway: config.Gateway{RequestTimeout: config.Duration(time.Second)},
+	})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	original := l.old.Nodes[0]
+	original.Stop()
+	node, err := config.ReadNode(original.ConfigPath)
+	require.NoError(t, err)
+	node.Cluster.Gateways[0].URL += "?account=second"
+	require.NoError(t, errors.Join(node.Save(original.ConfigPath), original.Start()))
+	l.registerAndArchive(l.old.Client, 0)
+	original.Kill()
+
+	restored := l.restoreToNode("--no-roll-forward")
+	require.NoError(t, restored.Start())
+	const holdText = "URL or credential has changed"
+	require.Equal(t, holdText, waitForLogLine(t, restored.Process, "payments are matched and resume", holdText))
+}
+
+func TestRestoreRefusesAnUntilInsideTheBackup(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	until := time.Now()
+	l.registerAndArchive(l.old.Client, 0)
+	// A backup stamps its time first, and may take its snapshots much later.
+	manifest, err := backup.ReadManifest(t.Context(), l.store, l.createBackup(l.old.GetClusterFilePath()))
+	require.NoError(t, err)
+	manifest.CutUnixNanos = until.UnixNano() - 1
+	require.NoError(t, l.store.Write(t.Context(), "backups/manifests/"+manifest.Name, wire.Marshal(manifest.Manifest)))
+	result := l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--dry-run", "--until", until.Format(time.RFC3339Nano))
+	require.Contains(t, result.stderr, "or an earlier backup")
+}
+
+func TestReportListsATransactionThatOnlyItsHomeHasArchived(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
+	l.enrollEntities()
+	l.createBackup(l.old.GetClusterFilePath())
+	l.waitUntilArchived()
+	copyPath := l.copyArchive()
+	lost := l.submitClaim("lost")
+	l.waitUntilArchived()
+	l.old.Nodes[0].Kill()
+	deciderPath := l.location.URL + "/ledger/00001"
+	require.NoError(t, errors.Join(os.RemoveAll(deciderPath), os.Rename(copyPath+"/ledger/00001", deciderPath)))
+	home := l.restoreToNode().report.Partitions[0]
+	require.Less(t, home.LogIndex, lost.receipt.LogIndex)
+	require.Contains(t, fmt.Sprint(home.DiscardedCommandIDs), lost.ID.String())
+}
+
+func TestRestoreFromAnOldCopyOfTheArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.createBackup(l.old.GetClusterFilePath())
+	l.registerAndArchive(l.old.Client, 0)
+	copyPath, copyTime := l.copyArchive(), time.Now()
+	archived := l.registerAndArchive(l.old.Client, 0)
+	report := l.restoreToNode("--archive", copyPath).report
+	require.True(t, report.LostAfter.Before(copyTime), "the report must show where the copy ends")
+	knownbug.ExpectFailure(t, "K5", func() error {
+		if report.Partitions[0].LogIndex < archived.LogIndex {
+			return errors.New("the restore succeeded without a command that the real archive holds")
+		}
+		return nil
+	})
+}
+
+func TestRestoreStopsAnOriginalWithoutItsArchive(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	restored := l.restoreToNode()
+	require.NoError(t, errors.Join(os.Remove(l.mountPath), restored.Start()))
+	l.waitForStatus(restored.client, 0, func(status client.PartitionStatus) bool { return status.Serving })
+	knownbug.ExpectFailure(t, "K1", func() error {
+		if !l.old.Nodes[0].IsRunning() {
+			return nil
+		}
+		return fmt.Errorf("the original issued the receipt %+v beside its successor", l.registerProvider(l.old.Client, 0))
+	})
+}
+
+func TestReplayComparesANamedArchiveWithTheCluster(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	copyPath := l.copyArchive()
+	l.registerAndArchive(l.old.Client, 0)
+	for archivePath, expectedExitCode := range map[string]int{l.location.URL: 0, copyPath: 1} {
+		runCommand(t, expectedExitCode, "audit", "replay", "--cluster", l.old.GetClusterFilePath(), "--archive", archivePath)
+	}
+}
+
+func TestRestoreKeepsTheOrderOfLaterDeployments(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.createBackup(l.old.GetClusterFilePath())
+	first, err := modulebuild.Build(t.Context(), "../examples/starter")
+	require.NoError(t, err)
+	second := first.CloneVT()
+	second.FuelLimit--
+	if a, b := execution.ComputeCodeHash(first), execution.ComputeCodeHash(second); bytes.Compare(a[:], b[:]) < 0 {
+		first, second = second, first
+	}
+	for _, artifact := range []*wire.Artifact{first, second} {
+		_, err := l.old.Client.Deploy(t.Context(), execution.CompressArtifact(artifact))
+		require.NoError(t, err)
+	}
+	listCodeHashes := func(target *client.Client) (codeHashes []client.Hash) {
+		l.registerAndArchive(target, 0)
+		modules, err := target.ListModules(t.Context())
+		require.NoError(t, err)
+		for _, module := range modules {
+			for _, version := range module.Versions {
+				codeHashes = append(codeHashes, version.CodeHash)
+			}
+		}
+		return codeHashes
+	}
+	expected := listCodeHashes(l.old.Client)
+	l.old.Nodes[0].Kill()
+	restored := l.restoreToNode()
+	require.NoError(t, restored.Start())
+	require.Equal(t, expected, listCodeHashes(restored.client))
+}

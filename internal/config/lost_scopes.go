@@ -1,0 +1,32 @@
+package config
+
+import "slices"
+
+// LostScopes lists the key scopes in which history that a restore has lost may have paid.
+type LostScopes struct {
+	Uses []LostScope `json:"uses"`
+}
+
+// LostScope is one of LostScopes.
+type LostScope struct {
+	Scope uint64 `json:"scope,string"`
+	// CutUnixNanos is the latest log time of the restore's cut. A loss that begins after it is another one.
+	CutUnixNanos int64 `json:"cut_unix_nanos,string"`
+}
+
+// HasOtherScope reports whether a loss that began at sinceUnixNanos may have paid outside scope. l may be nil.
+func (l *LostScopes) HasOtherScope(scope uint64, sinceUnixNanos int64) bool {
+	return l != nil && slices.ContainsFunc(l.Uses, func(use LostScope) bool {
+		return use.Scope != scope && sinceUnixNanos <= use.CutUnixNanos
+	})
+}
+
+// AddScope returns a copy of l, which may be nil, in which added replaces any use of the same scope.
+func (l *LostScopes) AddScope(added LostScope) *LostScopes {
+	result := &LostScopes{}
+	if l != nil {
+		result.Uses = slices.DeleteFunc(slices.Clone(l.Uses), func(use LostScope) bool { return use.Scope == added.Scope })
+	}
+	result.Uses = append(result.Uses, added)
+	return result
+}

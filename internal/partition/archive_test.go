@@ -1,0 +1,171 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"gocloud.dev/blob/memblob"
+
+	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// archivedCluster has one partition on one node, and an archive in memory.
+type archivedCluster struct {
+	*testCluster
+	group   *testGroup
+	archive *checkpoint.Archive
+	latency time.Duration
+	// archiveErr, if set, fails each access of an object.
+	archiveErr error
+}
+
+func newArchivedCluster(t *testing.T) *archivedCluster {
+	c := &archivedCluster{testCluster: newTestCluster(t, 1, 1, 1), latency: time.Millisecond}
+	client := ledger.NewArchive(blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) {
+		return []blobstore.Key{{}}, c.archiveErr
+	}))
+	require.NoError(t, client.Initialize(t.Context(), c.config))
+	c.group, c.archive = c.groups[0], &checkpoint.Archive{
+		Client: client, LocalLeafCount: 1, MaxBacklogBytes: 1 << 30,
+		RunTask: func(_ time.Duration, task func(context.Context)) { c.Schedule(c.latency, func() { task(t.Context()) }) },
+	}
+	c.group.getLeader().config.Archive = c.archive
+	c.group.elect(1, true)
+	return c
+}
+
+func (c *archivedCluster) lookUpReceipt(command *wire.Request) *wire.Response {
+	operation := &wire.ReceiptRequest{CommandId: command.GetCommand().Id, Home: command.GetCommand().Home}
+	return c.group.getLeader().call(&wire.Request{Operation: &wire.Request_FindReceipt{FindReceipt: operation}})
+}
+
+func (c *archivedCluster) waitForExpiry(command *wire.Request) {
+	for c.call(command.CloneVT()).Code != wire.Code_CODE_TOO_OLD {
+		c.RunFor(time.Duration(c.config.DedupRetention))
+	}
+}
+
+func (c *archivedCluster) newCommandsWithOneID(entityIDs ...string) (commands []*wire.Request) {
+	for _, entityID := range entityIDs {
+		commands = append(commands, c.newCommand("add:"+entityID+":a", entityID))
+		commands[len(commands)-1].GetCommand().Id = commands[0].GetCommand().Id
+	}
+	return commands
+}
+
+func TestReceiptLookupBeforeTheFenceIgnoresOtherHomes(t *testing.T) {
+	c := newArchivedCluster(t)
+	commands := c.newCommandsWithOneID("a/1", "a/2")
+	receipt := c.call(commands[0]).Receipt
+	c.group.beginEpoch(2)
+	c.RunFor(3 * time.Second)
+	require.Equal(t, receipt.LeafIndex, c.lookUpReceipt(commands[0]).Receipt.LeafIndex)
+	require.Equal(t, wire.Code_CODE_TOO_OLD, c.lookUpReceipt(commands[1]).Code)
+}
+
+func TestReceiptSearchIgnoresOtherHomes(t *testing.T) {
+	for _, archiveErr := range []error{nil, errors.New("the entries stay local")} {
+		c := newArchivedCluster(t)
+		c.archiveErr = archiveErr
+		commands := c.newCommandsWithOneID("a/1", "a/2", "a/3")
+		receipts := []*wire.Receipt{c.call(commands[0]).Receipt, c.call(commands[1]).Receipt}
+		c.waitForExpiry(commands[0])
+		for index, receipt := range receipts {
+			require.Equal(t, receipt.AuditRoot, c.lookUpReceipt(commands[index]).Receipt.GetAuditRoot())
+		}
+		require.Equal(t, wire.Code_CODE_TOO_OLD, c.lookUpReceipt(commands[2]).Code)
+	}
+}
+
+func TestRetryContinuesAReceiptSearch(t *testing.T) {
+	const fillerCount = 5000
+	c := newArchivedCluster(t)
+	command := c.newCommand("add:a/1:a", "a/1")
+	for range fillerCount / 100 {
+		for range 99 {
+			c.start(c.newCommand("add:a/2:a", "a/2"))
+		}
+		c.call(c.newCommand("add:a/2:a", "a/2"))
+	}
+	receipt := c.call(command).Receipt
+	require.Greater(t, receipt.LeafIndex, uint64(fillerCount))
+	c.waitForExpiry(command)
+	c.latency = requestTimeout / 3
+	response := c.lookUpReceipt(command)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, response.Code)
+	for retryCount := 0; retryCount < 10 && response.Code == wire.Code_CODE_UNAVAILABLE; retryCount++ {
+		response = c.lookUpReceipt(command)
+	}
+	require.Equal(t, receipt.AuditRoot, response.Receipt.GetAuditRoot(), response.Message)
+}
+
+func TestReplicaWithAFullArchiveBacklogBecomesReady(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.archiveErr, c.archive.MaxBacklogBytes = errors.New("outage"), 1
+	c.group.getLeader().ready.Store(false)
+	c.group.elect(1, true)
+	c.RunFor(3 * time.Second)
+	require.Contains(t, c.call(c.newCommand("add:a/1:a", "a/1")).Message, "max_backlog_bytes")
+	require.True(t, c.group.getLeader().IsReady())
+}
+
+// loseAPayment rolls the disks back to before a command that has paid, lossDelay after that command.
+func (c *archivedCluster) loseAPayment(lossDelay time.Duration) {
+	c.RunFor(time.Minute)
+	c.call(c.newCommand("add:a/1:a", "a/1")) // Its segment begins an interval.
+	c.RunFor(100 * time.Millisecond)
+	entryCount := len(c.group.log)
+	c.call(c.newCommand("emit:a/1:lost", "a/1"))
+	c.RunFor(lossDelay)
+	require.EqualValues(c.t, 1, c.countAppliedIntents())
+	c.group.rollBack(entryCount)
+	c.group.beginEpoch(2)
+}
+
+func (c *archivedCluster) countAppliedIntents() uint64 {
+	return c.group.getLeader().machine.GetOutboxes().CopyOutboxes()[0].AppliedCount
+}
+
+func (c *archivedCluster) isNextIntentPaid() bool {
+	c.RunFor(3 * time.Second)
+	require.NotNil(c.t, c.call(c.newCommand("emit:a/1:next", "a/1")).Receipt)
+	c.RunFor(time.Minute)
+	return c.countAppliedIntents() > 0
+}
+
+func TestColdStartThatLostArchivedEntriesHoldsPayments(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.loseAPayment(5 * time.Second)
+	require.False(t, c.isNextIntentPaid())
+	c.group.beginEpoch(3)
+	require.False(t, c.isNextIntentPaid(), "a further cold start must keep the hold")
+}
+
+func TestColdStartWithoutALossHoldsPaymentsUntilTheArchiveAnswers(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.RunFor(5 * time.Second)
+	c.archiveErr = errors.New("outage")
+	c.group.beginEpoch(2)
+	require.False(t, c.isNextIntentPaid())
+	c.archiveErr = nil
+	c.RunFor(5 * time.Second)
+	require.EqualValues(t, 1, c.countAppliedIntents())
+}
+
+func TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.loseAPayment(time.Second)
+	knownbug.ExpectFailure(t, "contracts/old_disks_pay_twice", func() error {
+		if c.isNextIntentPaid() {
+			return errors.New("a gateway without list_url was paid although a payment is lost")
+		}
+		return nil
+	})
+}
