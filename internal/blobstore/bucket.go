@@ -94,6 +94,9 @@ func openS3(ctx context.Context, configuration Config) (*blob.Bucket, error) {
 		if awsConfig, err = awsconfig.LoadDefaultConfig(ctx); err != nil {
 			return nil, fmt.Errorf("load the AWS configuration: %w", err)
 		}
+		if isStatic(awsConfig.Credentials) {
+			awsConfig.Credentials = &reloadingCredentials{current: awsConfig.Credentials}
+		}
 	}
 	client := s3.NewFromConfig(awsConfig, func(options *s3.Options) {
 		if region := location.Query().Get("region"); region != "" {

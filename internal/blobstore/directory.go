@@ -57,13 +57,35 @@ func (d directoryBackend) Close() error {
 	return d.pinned.Close()
 }
 
+// makeDirectories returns the directory at name. Each one that it creates has the owner of its parent.
+func makeDirectories(root *os.Root, name string) (fs.FileInfo, error) {
+	if info, err := root.Stat(name); !errors.Is(err, fs.ErrNotExist) || name == "." {
+		return info, err
+	}
+	parent, err := makeDirectories(root, path.Dir(name))
+	if err == nil {
+		err = root.Mkdir(name, directoryMode)
+	}
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, err
+	}
+	directory, err := root.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer directory.Close()
+	config.CopyOwner(directory, parent)
+	return directory.Stat()
+}
+
 func (d directoryBackend) Write(_ context.Context, name string, content []byte) error {
 	root, err := d.openRoot()
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	if err := root.MkdirAll(path.Dir(name), directoryMode); err != nil {
+	directory, err := makeDirectories(root, path.Dir(name))
+	if err != nil {
 		return err
 	}
 	temporaryName := name + "." + rand.Text() + temporarySuffix
@@ -71,6 +93,7 @@ func (d directoryBackend) Write(_ context.Context, name string, content []byte) 
 	if err != nil {
 		return err
 	}
+	config.CopyOwner(file, directory)
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
 		err = root.Rename(temporaryName, name)

@@ -76,5 +76,10 @@ func AddKey(path string) (KeyID, error) {
 	for _, key := range append([]Key{newKey}, keys...) {
 		content = fmt.Appendf(content, "%s%x\n", keyPrefix, key[:])
 	}
-	return newKey.GetID(), config.WriteFileAtomically(path, content)
+	// The nodes may read the file through its group.
+	previous, statErr := os.Stat(path)
+	if err = config.WriteFileAtomically(path, content); err == nil && statErr == nil {
+		err = os.Chmod(path, previous.Mode().Perm())
+	}
+	return newKey.GetID(), err
 }

@@ -4,15 +4,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
-// WriteFileAtomically durably replaces the file at path with content, with mode 0600.
+// WriteFileAtomically durably replaces the file at path with content, with mode 0600 and the same owner.
 func WriteFileAtomically(path string, content []byte) error {
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if replaced, err := os.Stat(path); err == nil {
+		CopyOwner(file, replaced)
 	}
 	_, err = file.Write(content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
@@ -23,6 +28,14 @@ func WriteFileAtomically(path string, content []byte) error {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDirectory(filepath.Dir(path))
+}
+
+// CopyOwner gives file the owner of model if root has created it, so that a command
+// under sudo does not lock the nodes' user out. Another user cannot read that user's files.
+func CopyOwner(file *os.File, model fs.FileInfo) {
+	if owner, isKnown := model.Sys().(*syscall.Stat_t); isKnown && os.Geteuid() == 0 {
+		_ = file.Chown(int(owner.Uid), int(owner.Gid)) // A file system that refuses has no owners, or maps root to a user.
+	}
 }
 
 // WriteJSONFile atomically replaces the file at path with indented JSON, with mode 0600.
