@@ -48,12 +48,15 @@ type CreateOptions struct {
 	MaxBytesPerSecond int64
 	// PartBytes is the approximate size of a stored object before compression; 0 selects the default.
 	PartBytes int
+	// findSilentURLs, if set, says which nodes to try last, because each would cost a timeout.
+	findSilentURLs func(ctx context.Context, urls []string) map[string]bool
 }
 
 type creation struct {
 	CreateOptions
-	manifest *backuppb.Manifest
-	nodes    map[uint32]*wire.NodeDescription
+	manifest      *backuppb.Manifest
+	nodes         map[uint32]*wire.NodeDescription
+	isSilentByURL map[string]bool
 
 	// mutex guards the fields below.
 	mutex            sync.Mutex
@@ -133,9 +136,14 @@ func (c *creation) describeCluster(ctx context.Context) ([]*groupExport, error) 
 		Version: formatVersion, CutUnixNanos: cutUnixNanos, ClusterConfig: response.ClusterConfig,
 		Name: fmt.Sprintf("%s-%016x", convertTime(cutUnixNanos).Format(nameTimeLayout), c.ExportID),
 	}
+	var urls []string
 	for _, node := range description.Nodes {
-		c.nodes[node.Id] = node
+		c.nodes[node.Id], urls = node, append(urls, node.Url)
 	}
+	if c.findSilentURLs != nil {
+		c.isSilentByURL = c.findSilentURLs(ctx, urls)
+	}
+	c.renewalUnixNanos = c.Source.GetUnixNanos() + int64(renewalInterval)
 	var groups []*groupExport
 	for index, described := range append([]*wire.GroupDescription{description.Control}, description.Partitions...) {
 		// The rotation spreads the reads over the followers.
@@ -204,10 +212,13 @@ func (c *creation) beginLease(ctx context.Context, node uint32) error {
 	return begin()
 }
 
+func (c *creation) isSilent(node uint32) bool { return c.isSilentByURL[c.nodes[node].GetUrl()] }
+
 // openExport prefers a follower, so that the seal compares two replicas.
 func (c *creation) openExport(ctx context.Context, g *groupExport) error {
 	failures := []error{errors.New("no replica can take a snapshot")}
-	for _, node := range g.candidates {
+	for _, node := range sortSilentLast(g.candidates, c.isSilent) {
+		c.renewLeases(ctx)
 		if err := c.beginLease(ctx, node); err != nil {
 			failures = append(failures, err)
 			continue
@@ -232,9 +243,12 @@ func (c *creation) retryStep(ctx context.Context, attempt func() error) error {
 }
 
 func (c *creation) sealExport(ctx context.Context, g *groupExport) error {
+	leaderFirst := slices.Clone(g.candidates)
+	slices.Reverse(leaderFirst)
 	err := c.retryStep(ctx, func() error {
 		failures := []error{errors.New("no leader confirms its commit position")}
-		for _, node := range slices.Backward(g.candidates) {
+		for _, node := range sortSilentLast(leaderFirst, c.isSilent) {
+			c.renewLeases(ctx)
 			response, err := c.sendStep(ctx, node, &backuppb.ExportRequest{Step: backuppb.ExportRequest_STEP_GET_COMMIT_POSITION, Group: g.Group})
 			if err == nil {
 				g.End = response.Position
@@ -311,15 +325,23 @@ func (c *creation) finishRead(ctx context.Context, byteCount int) {
 	if c.MaxBytesPerSecond > 0 {
 		c.readyUnixNanos = max(c.readyUnixNanos, now) + int64(byteCount)*int64(time.Second)/c.MaxBytesPerSecond
 	}
-	delay, isRenewalDue := time.Duration(c.readyUnixNanos-now), now >= c.renewalUnixNanos
+	delay := time.Duration(c.readyUnixNanos - now)
+	c.mutex.Unlock()
+	if c.renewLeases(ctx); delay > 0 {
+		c.Source.Sleep(ctx, delay)
+	}
+}
+
+// renewLeases does nothing until renewalInterval has passed.
+func (c *creation) renewLeases(ctx context.Context) {
+	c.mutex.Lock()
+	now := c.Source.GetUnixNanos()
+	isRenewalDue := now >= c.renewalUnixNanos
 	if isRenewalDue {
 		c.renewalUnixNanos = now + int64(renewalInterval)
 	}
 	c.mutex.Unlock()
 	if isRenewalDue {
 		c.broadcastStep(ctx, backuppb.ExportRequest_STEP_RENEW)
-	}
-	if delay > 0 {
-		c.Source.Sleep(ctx, delay)
 	}
 }

@@ -32,8 +32,9 @@ var errRefused = errors.New("request refused")
 
 // httpSource is a Source that calls the nodes' HTTP API.
 type httpSource struct {
-	file       *client.ClusterFile
-	httpClient *http.Client
+	file          *client.ClusterFile
+	httpClient    *http.Client
+	isSilentByURL map[string]bool
 }
 
 // CreateFromCluster backs up the cluster of file, and sets options.Source and options.ExportID.
@@ -45,9 +46,9 @@ func CreateFromCluster(ctx context.Context, file *client.ClusterFile, options Cr
 	}
 	defer httpClient.CloseIdleConnections()
 	httpClient.Timeout = requestTimeout
-	options.Source = &httpSource{file: file, httpClient: httpClient}
 	for attemptCount := 1; ; attemptCount++ {
-		options.ExportID = rand.Uint64()
+		source := &httpSource{file: file, httpClient: httpClient, isSilentByURL: map[string]bool{}}
+		options.Source, options.findSilentURLs, options.ExportID = source, source.findSilentURLs, rand.Uint64()
 		manifest, err := Create(ctx, options)
 		if err == nil || ctx.Err() != nil || errors.Is(err, errRefused) || attemptCount == maxBackupAttempts {
 			return manifest, err
@@ -68,7 +69,12 @@ func (s *httpSource) Export(ctx context.Context, node *wire.NodeDescription, req
 		return s.postStep(ctx, node.Url, request)
 	}
 	var failures []error
+	var urls []string
 	for _, seed := range s.file.Nodes {
+		urls = append(urls, seed.URL)
+	}
+	isSilentByURL := s.findSilentURLs(ctx, urls)
+	for _, seed := range sortSilentLast(s.file.Nodes, func(seed client.ClusterNode) bool { return isSilentByURL[seed.URL] }) {
 		response, err := s.postStep(ctx, seed.URL, request)
 		if err == nil {
 			return response, nil
