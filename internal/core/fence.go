@@ -6,15 +6,18 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+// IsIDBefore reports whether id has the length of a command ID, and is stamped before unixNanos.
+func IsIDBefore(id []byte, unixNanos int64) bool {
+	return len(id) == commandIDBytes && isStampedBefore(id, unixNanos)
+}
+
 // MayMeetFence reports whether the ID of command is before this partition's fence, or may be before that of
 // another partition that it needs. The result may differ between replicas, so no entry may depend on it.
 func (m *Machine) MayMeetFence(command *wire.Command) bool {
 	switch {
-	case len(command.GetId()) != commandIDBytes:
-		return false
-	case m.dedup.isBeforeFence(command.Id):
+	case IsIDBefore(command.GetId(), m.metadata.FenceUnixNanos):
 		return true
-	case !isStampedBefore(command.Id, m.channels.maxPeerFenceUnixNanos):
+	case !IsIDBefore(command.GetId(), m.channels.maxPeerFenceUnixNanos):
 		return false
 	}
 	resolved, refusal := m.modules.resolveActiveCall(&schema.Resolver{}, command)

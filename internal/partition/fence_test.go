@@ -49,3 +49,17 @@ func TestRenewableIDDoesNotMeetTheFenceOfAnotherPartition(t *testing.T) {
 		c.requireResult("1 1", response)
 	}
 }
+
+// The simulated loops do not run here, as if they were compiling a module.
+func TestRenewableIDIsRefusedWithoutTheApplyLoop(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 3)
+	delayed := c.newCommand("add:a/1:a", "a/1")
+	delayed.HasRenewableId = true
+	c.groups[0].rollBack(len(c.groups[0].log))
+	c.groups[0].beginEpoch(2)
+	var codes []wire.Code
+	for _, replica := range c.groups[0].replicas[:2] {
+		replica.Handle(delayed, func(response *wire.Response) { codes = append(codes, response.Code) })
+	}
+	require.Equal(t, []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_NOT_LEADER}, codes)
+}

@@ -78,8 +78,7 @@ func (p *Partition) enqueue(r *request) {
 	case p.leader == nil || p.status.HandingOver:
 		p.requests.redirect(r)
 	case r.HasRenewableId && p.machine.MayMeetFence(r.GetCommand()):
-		// In the log it would end as too_old, which does not tell the client that it never ran.
-		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "partition %d: the command ID may precede the fence of a cold start; renew it", p.config.ID)
+		p.requests.answer(r, p.newFenceRefusal())
 	case !r.IsAnswered():
 		p.leader.admit(r)
 	}

@@ -80,6 +80,7 @@ type Partition struct {
 	ready           atomic.Bool
 	times           publishedTimes
 	queuedPeerBytes atomic.Int64
+	leaderFence     atomic.Pointer[int64]
 	divergence      atomic.Pointer[Divergence]
 	certifiedVoters atomic.Pointer[[]group.NodeID]
 	archiveGauges   archiveGauges
@@ -155,6 +156,7 @@ func (p *Partition) UpdateStatus(status group.Status) {
 	if status.Leading && p.leader == nil && p.machine != nil {
 		p.leader = newLeader(p)
 	}
+	p.publishFence()
 	if p.leader != nil && status.HandingOver {
 		p.leader.redirectQueued()
 	}
@@ -171,6 +173,7 @@ func (p *Partition) UpdateStatus(status group.Status) {
 func (p *Partition) stopLeading() {
 	if stopped := p.leader; stopped != nil {
 		p.leader = nil
+		p.publishFence()
 		stopped.stop()
 		p.feedReader.redirectWaiters()
 	}

@@ -44,6 +44,10 @@ func (r *request) IsAnswered() bool { return r.respond == nil }
 
 // Handle implements group.Service.
 func (p *Partition) Handle(message *wire.Request, respond func(*wire.Response)) {
+	if refusal := p.refuseRenewableID(message); refusal != nil {
+		respond(refusal)
+		return
+	}
 	r := &request{Request: message, respond: respond, arrival: p.loop.GetElapsed(), byteCount: message.SizeVT()}
 	switch verdict := p.requests.flow.Admit(r, getPriority(message), r.byteCount, r.arrival); {
 	case !verdict.IsAdmitted:
