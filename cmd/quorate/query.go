@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/requestfile"
 )
 
 type queryCommand struct {
@@ -16,7 +17,7 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	if c.Consistency == "session" {
 		consistency = client.ConsistencySession
 	}
-	return c.sendRequests(ctx, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
+	return c.sendRequests(ctx, requestfile.SendLines, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
 		clusterClient.QueryAsync(ctx, client.Query{Module: c.Module, Name: c.Handler, Request: request, Session: session, Consistency: consistency}, done)
 	})
 }

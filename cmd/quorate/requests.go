@@ -25,6 +25,9 @@ type requestFlags struct {
 // requestSender sends one request of submit or query.
 type requestSender func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error))
 
+// fileSender is requestfile.SendLines or requestfile.SendCommands.
+type fileSender func(context.Context, io.Reader, int, requestfile.SendFunc, func(requestfile.Answer) error) error
+
 // useSession calls action with a connected client, and the session of --session-token.
 func (f *requestFlags) useSession(ctx context.Context, action func(*client.Client, *client.Session) error) error {
 	if (f.Request == "") == (f.File == "") {
@@ -45,13 +48,13 @@ func (f *requestFlags) useSession(ctx context.Context, action func(*client.Clien
 }
 
 // sendRequests prints the answers on standard output.
-func (f *requestFlags) sendRequests(ctx context.Context, send requestSender) error {
+func (f *requestFlags) sendRequests(ctx context.Context, sendLines fileSender, send requestSender) error {
 	return f.useSession(ctx, func(clusterClient *client.Client, session *client.Session) error {
 		sendLine := func(line []byte, done func(*client.Result, error)) { send(clusterClient, session, line, done) }
 		if f.File == "" {
 			return sendOneRequest([]byte(f.Request), sendLine)
 		}
-		return f.sendFile(ctx, sendLine)
+		return f.sendFile(ctx, sendLines, sendLine)
 	})
 }
 
@@ -59,20 +62,21 @@ func sendOneRequest(request []byte, send requestfile.SendFunc) error {
 	answers := make(chan requestfile.Answer, 1)
 	send(request, func(result *client.Result, err error) { answers <- requestfile.Answer{Result: result, Err: err} })
 	answer, counts := <-answers, requestfile.Counts{}
-	if err := printAnswer(answer, &counts); err != nil {
+	if err := printAnswer(answer, &counts); err != nil && counts.Unknown > 0 {
+		return exitError{err, exitOutcomeUnknown}
+	} else if err != nil {
 		return err
 	}
-	clientError, _ := errors.AsType[*client.Error](answer.Err)
 	switch {
 	case counts.Unknown > 0:
-		return exitError{fmt.Errorf("%w; retry with --id %s", answer.Err, clientError.CommandID), exitOutcomeUnknown}
+		return exitError{fmt.Errorf("%w; retry with --id %s", answer.Err, answer.GetPossiblyExecutedID()), exitOutcomeUnknown}
 	case counts.Rejected > 0:
 		return exitError{fmt.Errorf("the handler rejected the request with %s", answer.Result.Rejection.Code), exitRejected}
 	}
 	return answer.Err
 }
 
-func (f *requestFlags) sendFile(ctx context.Context, send requestfile.SendFunc) error {
+func (f *requestFlags) sendFile(ctx context.Context, sendLines fileSender, send requestfile.SendFunc) error {
 	var input io.Reader = os.Stdin
 	if f.File != "-" {
 		file, err := os.Open(f.File)
@@ -83,7 +87,7 @@ func (f *requestFlags) sendFile(ctx context.Context, send requestfile.SendFunc) 
 		input = file
 	}
 	var counts requestfile.Counts
-	err := requestfile.SendLines(ctx, input, f.Concurrency, send, func(answer requestfile.Answer) error {
+	err := sendLines(ctx, input, f.Concurrency, send, func(answer requestfile.Answer) error {
 		if err := printAnswer(answer, &counts); err != nil {
 			return err
 		}
@@ -98,11 +102,17 @@ func (f *requestFlags) sendFile(ctx context.Context, send requestfile.SendFunc) 
 	return reportCounts(counts, err)
 }
 
+// printAnswer counts a command whose answer it cannot print as unknown: its caller must retry it with the same ID.
 func printAnswer(answer requestfile.Answer, counts *requestfile.Counts) error {
 	document, err := answer.FormatJSON()
 	if err == nil {
-		counts.AddAnswer(answer)
 		_, err = os.Stdout.Write(document)
+	}
+	if id := answer.GetPossiblyExecutedID(); err != nil && !id.IsZero() {
+		counts.Unknown++
+		fmt.Fprintf(os.Stderr, "line %d: the answer was not written, but the command may have run; retry with --id %s\n", max(answer.LineNumber, 1), id)
+	} else {
+		counts.AddAnswer(answer)
 	}
 	return err
 }

@@ -1,14 +1,14 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/term"
 
 	"github.com/nivara-health/quorate/client"
@@ -18,14 +18,23 @@ import (
 
 type submitCommand struct {
 	requestFlags
-	ID      client.CommandID `placeholder:"UUID" help:"Command ID (a UUIDv7) of a single request, to retry it. New by default."`
-	Results string           `placeholder:"FILE" help:"Where the answers to --file go; - is standard output. The default is the name of --file with .results.jsonl appended."`
-	IDLog   string           `name:"id-log" placeholder:"FILE" help:"Where the command IDs of --file are stored, so that another run executes nothing twice. The default is the name of --file with .ids appended."`
-	WithIDs bool             `name:"with-ids" help:"Each line is {\"command_id\": UUID, \"request\": {...}}, so that a pipe can be submitted again safely."`
-	Batch   *bool            `negatable:"" help:"Use batch priority, which is refused first under overload. It is the default for --file."`
+	ID      commandIDFlag `placeholder:"UUID" help:"Command ID (a UUIDv7) of a single request, to retry it. New by default."`
+	Results string        `placeholder:"FILE" help:"Where the answers to --file go; - is standard output. The default is the name of --file with .results.jsonl appended."`
+	IDLog   string        `name:"id-log" placeholder:"FILE" help:"Where the command IDs of --file are stored, so that another run executes nothing twice. The default is the name of --file with .ids appended."`
+	WithIDs bool          `name:"with-ids" help:"Each line is {\"command_id\": UUID, \"request\": {...}}, so that a pipe can be submitted again safely."`
+	Batch   *bool         `negatable:"" help:"Use batch priority, which is refused first under overload. It is the default for --file."`
+}
+
+// commandIDFlag refuses the nil UUID, which would otherwise mean that the flag is absent.
+type commandIDFlag struct{ client.CommandID }
+
+func (f *commandIDFlag) UnmarshalText(text []byte) (err error) {
+	f.CommandID, err = client.ParseCommandID(string(text))
+	return err
 }
 
 func (c *submitCommand) Run(ctx context.Context) error {
+	catchBrokenPipe()
 	if c.File != "" && !c.ID.IsZero() {
 		return newUsageError("--id applies to a single request; use --with-ids for a file")
 	}
@@ -43,8 +52,8 @@ func (c *submitCommand) Run(ctx context.Context) error {
 	if c.IDLog != "" || c.Results != "" && c.Results != "-" {
 		return newUsageError("--results and --id-log need a regular file as --file; other answers go to standard output")
 	}
-	return c.sendRequests(ctx, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
-		c.submitRequest(ctx, clusterClient, client.Command{ID: c.ID, Session: session}, request, done)
+	return c.sendRequests(ctx, requestfile.SendCommands, func(clusterClient *client.Client, session *client.Session, request []byte, done func(*client.Result, error)) {
+		c.submitRequest(ctx, clusterClient, client.Command{ID: c.ID.CommandID, Session: session}, request, done)
 	})
 }
 
@@ -116,16 +125,14 @@ func (c *submitCommand) runJob(ctx context.Context, clusterClient *client.Client
 	return err
 }
 
-func parseLineWithID(line []byte) (client.CommandID, json.RawMessage, error) {
+func parseLineWithID(line []byte) (client.CommandID, []byte, error) {
 	var fields struct {
 		CommandID client.CommandID `json:"command_id"`
-		Request   json.RawMessage  `json:"request"`
+		Request   jsontext.Value   `json:"request"`
 	}
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&fields)
-	if err == nil && (fields.CommandID.IsZero() || fields.Request == nil || decoder.InputOffset() < int64(len(line))) {
-		err = errors.New("a field is missing, or text follows the object")
+	err := json.Unmarshal(line, &fields, json.RejectUnknownMembers(true))
+	if err == nil && (fields.CommandID.IsZero() || fields.Request == nil) {
+		err = errors.New("a field is missing")
 	}
 	if err != nil {
 		err = fmt.Errorf(`expected {"command_id": UUID, "request": {...}}: %w`, err)

@@ -33,6 +33,17 @@ func (a Answer) getErrorCode() client.Code {
 	return client.CodeInvalidRequest
 }
 
+// GetPossiblyExecutedID returns the ID of a command with a receipt or an unknown outcome, and otherwise zero.
+func (a Answer) GetPossiblyExecutedID() client.CommandID {
+	if a.Err == nil {
+		return a.Result.Receipt.CommandID
+	}
+	if failure, found := errors.AsType[*client.Error](a.Err); found && failure.Code == client.CodeOutcomeUnknown {
+		return failure.CommandID
+	}
+	return client.CommandID{}
+}
+
 // AffectsAllLines reports whether every other line would fail in the same way.
 func (a Answer) AffectsAllLines() bool {
 	code := a.getErrorCode()

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"github.com/nivara-health/quorate/client"
@@ -22,9 +23,13 @@ const (
 	// recordBytes is the size of an encoded idRecord and its CRC-32.
 	recordBytes    = 8 + 16 + 16 + 4
 	maxHeaderBytes = 512
+	sectorBytes    = 512
 	// unusedFlag is the bit of the encoded line number that holds idRecord.isUnused.
 	unusedFlag = 1 << 63
 )
+
+// syncFile is a variable so that a test can make it fail.
+var syncFile = (*os.File).Sync
 
 // idRecord binds a command ID to the number and the content of a line.
 type idRecord struct {
@@ -65,6 +70,8 @@ type idLog struct {
 	headerBytes int64
 	recordCount int
 	replacer    recordReplacer
+	// target is that of the run that created the log.
+	target string
 }
 
 // openIDLog locks and opens or creates the log of target, which names the cluster and the handler.
@@ -74,17 +81,21 @@ func openIDLog(path, target string) (*idLog, error) {
 		return nil, fmt.Errorf("open the log of command IDs (--id-log selects another path): %w", err)
 	}
 	log := &idLog{file: file}
-	if err := log.loadHeader(fmt.Appendf(nil, "%s %s\n", idLogMagic, target)); err != nil {
+	if err := log.loadHeader(target); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
 	log.replacer = recordReplacer{log: file, headerBytes: log.headerBytes, redoPath: path + redoSuffix}
 	if err := log.replacer.repairTornRecords(); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	// A run that was killed may have written records without syncing them.
+	if err := errors.Join(log.dropUnwrittenRecords(), syncFile(file), config.SyncDirectory(filepath.Dir(path))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	return log, nil
 }
 
-func (l *idLog) loadHeader(expected []byte) error {
+func (l *idLog) loadHeader(target string) error {
 	if err := syscall.Flock(int(l.file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("another process is submitting this file: %w", err)
 	}
@@ -93,21 +104,43 @@ func (l *idLog) loadHeader(expected []byte) error {
 	if err := errors.Join(statErr, err); err != nil {
 		return err
 	}
-	l.headerBytes = int64(len(expected))
-	header, records, _ := bytes.Cut(start, []byte("\n"))
+	header, records, _ := strings.Cut(string(start), "\n")
+	storedTarget, hasMagic := strings.CutPrefix(header, idLogMagic+" ")
 	switch {
-	case bytes.HasPrefix(start, expected):
+	case hasMagic && len(records) > 0 && continuesTarget(target, storedTarget):
+		l.target, l.headerBytes = storedTarget, int64(len(header)+len("\n"))
 		// The division drops a partial record, which was never synced.
 		l.recordCount = int((info.Size() - l.headerBytes) / recordBytes)
 		return nil
-	case len(start) > 0 && !bytes.HasPrefix(start, []byte(idLogMagic+" ")):
+	case len(start) > 0 && !hasMagic:
 		return fmt.Errorf("the file does not begin with %s", idLogMagic)
 	case len(records) > 0:
-		return fmt.Errorf("an earlier run used %q, but this one uses %q; to send the file there too, set --id-log and --results",
-			header[len(idLogMagic)+1:], bytes.TrimSpace(expected[len(idLogMagic):]))
+		return newTargetError(target, storedTarget)
 	}
-	_, err = l.file.WriteAt(expected, 0)
-	return errors.Join(err, l.truncate(0), config.SyncDirectory(filepath.Dir(l.file.Name())))
+	newHeader := fmt.Appendf(nil, "%s %s\n", idLogMagic, target)
+	l.target, l.headerBytes = target, int64(len(newHeader))
+	_, err = l.file.WriteAt(newHeader, 0)
+	return errors.Join(err, l.truncate(0))
+}
+
+// dropUnwrittenRecords ignores the zeros that a power loss leaves in place of the last append, which was
+// then never synced. More zeros than one append has, or zeros that begin within a sector, count as corruption.
+func (l *idLog) dropUnwrittenRecords() error {
+	firstIndex := max(l.recordCount-maxBlockLines, 0)
+	offset, tail := l.headerBytes+int64(firstIndex)*recordBytes, make([]byte, (l.recordCount-firstIndex)*recordBytes)
+	if _, err := l.file.ReadAt(tail, offset); err != nil {
+		return err
+	}
+	writtenBytes := len(bytes.TrimRight(tail, "\x00"))
+	keptCount := (writtenBytes + recordBytes - 1) / recordBytes
+	nextSectorOffset := (offset + int64(writtenBytes) + sectorBytes - 1) / sectorBytes * sectorBytes
+	if nextSectorOffset < offset+int64(keptCount)*recordBytes {
+		if _, isValid := decodeRecord((*[recordBytes]byte)(tail[(keptCount-1)*recordBytes:])); !isValid {
+			keptCount--
+		}
+	}
+	l.recordCount = firstIndex + keptCount
+	return nil
 }
 
 // newReader returns a function that reads the current records in order.

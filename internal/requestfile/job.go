@@ -7,20 +7,14 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"math"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/nivara-health/quorate/client"
 )
 
-const (
-	// maxBlockLines bounds the lines whose IDs share one sync.
-	maxBlockLines = 1024
-	// overloadDelay follows the retries of JobOptions.Send, which has its own backoff.
-	overloadDelay = 100 * time.Millisecond
-)
+// maxBlockLines bounds the lines whose IDs share one sync.
+const maxBlockLines = 1024
 
 // JobOptions describe the submission of a regular file.
 type JobOptions struct {
@@ -28,7 +22,8 @@ type JobOptions struct {
 	// ResultsPath receives the answers. If it is empty, Output does, and every run repeats all of them.
 	ResultsPath string
 	Output      io.Writer
-	// Target names the cluster and the handler, in one line. A log that has another target is refused.
+	// Target names the cluster and the handler, in one line that begins with "cluster=ID".
+	// A log that has another target is refused, unless the cluster was restored from that one.
 	Target      string
 	Concurrency int
 	// AssignID returns the ID of a line that has none in the log.
@@ -52,10 +47,12 @@ type Job struct {
 	Counts Counts
 
 	options JobOptions
-	input   *os.File
+	input   stableInput
 	log     *idLog
 	// resultsFile is nil without JobOptions.ResultsPath.
 	resultsFile *os.File
+	// incompleteLineNumber is that of a last line that gets no ID, since the rest of it may be appended; or 0.
+	incompleteLineNumber int
 
 	mutex sync.Mutex
 	// unusedRecords are those of the lines that this run has left without an answer and without executing them.
@@ -76,7 +73,12 @@ func OpenJob(ctx context.Context, options JobOptions) (*Job, error) {
 }
 
 func (j *Job) openFiles(ctx context.Context) (err error) {
-	if j.input, err = os.Open(j.options.InputPath); err != nil {
+	for _, path := range []string{j.options.IDLogPath, j.options.ResultsPath} {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a regular file, which --id-log and --results need to resume; --results - writes to standard output", path)
+		}
+	}
+	if j.input.file, err = os.Open(j.options.InputPath); err != nil {
 		return err
 	}
 	if j.log, err = openIDLog(j.options.IDLogPath, j.options.Target); err != nil {
@@ -87,6 +89,9 @@ func (j *Job) openFiles(ctx context.Context) (err error) {
 			return err
 		}
 		j.RequestCount++
+	}
+	if err := j.followRestore(); err != nil {
+		return err
 	}
 	if j.options.ResultsPath == "" {
 		return nil
@@ -102,7 +107,7 @@ func (j *Job) openFiles(ctx context.Context) (err error) {
 // Close releases the files and the lock.
 func (j *Job) Close() {
 	// Run has synced what it wrote, and Close of a nil file does nothing.
-	_, _ = j.input.Close(), j.resultsFile.Close()
+	_, _ = j.input.file.Close(), j.resultsFile.Close()
 	if j.log != nil {
 		_ = j.log.file.Close()
 	}
@@ -115,7 +120,7 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 	storedCount, sentCount := j.log.recordCount, j.Counts.GetTotal()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	send := func(line numberedLine, done func(*client.Result, error)) { j.sendUntilAdmitted(ctx, line, done) }
+	send := func(line numberedLine, done func(*client.Result, error)) { j.sendCommand(ctx, line, done) }
 	var stopErr error
 	err := sendConcurrently(ctx, j.options.Concurrency, func(context.Context) iter.Seq2[numberedLine, error] {
 		return j.assignIDs(j.Counts.GetTotal(), &sentCount)
@@ -135,25 +140,26 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 	if j.resultsFile != nil {
 		err = errors.Join(err, j.resultsFile.Sync())
 	}
+	if err == nil && j.incompleteLineNumber > 0 {
+		return fmt.Errorf("line %d was not sent, because the file ends in the middle of it", j.incompleteLineNumber)
+	}
 	return err
 }
 
-// sendUntilAdmitted outlasts any overload: work of batch priority is expected to wait for other traffic.
-func (j *Job) sendUntilAdmitted(ctx context.Context, line numberedLine, done func(*client.Result, error)) {
-	command := client.Command{ID: line.record.commandID}
+func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*client.Result, error)) {
+	var command client.Command
 	if line.isRenewable {
 		command.IDStore = client.IDStoreFunc(func(id client.CommandID) error {
 			line.record.commandID = id
 			return j.log.replacer.replaceRecords(replacement{line.recordIndex, line.record})
 		})
 	}
-	j.options.Send(command, line.text, func(result *client.Result, err error) {
-		code := client.GetCode(err)
-		if code == client.CodeOverloaded && ctx.Err() == nil {
-			time.AfterFunc(overloadDelay, func() { j.sendUntilAdmitted(ctx, line, done) })
-			return
-		}
-		if code != client.CodeOutcomeUnknown && (Answer{Err: err}).stopsJob() {
+	send := func(done func(*client.Result, error)) {
+		command.ID = line.record.commandID
+		j.options.Send(command, line.text, done)
+	}
+	sendUntilAdmitted(ctx, send, func(result *client.Result, err error) {
+		if client.GetCode(err) != client.CodeOutcomeUnknown && (Answer{Err: err}).stopsJob() {
 			j.markUnused(line)
 		}
 		done(result, err)
@@ -178,7 +184,11 @@ func (j *Job) writeAnswer(output io.Writer, answer Answer) error {
 func (j *Job) readWithStoredIDs() iter.Seq2[numberedLine, error] {
 	return func(yield func(numberedLine, error) bool) {
 		remainingCount, readRecord := j.log.recordCount, j.log.newReader()
-		for line, err := range readLines(io.NewSectionReader(j.input, 0, math.MaxInt64)) {
+		for line, err := range readLines(j.input.beginPass()) {
+			if err == nil && remainingCount == 0 && line.isIncomplete() {
+				j.incompleteLineNumber = line.number
+				return
+			}
 			if err == nil && remainingCount > 0 {
 				remainingCount--
 				var record idRecord

@@ -11,9 +11,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nivara-health/quorate/client"
 )
@@ -23,6 +23,10 @@ const (
 	MaxLineBytes = 1<<20 + 1024
 	// MaxConcurrency bounds the lines in flight.
 	MaxConcurrency = 16384
+	// maxInFlightBytes bounds the lines without an answer, so that on a slow link they do not wait past their timeout.
+	maxInFlightBytes = 8 << 20
+	// overloadDelay follows the retries of the client, which has its own backoff.
+	overloadDelay = 100 * time.Millisecond
 )
 
 // SendFunc sends the request of one line. It must not retain line, and calls done exactly once.
@@ -33,6 +37,8 @@ type numberedLine struct {
 	text   []byte
 	// err is set if the line is too long.
 	err error
+	// isUnterminated is true if the input ends before a line ending.
+	isUnterminated bool
 	// A Job sets the rest. recordIndex counts the lines before this one that are not blank.
 	recordIndex int
 	record      idRecord
@@ -54,6 +60,36 @@ func SendLines(ctx context.Context, input io.Reader, concurrency int, send SendF
 	return sendConcurrently(ctx, concurrency, openLines, func(line numberedLine, done func(*client.Result, error)) { send(line.text, done) }, report)
 }
 
+// SendCommands is SendLines with the rules of a Job: it waits out any overload, and it stops
+// at the first error that is not the final answer of its line, so that later lines do not run before that one.
+func SendCommands(ctx context.Context, input io.Reader, concurrency int, send SendFunc, report func(Answer) error) error {
+	retryContext, stopRetries := context.WithCancel(ctx)
+	defer stopRetries()
+	return SendLines(ctx, input, concurrency, func(line []byte, done func(*client.Result, error)) {
+		sendUntilAdmitted(retryContext, func(done func(*client.Result, error)) { send(line, done) }, done)
+	}, func(answer Answer) error {
+		err := report(answer)
+		if err == nil && answer.stopsJob() {
+			err = fmt.Errorf("line %d: %w", answer.LineNumber, answer.Err)
+		}
+		if err != nil {
+			stopRetries()
+		}
+		return err
+	})
+}
+
+// sendUntilAdmitted outlasts any overload: work of batch priority is expected to wait for other traffic.
+func sendUntilAdmitted(ctx context.Context, send func(done func(*client.Result, error)), done func(*client.Result, error)) {
+	send(func(result *client.Result, err error) {
+		if client.GetCode(err) == client.CodeOverloaded && ctx.Err() == nil {
+			time.AfterFunc(overloadDelay, func() { sendUntilAdmitted(ctx, send, done) })
+		} else {
+			done(result, err)
+		}
+	})
+}
+
 func validateConcurrency(concurrency int) error {
 	if concurrency < 1 || concurrency > MaxConcurrency {
 		return fmt.Errorf("concurrency is %d, expected 1 to %d", concurrency, MaxConcurrency)
@@ -68,6 +104,7 @@ func sendConcurrently(ctx context.Context, concurrency int, openLines func(conte
 	// A slot is held from sending until reporting, so a concurrency of 1 is strictly sequential.
 	slots, pendingAnswers := make(chan struct{}, concurrency), make(chan chan Answer, concurrency)
 	lines := openLines(ctx)
+	send = limitInFlightBytes(ctx, send)
 	go func() {
 		defer close(pendingAnswers)
 		if slots <- struct{}{}; ctx.Err() != nil {
@@ -94,6 +131,18 @@ func sendConcurrently(ctx context.Context, concurrency int, openLines func(conte
 		<-slots
 	}
 	return cmp.Or(reportErr, ignoreEOF(context.Cause(ctx)))
+}
+
+func limitInFlightBytes(ctx context.Context, send lineSender) lineSender {
+	available := semaphore.NewWeighted(maxInFlightBytes)
+	return func(line numberedLine, done func(*client.Result, error)) {
+		byteCount := int64(len(line.text))
+		_ = available.Acquire(context.WithoutCancel(ctx), byteCount) // Every line that holds some gets an answer.
+		send(line, func(result *client.Result, err error) {
+			available.Release(byteCount)
+			done(result, err)
+		})
+	}
 }
 
 func sendLine(line numberedLine, send lineSender) chan Answer {
@@ -146,10 +195,15 @@ func readInterruptibly(ctx context.Context, input io.Reader) iter.Seq2[numberedL
 // readLines yields the lines that are not blank. It ends after an error.
 func readLines(input io.Reader) iter.Seq2[numberedLine, error] {
 	return func(yield func(numberedLine, error) bool) {
-		reader := bufio.NewReaderSize(newTextReader(input), MaxLineBytes)
+		decoded, err := newTextReader(input)
+		if err != nil {
+			yield(numberedLine{number: 1}, fmt.Errorf("read line 1: %w", err))
+			return
+		}
+		reader := bufio.NewReaderSize(decoded, MaxLineBytes)
 		for number := 1; ; number++ {
 			text, err := reader.ReadSlice('\n')
-			line := numberedLine{number: number, text: bytes.Clone(bytes.TrimSpace(text))}
+			line := numberedLine{number: number, text: bytes.Clone(bytes.TrimSpace(text)), isUnterminated: err != nil}
 			for errors.Is(err, bufio.ErrBufferFull) {
 				line.err = &client.Error{Code: client.CodeTooLarge, Message: fmt.Sprintf("the line is longer than %d bytes", MaxLineBytes)}
 				_, err = reader.ReadSlice('\n')
@@ -163,9 +217,4 @@ func readLines(input io.Reader) iter.Seq2[numberedLine, error] {
 			}
 		}
 	}
-}
-
-// newTextReader removes a byte-order mark, and converts UTF-16 that has one to UTF-8.
-func newTextReader(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
