@@ -26,9 +26,16 @@ func (n *node) expireAttempts() {
 		}
 		return isExpired
 	})
+	// While the node answers only earlier attempts, an attempt may still be on its way over a slow link.
+	for tag, pending := range n.sent {
+		if tag > n.maxAnsweredTagAtExpiry && n.maxAnsweredTag > n.maxAnsweredTagAtExpiry {
+			pending.deliveryTime = time.Now()
+		}
+	}
+	n.maxAnsweredTagAtExpiry = n.maxAnsweredTag
 	n.mutex.Unlock()
 	cutoff := time.Now().Add(-attemptTimeout)
-	n.abandonAttempts("did not answer within "+attemptTimeout.String(), func(pending *call) bool { return pending.attemptStart.Before(cutoff) })
+	n.abandonAttempts("did not answer within "+attemptTimeout.String(), func(pending *call) bool { return pending.deliveryTime.Before(cutoff) })
 }
 
 // abandonAttempts fails the sent attempts that shouldAbandon selects, with an unknown outcome.
@@ -55,8 +62,24 @@ func (n *node) handleLateResponse(response *wire.Response) {
 	attempt, found := n.abandoned[response.Tag]
 	delete(n.abandoned, response.Tag)
 	n.mutex.Unlock()
+	if found && response.Code == wire.Code_CODE_OK {
+		attempt.call.finishWithLateResult(response)
+	}
 	if found {
 		attempt.call.endAbandonedAttempt(response.Code == wire.Code_CODE_UNAVAILABLE || response.Code == wire.Code_CODE_OVERLOADED)
+	}
+}
+
+// finishWithLateResult spares the call its current attempt, which may wait behind the same backlog.
+func (c *call) finishWithLateResult(response *wire.Response) {
+	if c.mergeSession(response) != nil {
+		return
+	}
+	c.mutex.Lock()
+	isLast := c.markFinished()
+	c.mutex.Unlock()
+	if isLast {
+		c.done(newResult(c.client, c.handler, response), nil)
 	}
 }
 

@@ -35,12 +35,14 @@ type call struct {
 	// timeLimit is the shorter of RequestTimeout and the context's timeout.
 	timeLimit time.Duration
 
-	// These four belong to the owner of the current attempt.
+	// These five belong to the owner of the current attempt.
 	target         *node
 	isFollowerRead bool
 	// avoided is the node that the next attempt should not go to, or nil.
 	avoided      *node
 	attemptStart time.Time
+	// deliveryTime is when the attempt is assumed to have reached its node. attemptTimeout counts from it.
+	deliveryTime time.Time
 
 	mutex      sync.Mutex
 	history    attemptHistory
@@ -125,11 +127,9 @@ func (c *call) handleResponse(response *wire.Response) {
 		})
 		return
 	}
-	if c.session != nil {
-		if err := c.session.merge(response.SessionToken, c.request.GetQuery().GetSessionConsistency()); err != nil {
-			c.failAttempt(newError(CodeOutcomeUnknown, "node %s returned a malformed session token: %v", c.target.url, err))
-			return
-		}
+	if err := c.mergeSession(response); err != nil {
+		c.failAttempt(newError(CodeOutcomeUnknown, "node %s returned a malformed session token: %v", c.target.url, err))
+		return
 	}
 	c.mutex.Lock()
 	c.history.attemptCount++
@@ -140,6 +140,13 @@ func (c *call) handleResponse(response *wire.Response) {
 	if isLast {
 		c.done(newResult(c.client, c.handler, response), nil)
 	}
+}
+
+func (c *call) mergeSession(response *wire.Response) error {
+	if c.session == nil {
+		return nil
+	}
+	return c.session.merge(response.SessionToken, c.request.GetQuery().GetSessionConsistency())
 }
 
 func (c *call) failAttempt(failure *Error) {

@@ -3,7 +3,11 @@ package client
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // Code classifies an Error. The values are those of the HTTP API.
@@ -34,6 +38,11 @@ const (
 // IsRetryable reports whether the same request, with the same ID, may succeed later.
 func (c Code) IsRetryable() bool {
 	return c == CodeClockSkew || c == CodeOverloaded || c == CodeUnavailable || c == CodeOutcomeUnknown
+}
+
+func (c Code) isKnown() bool {
+	code := wire.Code(wire.Code_value["CODE_"+strings.ToUpper(string(c))])
+	return code != wire.Code_CODE_OK && protocol.FormatCode(code) == string(c)
 }
 
 // Error is the failure of a request.

@@ -34,6 +34,8 @@ type httpCall struct {
 	isDownload bool
 	// onProgress, unless it is nil, follows each read of a successful response's body.
 	onProgress func()
+	// checkNode, if set, precedes each attempt. Its failure ends the attempt.
+	checkNode func(ctx context.Context, destination *node) *Error
 }
 
 // retry repeats attempt until it succeeds or fails for good. id is zero for a read.
@@ -80,8 +82,26 @@ func (c *Client) callHTTP(ctx context.Context, call httpCall, target any) error 
 		if call.isDownload {
 			return c.downloadDocument(callerContext, ctx, previous, call, target)
 		}
+		if call.timeout > attemptTimeout && !c.config.DisableRetries && len(c.router.getRoutableNodes()) > 1 {
+			go c.cancelOnSilence(ctx, previous, cancel)
+		}
+		if call.checkNode != nil {
+			if failure := call.checkNode(ctx, previous); failure != nil {
+				return failure
+			}
+		}
 		return c.sendHTTP(ctx, previous, call, target)
 	})
+}
+
+// cancelOnSilence ends a long attempt once its node has not answered a health check within attemptTimeout.
+func (c *Client) cancelOnSilence(ctx context.Context, destination *node, cancel context.CancelFunc) {
+	for delay.SleepFor(ctx, readAttemptTimeout) {
+		timeout := time.AfterFunc(attemptTimeout, cancel)
+		// A stopping node refuses connections, but may still answer the attempt.
+		_ = c.sendHTTP(ctx, destination, httpCall{method: http.MethodGet, path: "/healthz"}, &struct{}{})
+		timeout.Stop()
+	}
 }
 
 func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall, target any) *Error {
@@ -120,9 +140,10 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 	}
 	var problem struct {
 		Code   Code   `json:"code"`
+		Status int    `json:"status"`
 		Detail string `json:"detail"`
 	}
-	if json.Unmarshal(body, &problem) != nil || problem.Code == "" {
+	if json.Unmarshal(body, &problem) != nil || !problem.Code.isKnown() || !call.id.IsZero() && problem.Status != response.StatusCode {
 		return newError(CodeOutcomeUnknown, "node %s answered %s without a problem document", destination.url, response.Status)
 	}
 	isDirect := destination.isDescribed.Load() || response.Header.Get(protocol.HeaderDirect) == "true"

@@ -63,6 +63,8 @@ type node struct {
 	// abandoned holds, by tag, the attempts that have left sent without an answer.
 	abandoned map[uint64]abandonedAttempt
 	lastTag   uint64
+	// maxAnsweredTagAtExpiry is maxAnsweredTag at the last expireAttempts.
+	maxAnsweredTag, maxAnsweredTagAtExpiry uint64
 	// hadAttemptsAtTick is true if sent was not empty at the last monitor tick.
 	hadAttemptsAtTick bool
 	// abort ends the current stream; nil if there is none.
@@ -208,9 +210,10 @@ func (n *node) sendBatches(ctx context.Context, stream batchStream, abort contex
 func (n *node) takeRequests(requests []*wire.Request) []*wire.Request {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	takenCount, byteCount := 0, 0
+	takenCount, byteCount, now := 0, 0, time.Now()
 	for ; takenCount < len(n.queue) && byteCount < protocol.TargetBatchBytes; takenCount++ {
 		if request := n.queue[takenCount].markSent(); request != nil {
+			n.queue[takenCount].deliveryTime = now
 			n.lastTag++
 			request.Tag = n.lastTag
 			n.sent[request.Tag] = n.queue[takenCount]
@@ -230,12 +233,16 @@ func (n *node) receiveBatch(stream batchStream) error {
 	n.client.clock.addSample(n, batch.ServerUnixNanos)
 	n.pacer.SetRequestedPause(time.Duration(batch.RequestPauseMicros) * time.Microsecond)
 	defer n.client.handleLeaderNotices(batch.LeaderNotices)
+	if batch.AreNodesChanged && !n.client.config.DisableDirectRouting {
+		n.client.startRefresh()
+	}
 	protocol.RestoreSessionTokens(batch.Responses)
 	calls := make([]*call, len(batch.Responses))
 	n.mutex.Lock()
 	for index, response := range batch.Responses {
 		calls[index] = n.sent[response.Tag]
 		delete(n.sent, response.Tag)
+		n.maxAnsweredTag = max(n.maxAnsweredTag, response.Tag)
 	}
 	n.pacer.RecordCounts(len(n.queue), len(n.sent))
 	n.mutex.Unlock()

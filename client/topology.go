@@ -182,7 +182,7 @@ func convertTransportError(source *node, err error) *Error {
 	return newError(CodeUnavailable, "node %s: %v", source.url, err)
 }
 
-// GetClusterID returns the cluster's random ID, which a restore from a backup keeps.
+// GetClusterID returns the cluster's random ID. A restored cluster has the original ID, a hyphen and the time of the restore.
 func (c *Client) GetClusterID(ctx context.Context) (string, error) {
 	current, err := c.getTopology(ctx)
 	if err != nil {

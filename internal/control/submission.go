@@ -12,7 +12,6 @@ import (
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/schema"
-	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -244,19 +243,16 @@ func (c *Control) matchWithLog(s *submission) {
 	}
 }
 
-// checkProtocolFeatures refuses a manifest with a handler that protocolVersion would never run.
-func checkProtocolFeatures(manifest *wire.Manifest, protocolVersion uint32) error {
-	if len(manifest.Imports) > 0 && protocolVersion < version.Second {
-		return fmt.Errorf("module %s calls other modules, which needs protocol version %d; "+
-			"run 'quorate cluster finalize-upgrade' first", manifest.Module, version.Second)
-	}
-	for _, handler := range manifest.Handlers {
-		if handler.RejectedTarget != "" && protocolVersion < version.Second {
-			return fmt.Errorf("handler %s uses OnRejection, which needs protocol version %d; "+
-				"run 'quorate cluster finalize-upgrade' first", handler.Name, version.Second)
+// predictCatalog returns the modules as they will be once every pending deployment has completed.
+func (m *machine) predictCatalog() *wire.Catalog {
+	predicted := &wire.Catalog{Modules: slices.Clone(m.catalog.Modules)}
+	for _, pending := range m.state.Pending {
+		module := m.findModule(pending.Module)
+		predicted.Modules[slices.Index(m.catalog.Modules, module)] = &wire.CatalogModule{
+			Name: module.Name, Versions: module.Versions, ActiveCodeHash: pending.CodeHash,
 		}
 	}
-	return nil
+	return predicted
 }
 
 func (c *Control) proposeDeployment(s *submission) {
@@ -270,8 +266,8 @@ func (c *Control) proposeDeployment(s *submission) {
 	for _, pending := range c.machine.state.Pending {
 		pendingCodeHashes = append(pendingCodeHashes, pending.CodeHash)
 	}
-	err := cmp.Or(checkManifest(catalog, manifest), checkProtocolFeatures(manifest, protocolVersion),
-		schema.CheckCalls(catalog, pendingCodeHashes, manifest))
+	err := cmp.Or(checkManifest(catalog, manifest), checkManifest(c.machine.predictCatalog(), manifest),
+		schema.CheckProtocolFeatures(manifest, protocolVersion), schema.CheckCalls(catalog, pendingCodeHashes, manifest))
 	if err != nil {
 		s.respond(wire.Code_CODE_INVALID_REQUEST, err.Error())
 		return

@@ -31,16 +31,24 @@ func (i *instance) watchURLs(ctx context.Context) {
 			if !found || configured.URL == registered.Url {
 				continue
 			}
-			err := fmt.Errorf("the config has url %s for %s, but the cluster has registered %s; correct the config, or run 'quorate cluster set-url %s %s'",
-				configured.URL, configured.ID, registered.Url, configured.ID, configured.URL)
-			if configured.ID == i.config.ID && !i.node.HasTokenLease() {
-				i.reportFault(err)
+			err := fmt.Errorf("the config has url %s for %s, but the newest registration that this node knows is %s", configured.URL, configured.ID, registered.Url)
+			if configured.ID == i.config.ID && !i.node.HasTokenLease() && !i.isReachedByPeer() {
+				i.reportFault(fmt.Errorf("%w, and no peer reaches it; correct the config, or run 'quorate cluster set-url %s %s'", err, configured.ID, configured.URL))
 			} else if loggedURLs[configured.ID] != registered.Url {
 				loggedURLs[configured.ID] = registered.Url
-				i.logger.Error("peers dial the registered URL", "error", err)
+				i.logger.Error("peers dial the registered URL; update the config if it is outdated", "error", err)
 			}
 		}
 	}
+}
+
+func (i *instance) isReachedByPeer() bool {
+	for id, isUp := range i.node.GetLiveness() {
+		if isUp && id != i.config.ID {
+			return true
+		}
+	}
+	return false
 }
 
 // SaveNodeURL writes changed's URL to each config in directory that lists it, and issues its certificate again.

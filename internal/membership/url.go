@@ -28,10 +28,7 @@ func SetNodeURL(ctx context.Context, clusterClient *client.Client, clusterFilePa
 	if err := changed.ValidateURL(); err != nil {
 		return err
 	}
-	if err := waitUntilStopped(ctx, clusterClient, changed); err != nil {
-		return err
-	}
-	if err := clusterClient.SetNodeURL(ctx, name, changed.URL); err != nil {
+	if err := registerURL(ctx, clusterClient, changed); err != nil {
 		return err
 	}
 	if err := daemon.SaveNodeURL(filepath.Dir(clusterFilePath), changed); err != nil {
@@ -44,12 +41,25 @@ func SetNodeURL(ctx context.Context, clusterClient *client.Client, clusterFilePa
 	})
 }
 
-// waitUntilStopped returns nil after stopDetectionTimeout too. The cluster then refuses the change, with the reason.
-func waitUntilStopped(ctx context.Context, clusterClient *client.Client, changed config.Peer) error {
+// registerURL repeats a refusal until stopDetectionTimeout, since the nodes notice a stop at different times.
+func registerURL(ctx context.Context, clusterClient *client.Client, changed config.Peer) error {
+	for deadline := time.Now().Add(stopDetectionTimeout); ; {
+		err := waitUntilStopped(ctx, clusterClient, changed, deadline)
+		if err == nil {
+			err = clusterClient.SetNodeURL(ctx, changed.ID.String(), changed.URL)
+		}
+		if client.GetCode(err) != client.CodeInvalidRequest || time.Now().After(deadline) || !delay.SleepFor(ctx, time.Second) {
+			return err
+		}
+	}
+}
+
+// waitUntilStopped returns nil after deadline too. The cluster then refuses the change, with the reason.
+func waitUntilStopped(ctx context.Context, clusterClient *client.Client, changed config.Peer, deadline time.Time) error {
 	isRunning := func(node client.NodePlacement) bool {
 		return node.ID == changed.ID.String() && node.URL != changed.URL && node.Liveness != client.LivenessDown
 	}
-	for deadline := time.Now().Add(stopDetectionTimeout); ; {
+	for {
 		list, err := clusterClient.ListConfirmedNodes(ctx)
 		if err != nil || len(list.Nodes) == 1 || !slices.ContainsFunc(list.Nodes, isRunning) || time.Now().After(deadline) {
 			return err

@@ -14,7 +14,7 @@ import (
 
 // Handle takes a client's request to the replica that can answer it, and sets
 // request.Group where the operation implies it. It calls respond exactly once,
-// from any goroutine, within 2 s for anything but a deployment (3.5 s for a renewable ID), and never with
+// from any goroutine, within 2 s for anything but a deployment, and never with
 // CODE_NOT_LEADER. respond must not block.
 func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 	switch operation := request.Operation.(type) {

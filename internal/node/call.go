@@ -34,6 +34,8 @@ type call struct {
 	// mayHaveExecuted is set once an attempt has ended without a definite refusal.
 	mayHaveExecuted bool
 	isLocalOnly     bool
+	// isHeld is set once the call has waited for a leader.
+	isHeld bool
 
 	// encoded is the request as it is forwarded; nil before the first forward.
 	encoded []byte

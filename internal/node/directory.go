@@ -28,7 +28,8 @@ type groupEntry struct {
 	// hasUnfencedClaim is true if there is such a claim, and that leader waits for no fence.
 	hasUnfencedClaim atomic.Bool
 	// claims belongs to the gossiper's loop.
-	claims []*claim
+	claims     []*claim
+	leaderless leaderlessState
 }
 
 // getService returns nil unless this node hosts a replica.

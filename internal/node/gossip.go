@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/node/nodepb"
 	"github.com/nivara-health/quorate/internal/replica/health"
+	"github.com/nivara-health/quorate/internal/topology"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -50,7 +51,8 @@ type gossiper struct {
 	// Any goroutine may read leaderTable.
 	leaderTable atomic.Pointer[wire.LeaderTable]
 
-	// peers are the neighbors, in ascending order. isRelaying is true unless they are all other nodes.
+	// peers are the neighbors, in ascending order. isRelaying is true unless every node neighbors every other:
+	// one that hears all may be another's only path to a leader.
 	peers      []*peerState
 	isRelaying bool
 	// beat counts the intervals since the start.
@@ -63,6 +65,9 @@ type gossiper struct {
 	triggerBroadcast func()
 	// changedGroups have a new leader, and wait for relayLeaderChanges.
 	changedGroups []*groupEntry
+	// restartCount counts the calls of AnnounceRestart that have not been withdrawn.
+	restartCount int
+	restartPolls []*restartPoll
 }
 
 type peerState struct {
@@ -154,7 +159,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	reading := g.guard.GetReading()
 	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
-		IsUntrusted: reading.IsUntrusted,
+		IsUntrusted: reading.IsUntrusted, IsRestarting: g.restartCount > 0,
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
@@ -183,6 +188,7 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 		return
 	}
 	g.catalogs.fetchIfNewer(from, reply.Catalog)
+	g.recordRestartReply(from, reply)
 	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
 		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped, IsUntrusted: reply.IsUntrusted,
 	})
@@ -219,7 +225,7 @@ func (g *gossiper) setNeighbors(ids, members []group.NodeID) {
 			peers[index] = &peerState{id: id, receivedAt: g.loop.GetElapsed()}
 		}
 	}
-	g.peers, g.isRelaying = peers, len(peers) < len(members)-1
+	g.peers, g.isRelaying = peers, !topology.IsFullMesh(len(members))
 	g.guard.SetPeers(len(peers), getGossipLifetime(len(peers)))
 }
 

@@ -123,7 +123,9 @@ func (g *gossiper) updateLiveness() {
 		doAllRelay = doAllRelay && (peer.heartbeat == nil || len(peer.heartbeat.ContactNodes) > 0)
 	}
 	g.liveness.publishStates(g.getOldestContactTime(), func(id group.NodeID) bool { return doAllRelay || g.findPeer(id) != nil })
-	if isCatalogCurrent && g.liveness.hasQuorumContact(g.directory.getControl().getReplicas()) {
+	hasContact := g.liveness.hasQuorumContact(g.directory.getControl().getReplicas())
+	// A neighbor of the first release relays no contacts, so the members behind it are unknown, and the neighbors stand for them.
+	if isCatalogCurrent && (hasContact || !doAllRelay && g.isRelaying && !g.isInMinority()) {
 		g.liveness.leaseExpiry.Store(int64(g.loop.GetElapsed() + TokenLease))
 	}
 }

@@ -106,7 +106,10 @@ type Node struct {
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 
-	confirmations confirmationQueue
+	// These three belong to the gossiper's loop. peers is the last argument of Config.SetPeers.
+	confirmations       confirmationQueue
+	peers               []config.Peer
+	usesConfiguredPeers bool
 
 	uncreatedCount atomic.Int32
 	// isStarted publishes hosted and dispatcher, whose loops may send before Start has stored them.
@@ -162,6 +165,7 @@ func (n *Node) createGossiper() {
 	n.gossiper.onTick = func() {
 		n.updateLeaderEligibility()
 		n.reportPlacement()
+		n.searchConfiguredPeers()
 		n.router.isInMinority.Store(n.gossiper.isInMinority())
 	}
 	n.gossiper.leaderTable.Store(wire.NewLeaderTable(len(n.directory.getPartitions())))

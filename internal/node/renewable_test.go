@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -25,12 +23,10 @@ func TestRefusalOfARenewableCommandAwaitsItsEarlierAttempt(t *testing.T) {
 	f.requireAnswer(wire.Code_CODE_UNAVAILABLE)
 }
 
-func TestHeldRenewableCommandGetsAWholeAttemptTimeout(t *testing.T) {
+func TestRenewableCommandIsNotForwardedJustBeforeItsTimeout(t *testing.T) {
 	f := newRouterFixture(t, 0)
 	f.send(newRenewableCommand())
 	f.scheduler.RunFor(holdTimeout - 100*time.Millisecond)
 	f.setLeader(2)
-	f.scheduler.RunFor(time.Second)
-	f.nodes[2].answer(wire.Code_CODE_UNAVAILABLE)
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, f.responses[0].Code)
+	f.requireAnswer(wire.Code_CODE_UNAVAILABLE)
 }

@@ -16,8 +16,10 @@ const (
 	// requestTimeout leaves slack below the promise of an answer within 2 s.
 	requestTimeout = 1800 * time.Millisecond
 	// holdTimeout is how long a request waits for a leader.
-	holdTimeout       = 1500 * time.Millisecond
-	deploymentTimeout = 5 * time.Minute
+	holdTimeout = 1500 * time.Millisecond
+	// renewableHoldTimeout leaves a new leader more time. A timeout would make the outcome unknown, and so prevent a renewal.
+	renewableHoldTimeout = time.Second
+	deploymentTimeout    = 5 * time.Minute
 	// resendInterval recovers a deployment's lost request or response. Other requests end sooner.
 	resendInterval = 10 * time.Second
 	scanInterval   = 10 * time.Millisecond
@@ -91,6 +93,9 @@ func (r *router) Handle(request *wire.Request, respond func(*wire.Response)) {
 		deadline: now + requestTimeout, holdDeadline: now + holdTimeout, resendTime: now + resendInterval,
 		leaderAtAttempt: entry.getLeader(),
 		isLocalOnly:     request.GetRoot() != nil || request.GetPartitionStatus().GetLocal(),
+	}
+	if request.HasRenewableId {
+		c.holdDeadline = now + renewableHoldTimeout
 	}
 	if request.GetDeploy() != nil {
 		c.deadline = now + deploymentTimeout
@@ -223,9 +228,14 @@ func (r *router) advance(c *call, now time.Duration) {
 	switch {
 	case now >= c.deadline || c.outstandingCount == 0 && now >= c.holdDeadline:
 		requestExpiredStep.Record()
+		if leader == 0 && c.attemptCount == 0 {
+			c.group.leaderless.endTime = now + holdTimeout
+		}
 		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "%s did not answer node %s in time", describeGroup(c.group.id), r.nodeID))
 	case leader == 0 && !c.isLocalOnly && c.request.GetDeploy() == nil && r.isInMinority.Load():
 		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s reaches no majority of the cluster, and no leader of %s", r.nodeID, describeGroup(c.group.id)))
+	case leader == 0 && !r.mayHold(c, now):
+		c.refuse(wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %s knows no leader of %s, whose election is overdue", r.nodeID, describeGroup(c.group.id)))
 	case c.isLocalOnly || leader == 0:
 	case !c.isLastAttemptOutstanding:
 		if isNewLeader || now >= c.nextAttemptTime {
@@ -246,10 +256,6 @@ func (r *router) beginAttempt(c *call, leader group.NodeID, now time.Duration) {
 		return
 	}
 	c.leaderAtAttempt, c.nextAttemptTime, c.resendTime = leader, now+scanInterval, now+resendInterval
-	// A timeout would make the outcome unknown and so prevent a renewal. The time that the call was held does not count.
-	if c.request.HasRenewableId && now < c.holdDeadline {
-		c.deadline = now + requestTimeout
-	}
 	target := r.selectTarget(c, leader)
 	next := attempt{call: c, number: c.recordAttempt(), target: target}
 	if target == r.nodeID {

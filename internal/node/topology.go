@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/control"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
@@ -28,13 +27,7 @@ func (n *Node) adoptTopology(next *wire.Topology) {
 	}
 	n.topology.Store(next)
 	members := topology.ListMembers(next)
-	if n.config.SetPeers != nil {
-		peers := make([]config.Peer, len(members))
-		for index, member := range members {
-			peers[index] = config.Peer{ID: group.NodeID(member.Id), URL: member.Url, Zone: member.Zone}
-		}
-		n.config.SetPeers(peers)
-	}
+	n.setPeers(n.listPeers(false))
 	memberIDs := make([]group.NodeID, len(members))
 	for index, member := range members {
 		memberIDs[index] = group.NodeID(member.Id)

@@ -59,9 +59,13 @@ func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		hash, hasToken := sha256.Sum256([]byte(token)), strings.EqualFold(scheme, "Bearer") && token != ""
 		credential := a.findValidCredential(hash[:])
+		var confirmationFailure *problem
 		if hasToken && a.credentials.Find(hash[:]) == nil {
 			// The token may be newer than this node's catalog.
 			refreshCatalog(r.Context(), a.backend)
+			if a.findValidCredential(hash[:]) == nil && a.backend.HasTokenLease() {
+				confirmationFailure = confirmCatalog(r.Context(), a.backend)
+			}
 			credential = a.findValidCredential(hash[:])
 		}
 		switch {
@@ -72,6 +76,8 @@ func (a *authorizer) authenticateRequests(next http.Handler) http.Handler {
 			a.newCredentialsNotLoaded().write(w)
 		case hasToken && a.credentials.Find(hash[:]) == nil && !a.backend.HasTokenLease():
 			a.newLeaseExpired().write(w)
+		case confirmationFailure != nil:
+			confirmationFailure.write(w)
 		default:
 			a.unauthenticatedCount.Add(1)
 			w.Header().Set("WWW-Authenticate", "Bearer")

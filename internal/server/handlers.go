@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/nivara-health/quorate/client"
@@ -75,6 +76,7 @@ func (s *Server) runHandler(w http.ResponseWriter, input *parameters, request *w
 	}
 	response, failure := s.execute(ctx, request, requestTimeout)
 	if failure != nil {
+		w.Header().Set(protocol.HeaderPartition, strconv.Itoa(int(request.Group)))
 		return nil, failure
 	}
 	var result []byte

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"math"
@@ -10,9 +11,11 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -65,7 +68,22 @@ func (s *Server) postModule(w http.ResponseWriter, r *http.Request) (any, *probl
 		return nil, failure
 	}
 	describeAction(r, "artifact with SHA-256 %x", sha256.Sum256(artifact))
+	if s.checkProtocolFeatures(artifact) != nil {
+		if failure := cmp.Or(confirmCatalog(r.Context(), s.backend), s.checkProtocolFeatures(artifact)); failure != nil {
+			return nil, failure
+		}
+	}
 	return s.runDeployment(r, deploy)
+}
+
+// checkProtocolFeatures repeats a check of the control group's leader, which lacks it if it runs the first release.
+func (s *Server) checkProtocolFeatures(compressedArtifact []byte) *problem {
+	if s.host.GetProtocolVersion() == version.First {
+		if err := catalog.CheckFirstProtocolFeatures(compressedArtifact); err != nil {
+			return newInvalidRequest("%v", err)
+		}
+	}
+	return nil
 }
 
 func (s *Server) runDeployment(r *http.Request, deploy *wire.DeployRequest) (any, *problem) {

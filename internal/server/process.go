@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -36,8 +38,12 @@ func (s *Server) getProcess(http.ResponseWriter, *http.Request) (any, *problem) 
 	}, nil
 }
 
-// getRestartable asks the leader of each of this node's groups whether the group has a spare voter.
 func (s *Server) getRestartable(_ http.ResponseWriter, r *http.Request) (any, *problem) {
+	return struct{}{}, s.checkSpareVoters(r.Context(), func(id uint32) bool { return id == uint32(s.nodeID) })
+}
+
+// checkSpareVoters asks the leader of each of this node's groups whether it has a majority without the nodes that mayStop selects.
+func (s *Server) checkSpareVoters(ctx context.Context, mayStop func(id uint32) bool) *problem {
 	description := s.backend.Describe()
 	groups := append([]*wire.GroupDescription{description.Control}, description.Partitions...)
 	failures := make([]*problem, len(groups))
@@ -46,19 +52,16 @@ func (s *Server) getRestartable(_ http.ResponseWriter, r *http.Request) (any, *p
 	for index, described := range groups {
 		if slices.Contains(described.GetReplicaNodes(), uint32(s.nodeID)) {
 			requests.Go(func() error {
-				failures[index] = s.checkSpareVoter(r.Context(), described, index == 0)
+				failures[index] = s.checkSpareVoter(ctx, described, index == 0, mayStop)
 				return nil
 			})
 		}
 	}
 	_ = requests.Wait() // No request returns an error.
-	if index := slices.IndexFunc(failures, func(failure *problem) bool { return failure != nil }); index >= 0 {
-		return nil, failures[index]
-	}
-	return struct{}{}, nil
+	return cmp.Or(failures...)
 }
 
-func (s *Server) checkSpareVoter(ctx context.Context, described *wire.GroupDescription, isControl bool) *problem {
+func (s *Server) checkSpareVoter(ctx context.Context, described *wire.GroupDescription, isControl bool, mayStop func(id uint32) bool) *problem {
 	name, request := "partition "+strconv.Itoa(int(described.Id)), &wire.Request{
 		Group: described.Id, Operation: &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}},
 	}
@@ -75,23 +78,32 @@ func (s *Server) checkSpareVoter(ctx context.Context, described *wire.GroupDescr
 	if failure != nil {
 		return newProblem(wire.Code_CODE_UNAVAILABLE, "the leader of %s does not answer: %s", name, failure.detail)
 	}
-	remaining := slices.DeleteFunc(response.GetPartitionStatus().GetCurrentNodes(), func(id uint32) bool { return id == uint32(s.nodeID) })
+	remaining := slices.DeleteFunc(response.GetPartitionStatus().GetCurrentNodes(), mayStop)
 	if len(remaining) < majority {
-		return newProblem(wire.Code_CODE_UNAVAILABLE, "%s has no spare voter: without node %v, %d replicas are current, and it needs %d",
+		return newProblem(wire.Code_CODE_UNAVAILABLE, "%s has no spare voter: without node %v, %d replicas are current and not restarting, and it needs %d",
 			name, s.nodeID, len(remaining), majority)
 	}
 	return nil
 }
 
-func (s *Server) postRestart(w http.ResponseWriter, r *http.Request) (any, *problem) {
+func (s *Server) postRestart(_ http.ResponseWriter, r *http.Request) (any, *problem) {
 	if r.PathValue("process_id") != s.processID || s.lifetime.Err() != nil {
 		describeAction(r, "that process has already stopped")
 		return struct{}{}, nil
 	}
-	if _, failure := s.getRestartable(w, r); failure != nil {
+	polled := make(chan []group.NodeID, 1)
+	s.backend.AnnounceRestart(func(stayingNodes []group.NodeID) { polled <- stayingNodes })
+	var stayingNodes []group.NodeID
+	select {
+	case stayingNodes = <-polled:
+	case <-r.Context().Done():
+	}
+	if failure := s.checkSpareVoters(r.Context(), func(id uint32) bool { return !slices.Contains(stayingNodes, group.NodeID(id)) }); failure != nil {
+		s.backend.WithdrawRestart()
 		return nil, failure
 	}
 	if err := s.host.Restart(r.Context()); err != nil {
+		s.backend.WithdrawRestart()
 		return nil, newInvalidRequest("node %v does not restart: %v", s.nodeID, err)
 	}
 	return struct{}{}, nil

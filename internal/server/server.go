@@ -40,6 +40,9 @@ type Backend interface {
 	// ConfirmCatalog reports whether GetCatalog now includes every change that had succeeded before the call.
 	ConfirmCatalog(done func(isConfirmed bool))
 	IsReady() bool
+	// AnnounceRestart calls done with the peers that will not restart without regard to this node, until WithdrawRestart.
+	AnnounceRestart(done func(stayingNodes []group.NodeID))
+	WithdrawRestart()
 	// GetLiveness tells which members are up. One whose state is unknown is absent.
 	GetLiveness() map[group.NodeID]bool
 	// HasTokenLease is false once the node has been unable to learn of revocations for too long.

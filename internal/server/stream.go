@@ -74,6 +74,8 @@ type stream struct {
 	pacer  *protocol.BatchPacer
 	// sentLeaders is the last table whose notices the sender has sent.
 	sentLeaders *wire.LeaderTable
+	// sentTopology is the topology at the last batch.
+	sentTopology *wire.Topology
 
 	mutex sync.Mutex
 	// drained is signalled when queue is emptied.
@@ -252,6 +254,16 @@ func (s *stream) sendBatches(ctx context.Context) error {
 	}
 }
 
+// detectNodeChange reports whether the nodes' URLs differ from those at its last call.
+func (s *stream) detectNodeChange() bool {
+	previous := s.sentTopology
+	if current := s.server.backend.GetCatalog(); current != nil {
+		s.sentTopology = current.GetWireCatalog().GetTopology()
+	}
+	return previous != nil && previous != s.sentTopology &&
+		!slices.EqualFunc(previous.Nodes, s.sentTopology.GetNodes(), func(a, b *wire.TopologyNode) bool { return a.Url == b.Url })
+}
+
 func (s *stream) sendResponses(responses []*wire.Response) error {
 	// The commands of one log entry have one session token; sorting makes them adjacent.
 	slices.SortFunc(responses, func(a, b *wire.Response) int {
@@ -266,6 +278,7 @@ func (s *stream) sendResponses(responses []*wire.Response) error {
 		batch.RequestPauseMicros = uint32(protocol.GetRequestedPause(s.server.backend.GetBusyShare()).Microseconds())
 		leaders := s.server.backend.GetLeaderTable()
 		batch.LeaderNotices, s.sentLeaders = leaders.ListChanges(s.sentLeaders), leaders
+		batch.AreNodesChanged = s.detectNodeChange()
 		protocol.ElideSessionTokens(batch.Responses)
 		if err := s.batches.Send(batch); err != nil || count == len(responses) {
 			return err

@@ -19,6 +19,9 @@ const (
 // three is a multiple of 3, so that each of three zones has a third of a node's neighbors.
 var ringOffsets = []int{1, 3, 8, 22, 57, 130, 340}
 
+// IsFullMesh reports whether, among memberCount nodes, each is a neighbor of every other.
+func IsFullMesh(memberCount int) bool { return memberCount <= maxFullMeshSize }
+
 // listRing returns the nodes that have not been removed, with the zones alternating.
 func listRing(t *wire.Topology) []uint32 {
 	members := ListMembers(t)
@@ -42,7 +45,7 @@ func listRing(t *wire.Topology) []uint32 {
 func ListNeighbors(t *wire.Topology, id group.NodeID) []group.NodeID {
 	ring := listRing(t)
 	neighbors, position := ring, slices.Index(ring, uint32(id))
-	if len(ring) > maxFullMeshSize && position >= 0 {
+	if !IsFullMesh(len(ring)) && position >= 0 {
 		neighbors = nil
 		for _, offset := range ringOffsets {
 			if 2*offset <= len(ring) {

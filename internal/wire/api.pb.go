@@ -2184,8 +2184,10 @@ type ResponseBatch struct {
 	LeaderNotices []*LeaderNotice `protobuf:"bytes,3,rep,name=leader_notices,json=leaderNotices,proto3" json:"leader_notices,omitempty"`
 	// A busy node asks for this much time between small request batches. A client may ignore it.
 	RequestPauseMicros uint32 `protobuf:"varint,100,opt,name=request_pause_micros,json=requestPauseMicros,proto3" json:"request_pause_micros,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A node was added or has got another URL since the stream's last batch.
+	AreNodesChanged bool `protobuf:"varint,120,opt,name=are_nodes_changed,json=areNodesChanged,proto3" json:"are_nodes_changed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2244,6 +2246,13 @@ func (x *ResponseBatch) GetRequestPauseMicros() uint32 {
 		return x.RequestPauseMicros
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetAreNodesChanged() bool {
+	if x != nil {
+		return x.AreNodesChanged
+	}
+	return false
 }
 
 // LeaderNotice replaces any notice of its partition with a lower term.
@@ -2354,7 +2363,7 @@ type ClusterDescription struct {
 	Partitions      []*GroupDescription `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Control         *GroupDescription   `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	ServerUnixNanos int64               `protobuf:"varint,7,opt,name=server_unix_nanos,json=serverUnixNanos,proto3" json:"server_unix_nanos,omitempty"`
-	// Stays the same when the cluster is restored from a backup.
+	// A restore from a backup appends a hyphen and its time to the original ID.
 	ClusterId string `protobuf:"bytes,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The request asked for a current catalog, and the control group's leader has not confirmed this one.
 	IsCatalogUnconfirmed bool `protobuf:"varint,120,opt,name=is_catalog_unconfirmed,json=isCatalogUnconfirmed,proto3" json:"is_catalog_unconfirmed,omitempty"`
@@ -2927,12 +2936,13 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	" \x03(\v2\x14.quorate.v1.SubqueueR\tsubqueues\x128\n" +
 	"\tthrottles\x18\v \x03(\v2\x1a.quorate.v1.ModuleThrottleR\tthrottles\"?\n" +
 	"\fRequestBatch\x12/\n" +
-	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\xe2\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.quorate.v1.RequestR\brequests\"\x8e\x02\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.quorate.v1.ResponseR\tresponses\x12*\n" +
 	"\x11server_unix_nanos\x18\x02 \x01(\x03R\x0fserverUnixNanos\x12?\n" +
 	"\x0eleader_notices\x18\x03 \x03(\v2\x18.quorate.v1.LeaderNoticeR\rleaderNotices\x120\n" +
-	"\x14request_pause_micros\x18d \x01(\rR\x12requestPauseMicros\"a\n" +
+	"\x14request_pause_micros\x18d \x01(\rR\x12requestPauseMicros\x12*\n" +
+	"\x11are_nodes_changed\x18x \x01(\bR\x0fareNodesChanged\"a\n" +
 	"\fLeaderNotice\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1f\n" +
 	"\vleader_node\x18\x02 \x01(\rR\n" +

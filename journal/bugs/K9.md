@@ -23,15 +23,20 @@ the fence, and the client renews it, after any delay. This adds no assumption: t
 each still report an unknown outcome if another delivery is in doubt. The check precedes the log because a proposal can time out.
 
 The client remembers abandoned attempts for 10 s, and may renew the ID once all were refused. For a renewable ID, the router awaits an earlier
-attempt, and counts its timeout from the attempt. Skipping abandonment only at a new epoch was rejected: by reading, a handover to
+attempt, and holds it for at most 1 s. Skipping abandonment only at a new epoch was rejected: by reading, a handover to
 the preferred leader can follow within the fence's wait. A real timeout or a lost connection still keeps the ID.
+
+The first version checked the fence on the apply loop, and the second test still failed in 2 of 30 runs beside other load, with 105 and 66 lines. Both logs
+showed a stalled apply loop, which in the first was compiling the module for 2.5 s: the commands timed out there. `Partition.Handle` now refuses them itself.
+That version also extended the router's timeout by the time for which it had held a request. This broke the promise of an answer within 2 s, and was undone.
 
 ## Cost
 
-A node may take 3.3 s instead of 1.8 s to answer a command with a renewable ID. Earlier leaders ignore the flag.
+A node waits 1 s instead of 1.5 s for the leader of a command with a renewable ID; the client then retries. Earlier leaders ignore the flag.
 
 ## Tests
 
 `TestCommandWhoseIDIsDelayedAcrossAColdStartRuns` blocks `IDStore.ReplaceID` across a cold start of real processes. It failed with `too_old` before
 the fix. So did, each in its way, `TestRenewableIDBeforeTheFenceIsRefusedAsUnexecuted`, `TestIDIsRenewedOnlyAfterAnAbandonedAttemptWasRefused`,
-`TestRefusalOfARenewableCommandAwaitsItsEarlierAttempt` and `TestHeldRenewableCommandGetsAWholeAttemptTimeout`. The two original tests are unchanged.
+`TestRefusalOfARenewableCommandAwaitsItsEarlierAttempt` and `TestRenewableCommandIsNotForwardedJustBeforeItsTimeout`,
+and `TestRenewableIDIsRefusedWithoutTheApplyLoop`. The two original tests are unchanged.

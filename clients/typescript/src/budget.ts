@@ -5,8 +5,18 @@ const refillIntervalMs = 10;
 /** More than one, so that the waiting calls drain at a growing rate. */
 const retriesPerSuccessfulRetry = 4;
 
-/** Paces a client's retries by its successes. With backoff alone they grow with the number of calls. */
-export class RetryBudget {
+/** Each unavailable partition has a budget of its own, so that its retries neither spend nor delay those of other calls. */
+export class RetryBudgets {
+  readonly #byPartition = new Map<number | undefined, RetryBudget>();
+
+  getBudget(unavailablePartition: number | undefined): RetryBudget {
+    if (!this.#byPartition.has(unavailablePartition)) this.#byPartition.set(unavailablePartition, new RetryBudget());
+    return this.#byPartition.get(unavailablePartition)!;
+  }
+}
+
+/** Paces retries by successes. With backoff alone they grow with the number of calls. */
+class RetryBudget {
   /** The retries that have not been earned back. */
   #spentCount = 0;
   /** In order of arrival. It is not empty only while the budget is spent. */

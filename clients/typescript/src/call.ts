@@ -1,4 +1,4 @@
-import type { RetryBudget } from "./budget.js";
+import type { RetryBudgets } from "./budget.js";
 import type { HTTPRequest, HTTPResponse } from "./connection.js";
 import { isErrorCode, isRetryableCode, QuorateError, type ErrorCode } from "./errors.js";
 import { isObject, parseJSON } from "./json.js";
@@ -22,7 +22,9 @@ export class Call {
   /** True if no earlier call has sent commandId, so that this one may replace it. */
   isIdRenewable = false;
   readonly #nodes: NodeSet;
-  readonly #budget: RetryBudget;
+  readonly #budgets: RetryBudgets;
+  /** The partition that was unavailable at the last attempt, if a node has named one. */
+  #unavailablePartition: number | undefined;
   readonly #attemptTimeoutMs: number;
   #failureCount = 0;
   #lastFailure: Failure = { code: "unavailable", detail: "no response" };
@@ -34,8 +36,8 @@ export class Call {
   #isAttemptInFlight = false;
   #interruptWait: ((reason: Error) => void) | undefined;
 
-  constructor(nodes: NodeSet, budget: RetryBudget, attemptTimeoutMs: number) {
-    this.#budget = budget;
+  constructor(nodes: NodeSet, budgets: RetryBudgets, attemptTimeoutMs: number) {
+    this.#budgets = budgets;
     this.#nodes = nodes;
     this.#attemptTimeoutMs = attemptTimeoutMs;
   }
@@ -96,7 +98,7 @@ export class Call {
         try {
           if (outcome.status === 200) {
             const value = decode(outcome);
-            this.#budget.recordSuccess(this.#failureCount > 0);
+            this.#budgets.getBudget(this.#unavailablePartition).recordSuccess(this.#failureCount > 0);
             return value;
           }
           failure = parseProblem(outcome);
@@ -109,8 +111,10 @@ export class Call {
         failure.retryAfterMs = parseRetryAfter(outcome);
       }
       if (!this.#cancellation && (failure.code === "unavailable" || failure.code === "outcome_unknown")) {
-        node.health = "error" in outcome ? "unreachable" : "unready";
+        if ("error" in outcome) this.#nodes.markUnreachable(node);
+        else node.health = "unready";
       }
+      this.#unavailablePartition = failure.code === "unavailable" && !("error" in outcome) ? parsePartition(outcome) : undefined;
       await this.#recordFailure(failure);
     }
   }
@@ -139,7 +143,7 @@ export class Call {
     let timer: NodeJS.Timeout | undefined;
     const delay = new Promise((resolve) => (timer = setTimeout(resolve, delayMs)));
     await this.#waitFor(delay).finally(() => clearTimeout(timer));
-    const turn = this.#budget.requestRetry();
+    const turn = this.#budgets.getBudget(this.#unavailablePartition).requestRetry();
     await this.#waitFor(turn.granted).finally(turn.cancel);
   }
 
@@ -169,6 +173,11 @@ function parseProblem(response: HTTPResponse): Failure {
   const problem = parseJSON(response.body);
   if (!isObject(problem) || !isErrorCode(problem.code) || problem.status !== response.status) throw new TypeError("not a problem document");
   return { code: problem.code, detail: String(problem.detail) };
+}
+
+function parsePartition({ headers }: HTTPResponse): number | undefined {
+  const value = String(headers["quorate-partition"]);
+  return /^\d{1,5}$/.test(value) ? Number(value) : undefined;
 }
 
 /** Returns the delay of a Retry-After header, which holds seconds or a date; at most one day. */

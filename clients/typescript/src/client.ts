@@ -1,5 +1,5 @@
 import { setTimeout as sleepFor } from "node:timers/promises";
-import { RetryBudget } from "./budget.js";
+import { RetryBudgets } from "./budget.js";
 import { Call } from "./call.js";
 import { isUUIDv7 } from "./clock.js";
 import { validateLimit, type ClientConfig } from "./config.js";
@@ -47,7 +47,7 @@ export class Client {
   readonly #timeoutMs: number;
   readonly #attemptTimeoutMs: number;
   readonly #maxInFlight: number;
-  readonly #budget = new RetryBudget();
+  readonly #budgets = new RetryBudgets();
   readonly #calls = new Set<Call>();
   #isClosed = false;
 
@@ -168,7 +168,7 @@ export class Client {
   async #runCall<Value>({ signal, timeoutMs = this.#timeoutMs }: CallOptions, run: (call: Call) => Promise<Value>): Promise<Value> {
     if (this.#isClosed) throw new QuorateError("unavailable", "client is closed");
     if (this.#calls.size >= this.#maxInFlight) throw new QuorateError("overloaded", `client has ${this.#calls.size} unfinished calls, the limit of maxInFlight`);
-    const call = new Call(this.#nodes, this.#budget, this.#attemptTimeoutMs);
+    const call = new Call(this.#nodes, this.#budgets, this.#attemptTimeoutMs);
     call.startTimeout(validateLimit("timeoutMs", timeoutMs));
     const abortCall = () => call.cancel(new Error("call was aborted", { cause: signal?.reason }));
     if (signal?.aborted) abortCall();

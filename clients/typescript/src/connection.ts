@@ -41,6 +41,8 @@ export class Connection {
   readonly asciiURL: string;
   readonly #options: http.RequestOptions & { agent: http.Agent };
   readonly #isTLS: boolean;
+  /** Cancels each request that waits for a socket. */
+  readonly #queued = new Set<(reason: Error) => void>();
 
   constructor(url: string, certificateAuthority: string | undefined) {
     const { protocol, hostname, port } = parseNodeURL(url);
@@ -61,11 +63,14 @@ export class Connection {
       let timer: NodeJS.Timeout | undefined;
       const fail = (error: Error) => {
         clearTimeout(timer);
+        this.#queued.delete(fail);
         resolve({ error, mayHaveArrived });
         request.destroy();
       };
       exchange.cancel = fail;
+      if (!isBackground) this.#queued.add(fail);
       request.on("error", fail).on("socket", (socket) => {
+        this.#queued.delete(fail);
         timer = setTimeout(() => fail(new Error(`no response within ${timeoutMs} ms`)), timeoutMs).unref();
         if (isBackground) socket.unref();
         mayHaveArrived = !socket.connecting;
@@ -86,6 +91,11 @@ export class Connection {
     });
     request.end(body);
     return exchange as Exchange;
+  }
+
+  /** Fails the requests that have no socket yet, and so were never sent. */
+  cancelQueuedRequests(): void {
+    for (const cancel of this.#queued) cancel(new Error("the node failed while the request waited for a socket"));
   }
 
   close(): void {

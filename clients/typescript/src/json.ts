@@ -1,3 +1,4 @@
+import { types } from "node:util";
 import { isInteger, parse, stringify, type NumberStringifier } from "lossless-json";
 
 export type JSONValue = string | number | bigint | boolean | null | JSONValue[] | JSONObject;
@@ -10,23 +11,37 @@ const stringifiers: NumberStringifier[] = [
 
 /** Like JSON.stringify, but writes a bigint as an exact number and a Uint8Array as base64. */
 export function stringifyJSON(value: object): string {
-  return stringify(value, encodeBytes, undefined, stringifiers) ?? "null";
+  return stringify(value, convertValue, undefined, stringifiers) ?? "null";
 }
 
 /** Like JSON.parse, but returns a bigint for an integer beyond Number.MAX_SAFE_INTEGER, and skips a byte-order mark. */
 export function parseJSON(text: string): JSONValue {
-  return parse(text.replace(/^\uFEFF/, ""), null, parseNumber) as JSONValue;
+  return parseJSONWith(text, parseNumber) as JSONValue;
 }
 
-function encodeBytes(key: string, value: unknown): unknown {
-  // JSON would write these as {}, without their content.
-  if (value instanceof Map || value instanceof Set || value instanceof ArrayBuffer) {
+export function parseJSONWith(text: string, convertNumber: (text: string) => unknown): unknown {
+  return parse(text.replace(/^\uFEFF/, ""), null, convertNumber);
+}
+
+/** JSON would write these as {}, without their content. Unlike instanceof, the tests hold for values of any realm. */
+const opaqueTypeTests = [
+  types.isMap, types.isSet, types.isWeakMap, types.isWeakSet, types.isMapIterator, types.isSetIterator, types.isGeneratorObject,
+  types.isAnyArrayBuffer, types.isDataView, types.isPromise, types.isRegExp,
+];
+
+function convertValue(key: string, value: unknown): unknown {
+  if (typeof value !== "object" || value === null) return value;
+  if (types.isUint8Array(value)) return Buffer.from(value).toString("base64");
+  // The library would convert these two itself, without a check of the result.
+  if ("toJSON" in value && typeof value.toJSON === "function") return convertValue(key, value.toJSON());
+  if (types.isBoxedPrimitive(value)) return value.valueOf();
+  if (opaqueTypeTests.some((isOpaque) => isOpaque(value))) {
     throw new TypeError(`field ${key} is a ${value.constructor.name}, expected an object, an array or a Uint8Array`);
   }
-  return value instanceof Uint8Array ? Buffer.from(value).toString("base64") : value;
+  return value;
 }
 
-function parseNumber(text: string): number | bigint {
+export function parseNumber(text: string): number | bigint {
   const value = Number(text);
   return Number.isSafeInteger(value) || !isInteger(text) ? value : BigInt(text);
 }

@@ -38,6 +38,12 @@ export class NodeSet {
     return candidates[this.#nextIndex++ % candidates.length]!;
   }
 
+  /** Lets the calls that wait for a socket of node choose again, if there is a better one. */
+  markUnreachable(node: Node): void {
+    node.health = "unreachable";
+    if (this.#nodes.some((other) => other.health !== "unreachable")) node.connection.cancelQueuedRequests();
+  }
+
   /** The wall clock reveals a suspension of the machine, during which the monotonic clock stops. */
   isClockFresh(): boolean {
     const at = this.#synchronizedAt;

@@ -139,3 +139,11 @@ test("another receipt, request or result is refused", () => {
   checkMismatch({ rejection: { code: "a", message: "" } }, /both/);
   checkMismatch({ request: undefined }, /request is required/);
 });
+
+test("every spelling of bytes and of a float32 that a node accepts is confirmed", async () => {
+  const singles = ["1.0000000596046448", "-1.0000000596046448", "1.000000059604644775390625", "1.0000001788139343", "16777217", "1152921573326323713"];
+  for (const field of [...singles.map((text) => `"single": ${text}, "double": ${text}`), '"bytes": "YWJj\\r\\nYR==\\n"']) {
+    const request = `{"id": "r01/spelling", "signed": 0, "unsigned": 0, ${field}}`;
+    await client.verifyReceipt({ ...(await client.submit("fixture", "echo", request)), request });
+  }
+});

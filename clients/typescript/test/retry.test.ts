@@ -6,7 +6,8 @@ import { createServer, type IncomingMessage, type ServerResponse } from "node:ht
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, Session, type ClientConfig, type ErrorCode } from "@nivara-health/quorate";
+import { runInNewContext } from "node:vm";
+import { Client, Session, stringifyJSON, type ClientConfig, type ErrorCode } from "@nivara-health/quorate";
 import { findFreePorts, waitUntil } from "./cluster.js";
 
 type Reply = (response: ServerResponse, request: IncomingMessage) => void;
@@ -227,4 +228,37 @@ test("a result without a JSON form leaves its receipt readable", async (context)
   const response = await client.submit("m", "c", {});
   assert.deepEqual([response.receipt.command_id], attempts.map((attempt) => attempt.id));
   assert.throws(() => response.result, /field cursor/);
+});
+
+test("a Map or an unsafe number is not changed, however it is wrapped", () => {
+  for (const inner of [{ toJSON: () => new Map() }, runInNewContext("new Map()"), Promise.resolve({})]) {
+    assert.throws(() => stringifyJSON({ inner }), /field inner is a (Map|Promise)/);
+  }
+  assert.equal(stringifyJSON([new Number(2 ** 53), { toJSON: () => 2 ** 53 }]), stringifyJSON([2 ** 53, 2 ** 53]));
+  assert.equal(stringifyJSON([new Date(0), Buffer.from("a")]), '["1970-01-01T00:00:00.000Z","YQ=="]');
+});
+
+test("calls that wait for a socket of a silent node go to another node", async (context) => {
+  let silentPort: number | undefined;
+  const answerUnlessSilent: Reply = (response, request) => {
+    if (request.socket.localPort !== (silentPort ??= request.socket.localPort)) sendReceipt(response, request);
+  };
+  const { client, attempts } = await startNodes(context, [answerUnlessSilent], { timeoutMs: 120_000 }, [0, 0]);
+  await Promise.all(Array.from({ length: 2048 }, () => client.submit("m", "c", {})));
+  // The silent node was selected for half of the calls.
+  assert.ok(attempts.filter((attempt) => attempt.nodeIndex === attempts[0]!.nodeIndex).length < 1024);
+});
+
+test("the retries of an unavailable partition do not delay those of another call", async (context) => {
+  let healthyCount = 0;
+  const refuseOnePartition: Reply = (response, request) => {
+    if (request.url!.endsWith("/stopped")) refuseWith(503, "unavailable")(response.setHeader("quorate-partition", 1), request);
+    else (healthyCount++ === 0 ? refuseWith(429, "overloaded") : sendReceipt)(response, request);
+  };
+  const { client, attempts } = await startNodes(context, [refuseOnePartition], { timeoutMs: 300_000 }, [0]);
+  for (let index = 0; index < 2000; index++) client.submit("m", "stopped", {}).catch(() => {});
+  await waitUntil("the retry budget is spent", () => attempts.length >= 2300);
+  const previousCount = attempts.length;
+  await client.submit("m", "healthy", {});
+  assert.ok(attempts.length - previousCount < 1000);
 });

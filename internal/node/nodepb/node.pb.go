@@ -778,7 +778,9 @@ type ClockReply struct {
 	// Lets a node that is not yet the sender's neighbor fetch the topology.
 	Catalog *CatalogPosition `protobuf:"bytes,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	// The sender does not trust its own clock.
-	IsUntrusted   bool `protobuf:"varint,15,opt,name=is_untrusted,json=isUntrusted,proto3" json:"is_untrusted,omitempty"`
+	IsUntrusted bool `protobuf:"varint,15,opt,name=is_untrusted,json=isUntrusted,proto3" json:"is_untrusted,omitempty"`
+	// The sender checks whether it may restart, or has begun to.
+	IsRestarting  bool `protobuf:"varint,120,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *ClockReply) GetCatalog() *CatalogPosition {
 func (x *ClockReply) GetIsUntrusted() bool {
 	if x != nil {
 		return x.IsUntrusted
+	}
+	return false
+}
+
+func (x *ClockReply) GetIsRestarting() bool {
+	if x != nil {
+		return x.IsRestarting
 	}
 	return false
 }
@@ -1083,7 +1092,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
 	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
-	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\xe6\x01\n" +
+	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\x8b\x02\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -1093,7 +1102,8 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"unix_nanos\x18\x03 \x01(\x03R\tunixNanos\x12\x18\n" +
 	"\astepped\x18\x04 \x01(\bR\astepped\x12:\n" +
 	"\acatalog\x18\x05 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\x12!\n" +
-	"\fis_untrusted\x18\x0f \x01(\bR\visUntrusted\"D\n" +
+	"\fis_untrusted\x18\x0f \x01(\bR\visUntrusted\x12#\n" +
+	"\ris_restarting\x18x \x01(\bR\fisRestarting\"D\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Z\n" +

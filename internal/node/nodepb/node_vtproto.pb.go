@@ -337,6 +337,7 @@ func (m *ClockReply) CloneVT() *ClockReply {
 	r.Stepped = m.Stepped
 	r.Catalog = m.Catalog.CloneVT()
 	r.IsUntrusted = m.IsUntrusted
+	r.IsRestarting = m.IsRestarting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1204,6 +1205,18 @@ func (m *ClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRestarting {
+		i--
+		if m.IsRestarting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.IsUntrusted {
 		i--
 		if m.IsUntrusted {
@@ -1734,6 +1747,9 @@ func (m *ClockReply) SizeVT() (n int) {
 	}
 	if m.IsUntrusted {
 		n += 2
+	}
+	if m.IsRestarting {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3655,6 +3671,26 @@ func (m *ClockReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUntrusted = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestarting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5838,6 +5874,26 @@ func (m *ClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUntrusted = bool(v != 0)
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRestarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRestarting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

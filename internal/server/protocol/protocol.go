@@ -27,6 +27,8 @@ const (
 	// HeaderDirect: no load balancer can have delivered the request to another node too.
 	HeaderNodeURL = "Quorate-Node-Url"
 	HeaderDirect  = "Quorate-Direct"
+	// HeaderPartition names the home partition of a command or query that has failed there.
+	HeaderPartition = "Quorate-Partition"
 	// HeaderRenewableID sets wire.Request.HasRenewableId.
 	HeaderRenewableID = "Quorate-Renewable-Id"
 )

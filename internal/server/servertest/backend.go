@@ -49,9 +49,10 @@ type Node struct {
 	LastRequest atomic.Pointer[wire.Request]
 
 	process
-	cluster     *Cluster
-	interceptor atomic.Pointer[Interceptor]
-	leaderTable atomic.Pointer[wire.LeaderTable]
+	cluster      *Cluster
+	restartCount atomic.Int32
+	interceptor  atomic.Pointer[Interceptor]
+	leaderTable  atomic.Pointer[wire.LeaderTable]
 }
 
 // Intercept passes later requests to interceptor; nil restores Execute.
@@ -120,6 +121,21 @@ func (n *Node) RefreshCatalog(done func()) {
 func (n *Node) ConfirmCatalog(done func(isConfirmed bool)) {
 	n.RefreshCatalog(func() { done(!n.IsControlUnreachable.Load()) })
 }
+
+// AnnounceRestart implements server.Backend.
+func (n *Node) AnnounceRestart(done func(stayingNodes []group.NodeID)) {
+	n.restartCount.Add(1)
+	var stayingNodes []group.NodeID
+	for index, node := range n.cluster.Nodes {
+		if node.restartCount.Load() == 0 {
+			stayingNodes = append(stayingNodes, group.NodeID(index+1))
+		}
+	}
+	done(stayingNodes)
+}
+
+// WithdrawRestart implements server.Backend.
+func (n *Node) WithdrawRestart() { n.restartCount.Add(-1) }
 
 // IsReady implements server.Backend.
 func (n *Node) IsReady() bool { return n.GetCatalog() != nil }

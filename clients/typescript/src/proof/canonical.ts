@@ -2,11 +2,13 @@
 // ascending field numbers, unpacked lists, and zero values omitted outside lists.
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 import { isObject } from "../json.js";
+import { AmbiguousFloat, parseFloat32 } from "./float32.js";
 import type { Field } from "./manifest.js";
 
 /** Returns the canonical form of value, or undefined if value does not suit fields. */
 export function encodeStruct(fields: readonly Field[], value: unknown): Uint8Array | undefined {
-  if (!isObject(value) || Object.keys(value).some((name) => !fields.some((field) => field.name === name))) return undefined;
+  if (!isObject(value) || value instanceof AmbiguousFloat) return undefined;
+  if (Object.keys(value).some((name) => !fields.some((field) => field.name === name))) return undefined;
   const writer = new BinaryWriter();
   for (const field of fields) {
     if (!Object.hasOwn(value, field.name)) {
@@ -44,17 +46,20 @@ function convertValue(field: Field, value: unknown): bigint | number | Uint8Arra
       return (field.kind === "int" ? BigInt.asIntN : BigInt.asUintN)(field.bitSize, integer) === integer ? integer : undefined;
     }
     case "float": {
+      if (value instanceof AmbiguousFloat) return field.bitSize === 32 ? value.float32 : value.float64;
       if (typeof value !== "number" && typeof value !== "bigint") return undefined;
-      const number = field.bitSize === 32 ? Math.fround(Number(value)) : Number(value);
+      const float32 = typeof value === "bigint" ? parseFloat32(String(value)) : Math.fround(value);
+      const number = field.bitSize === 32 ? float32 : Number(value);
       // Negative zero becomes zero.
       return Number.isFinite(number) ? number || 0 : undefined;
     }
     case "string":
+      return typeof value === "string" && !/\p{Surrogate}/u.test(value) ? Buffer.from(value) : undefined;
     case "bytes": {
       if (typeof value !== "string") return undefined;
-      const encoding = field.kind === "string" ? "utf8" : "base64";
-      const bytes = Buffer.from(value, encoding);
-      return bytes.toString(encoding) === value ? bytes : undefined;
+      // A node ignores line breaks, and the unused bits of the last character.
+      const text = value.replace(/[\r\n]/g, "");
+      return text.length % 4 === 0 && /^[A-Za-z\d+/]*={0,2}$/.test(text) ? Buffer.from(text, "base64") : undefined;
     }
     case "struct":
       return encodeStruct(field.fields, value);

@@ -1,9 +1,10 @@
 // Confirms a request and an outcome against the salted digests of a leaf.
 import type { Rejection } from "../documents.js";
 import { ProofError } from "../errors.js";
-import { parseJSON, stringifyJSON } from "../json.js";
+import { parseJSONWith, parseNumber, stringifyJSON } from "../json.js";
 import { computeHash } from "./bytes.js";
 import { encodeStruct } from "./canonical.js";
+import { AmbiguousFloat, parseFloat32 } from "./float32.js";
 import type { Leaf } from "./leaf.js";
 import type { Handler, Manifest } from "./manifest.js";
 
@@ -16,10 +17,17 @@ function digestFields(...fields: (Uint8Array | string)[]): Buffer {
   }));
 }
 
+function parseExactNumber(text: string): number | bigint | AmbiguousFloat {
+  const value = parseNumber(text);
+  if (typeof value === "bigint") return value;
+  const float32 = parseFloat32(text);
+  return float32 === Math.fround(value) ? value : new AmbiguousFloat(value, float32);
+}
+
 /** Returns the JSON value that a node would have received for value. */
 function normalizeJSON(name: string, value: unknown): unknown {
   try {
-    return parseJSON(typeof value === "string" ? value : stringifyJSON(value as object));
+    return parseJSONWith(typeof value === "string" ? value : stringifyJSON(value as object), parseExactNumber);
   } catch {
     throw new ProofError(`the ${name} is not valid JSON`); // The parser's message may quote it.
   }
