@@ -9,7 +9,7 @@ import (
 	"github.com/nivara-health/quorate/sdk/limits"
 )
 
-// MaxKeyBytes bounds a row key and a business key.
+// MaxKeyBytes bounds a row key.
 const MaxKeyBytes = limits.MaxKeyBytes
 
 // Row counts of one [Table.Scan].

@@ -29,7 +29,9 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	archive := m.ledger.GetArchiveState()
 	record.ArchivedIndex, record.ArchivedTreeSize = archive.ArchivedIndex, archive.ArchivedTreeSize
 	m.lineage.endTerm()
-	m.lineage.addEpoch(record)
+	if m.lineage.addEpoch(record); epoch.Forced && !record.Forced {
+		m.lineage.markEpochForced(epoch.ID)
+	}
 	if !epoch.Genesis {
 		metadata := m.metadata
 		fenceUnixNanos := max(epoch.UnixNanos, metadata.LogUnixNanos) + fenceMarginNanos
@@ -58,6 +60,8 @@ func (m *Machine) boundFirstReconciliation(entry *corepb.Entry) {
 type Lineage struct {
 	// epochs is in ascending order.
 	epochs []*corepb.Epoch
+	// forcedEpochIDs are the forced epochs whose record does not say so.
+	forcedEpochIDs []uint64
 	// lastIndexByTerm holds each EndedTerm: at most one for each election.
 	lastIndexByTerm map[termID]uint64
 
@@ -67,7 +71,10 @@ type Lineage struct {
 	entry     *entryState
 }
 
-func (l *Lineage) loadEpochs() { l.epochs = readAll[corepb.Epoch](l.store, epochPrefix) }
+func (l *Lineage) loadEpochs() {
+	l.epochs = readAll[corepb.Epoch](l.store, epochPrefix)
+	l.loadForcedEpochs()
+}
 
 func (l *Lineage) addEpoch(epoch *corepb.Epoch) {
 	l.epochs = append(l.epochs, epoch)

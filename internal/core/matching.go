@@ -49,7 +49,7 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 		return loss, false
 	}
 	for _, epoch := range o.lineage.epochs {
-		loss.IsForced = loss.IsForced || epoch.Forced && epoch.Id > state.GetReleasedEpoch()
+		loss.IsForced = loss.IsForced || o.lineage.isForced(epoch) && epoch.Id > state.GetReleasedEpoch()
 	}
 	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
 	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/execution"
+	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -47,22 +48,40 @@ func TestEveryRunOfACommandHasTheSameSeed(t *testing.T) {
 	require.NotEqual(t, seeds[0], recorder.seeds[[commandIDBytes]byte(other.Id)][0])
 }
 
+// measureTimeLag runs step, whose rows are on the home. It returns by how much the command's time precedes a moment after its first run.
+func (c *testCluster) measureTimeLag(step string) time.Duration {
+	command := c.newCommand(step+" put:b/1:read:$time", "a/1", "b/1")
+	result := c.submit(command)
+	c.deliver(0, 1)
+	c.advanceTime(time.Millisecond)
+	laterUnixNanos := c.unixNanos
+	c.deliverAll()
+	c.formatResult(c.getFinalResult(command.Home, result))
+	runUnixNanos, err := strconv.ParseInt(c.run("get:b/1:read", "b/1"), 10, 64)
+	require.NoError(c.t, err)
+	return time.Duration(laterUnixNanos - runUnixNanos)
+}
+
 func TestRemoteKeyThatDependsOnTheTimeKeepsNoEarlierTime(t *testing.T) {
 	for _, step := range []string{"add:a/1:$time", "scan:a/1:$time::5", "scan:a/1::$time:5", "emit:a/1:$time"} {
 		c := newTestCluster(t, 0, 1)
-		command := c.newCommand(step+" put:b/1:read:$time", "a/1", "b/1")
-		result := c.submit(command)
-		c.deliver(0, 1)
-		c.advanceTime(time.Millisecond)
-		writeUnixNanos := c.unixNanos
-		c.deliverAll()
-		c.formatResult(c.getFinalResult(command.Home, result))
-		runUnixNanos, err := strconv.ParseInt(c.run("get:b/1:read", "b/1"), 10, 64)
-		require.NoError(t, err)
-		require.Greater(t, runUnixNanos, writeUnixNanos, step)
+		require.Negative(t, c.measureTimeLag(step), step)
 		c.requireIdle()
 		c.requireReplayMatches()
 	}
+}
+
+func TestRemoteKeyThatHashesTheTimeKeepsNoEarlierTimeInALargeTable(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	for index := range 20 * lookaheadRowCount {
+		c.run(fmt.Sprint("emit:a/1:", index), "a/1")
+	}
+	knownbug.ExpectFailure(t, "modules/stale_time_after_restart", func() error {
+		if lag := c.measureTimeLag("emit:a/1:$time"); lag > 0 {
+			return fmt.Errorf("the command commits with the time of its first run, %v too early", lag)
+		}
+		return nil
+	})
 }
 
 func TestRemoteReadThatDependsOnTheTimeEqualsALocalOne(t *testing.T) {

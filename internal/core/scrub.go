@@ -101,6 +101,9 @@ func (s *Scrubber) digestCorruptReads() {
 	}
 }
 
+// HasReadCorruptValue reports whether an entry has read a value that failed its checksum.
+func (s *Scrubber) HasReadCorruptValue() bool { return s.metadata.HasReadCorruptValue }
+
 func (s *Scrubber) mixIntoDigest(data []byte) {
 	digest := xxhash.NewWithSeed(s.metadata.OutputDigest)
 	_, _ = digest.Write(data) // Never fails.

@@ -179,7 +179,8 @@ func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
 // blockSend postpones a send that no version can take, because of cause.
 func (q *SendQueue) blockSend(send *corepb.Send, cause error) {
 	command := send.Command
-	if q.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
+	// From protocol 3, only dispatchSend discards, by the time of the first failure: a send may be long overdue before that.
+	if q.metadata.Version < version.Third && q.isDiscarded(command, getIDMillis(command.Id)*nanosPerMillisecond) {
 		q.metadata.Sends.DiscardedCount++
 		return
 	}

@@ -99,6 +99,11 @@ func (e *digestExchange) tickAgreement() bool {
 // compareDigests releases what a majority agrees with, or rebuilds this replica if a majority disagrees.
 func (e *digestExchange) compareDigests() {
 	p := e.partition
+	// An entry may have been executed before the voters were known.
+	if err := p.checkSoleVoter(); err != nil {
+		p.checkRead(err)
+		return
+	}
 	releasedIndex, differences := e.tracker.Compare()
 	for _, difference := range differences {
 		p.config.Logger.Error("replicas have diverged",

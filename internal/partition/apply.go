@@ -75,6 +75,14 @@ func (p *Partition) dropMachine() {
 	clear(p.attemptWaiters)
 }
 
+// checkSoleVoter returns an error if an entry has read a corrupt value, and no other voter's digest can show that.
+func (p *Partition) checkSoleVoter() error {
+	if len(p.status.Voters) == 1 && p.machine.GetScrubber().HasReadCorruptValue() {
+		return core.ErrCorruptValue
+	}
+	return nil
+}
+
 // checkMachine reports whether what the machine has returned outside an entry may be used.
 func (p *Partition) checkMachine() bool { return p.checkRead(nil) }
 
@@ -120,7 +128,7 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	}
 	startTime := p.loop.GetElapsed()
 	applied, err := p.machine.Apply(entry)
-	if err != nil {
+	if err = cmp.Or(err, p.checkSoleVoter()); err != nil {
 		return 0, p.dropMachineOnError(err)
 	}
 	digest = p.machine.GetOutputDigest()

@@ -47,3 +47,13 @@ func TestFullArchiveBacklogOfADeciderRefusesCommandsAndStaysBounded(t *testing.T
 		c.requireResult("1", c.call(c.newCommand("add:b/2:a", "a/last", "b/2")))
 	}
 }
+
+func TestQueryThatHasWaitedBeyondItsTimeoutDoesNotRun(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	replica, call := c.groups[0].getLeader(), &pendingCall{cluster: c}
+	replica.dispatchRequest(&request{
+		Request: newSessionQuery(nil, "get:a/1:a", "a/1"), arrival: replica.loop.GetElapsed() - requestTimeout,
+		respond: func(response *wire.Response) { call.Response = response },
+	})
+	require.Equal(t, wire.Code_CODE_OVERLOADED, call.waitForResponse().Code)
+}

@@ -114,6 +114,11 @@ func (p *Partition) wakeSessionWaiters() {
 
 // runQuery returns the answer that the last executed entry gives, or nil if r is answered or waits elsewhere.
 func (p *Partition) runQuery(r *request) *wire.Response {
+	// No tick expires the requests of a burst while the earlier ones run.
+	if p.loop.GetElapsed()-r.arrival >= requestTimeout {
+		p.requests.refuse(r, wire.Code_CODE_OVERLOADED, "the query waited for partition %d until its timeout", p.config.ID)
+		return nil
+	}
 	if reason := p.getUnreadableReason(); reason != "" {
 		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "%s", reason)
 		return nil

@@ -10,3 +10,4 @@ which a variant can begin, so it skips any run of other claims, and has no page 
 **Cost.** A member who had over 10,000 claims when the masks were rebuilt scans a few pages for each claim. A member with a padded ID scans fewer pages than before.
 
 **Tests.** `TestPaddedIDBeyondTheFirstTenThousandClaimsIsADuplicate` in `examples/claims` failed before the fix. `TestNextStartSkipsNoVariant` checks the skip exhaustively on short keys.
+On three real nodes, with 10,100 claims and two padded IDs stored by the first release's module, the second release's module accepted the unpadded form of one, and today's rejected that of the other.

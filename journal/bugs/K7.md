@@ -11,3 +11,4 @@ captures, and the receiver of a handler that is a method.
 of tests covers those. Artifacts that are already built are not analyzed.
 
 **Test.** `TestBuildRefusesStateOfTheMainPackageWithoutATest` in `internal/modulebuild` failed before the fix.
+The second release's `quorate module build` accepted a new project with an untested counter, and today's refuses it.

@@ -16,3 +16,4 @@ would have needed a second mechanism.
 
 **Tests.** `TestThrottledSendRunsAfterItsCalleeMovesToTheHome` in `internal/partition` panicked at the same line before the fix.
 `TestStoredLoopbackPrepareIsDeliveredByTheNextLeader` covers a stored prepare, also across a cold start. The script passes: 0 exits, 1,792 sends run.
+Run on the second release, it left 11 sends stuck after 7 exits. All 11 ran once those nodes had restarted with this build.

@@ -17,7 +17,7 @@ const (
 // Sizes.
 const (
 	MaxEntityIDBytes = 256
-	// MaxKeyBytes bounds a row key, a business key, and a timer's name and key together.
+	// MaxKeyBytes bounds a row key, and a timer's name and key together.
 	MaxKeyBytes = 512
 	// MaxValueBytes bounds a row, an effect's payload and a sent request.
 	MaxValueBytes   = 256 << 10

@@ -1,6 +1,7 @@
 package sdktest
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
@@ -101,15 +102,32 @@ func (h *Harness) runSend(send Send) error {
 	if h.now.Before(send.DueTime) {
 		h.now = send.DueTime
 	}
-	request := reflect.New(handler.Request.Type).UnsafePointer()
-	handler.Request.Decode([]byte(send.request), request)
-	declared, _ := expandDeclarations(handler, request)
+	declared := expandSentRequest(handler, send.request)
 	if err := declared.validate(); err != nil {
 		// A cluster keeps such a send as blocked.
 		return sdk.Reject(guest.CodeHandlerError, err.Error())
 	}
 	_, err := h.invoke(handler, declared, []byte(send.request))
 	return err
+}
+
+func expandSentRequest(handler *guest.Handler, encodedRequest string) declarations {
+	request := reflect.New(handler.Request.Type).UnsafePointer()
+	handler.Request.Decode([]byte(encodedRequest), request)
+	declared, _ := expandDeclarations(handler, request)
+	return declared
+}
+
+// checkSentEntities refuses a request that can never run, as a cluster does. It knows the receivers that are h or linked with it.
+func (h *Harness) checkSentEntities(target guest.Target, request string) error {
+	for _, receiver := range append([]*Harness{h}, h.linked...) {
+		handler := receiver.getHandler(target.Handler)
+		if receiver.program.Name == target.Module && handler != nil && handler.Kind == guest.KindCommand &&
+			findMismatchedField(target.Request, handler.Request) == "" {
+			return expandSentRequest(handler, request).validate()
+		}
+	}
+	return nil
 }
 
 func (t *transaction) Send(target, request string) { t.addSend(rowAddress{}, target, request, 0) }
@@ -147,7 +165,7 @@ func (t *transaction) addSend(timer rowAddress, targetName, request string, dela
 	t.sendCount++
 	t.enforceRule(t.sendCount <= limits.MaxSendCount, "the handler sends more than %d commands", limits.MaxSendCount)
 	target := targets[index]
-	err := checkRepresentable(target.Request, []byte(request))
+	err := cmp.Or(checkRepresentable(target.Request, []byte(request)), t.harness.checkSentEntities(target, request))
 	t.enforceRule(err == nil, "request for %s: %v", targetName, err)
 	t.sends = append(t.sends, Send{
 		Module: target.Module, Command: target.Handler, DueTime: t.now.Add(delay),

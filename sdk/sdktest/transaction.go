@@ -73,7 +73,11 @@ func (t *transaction) Get(entity, table, key string, buffer []byte) int {
 }
 
 func (t *transaction) Scan(entity, table, start, end string, limit int, buffer []byte) int {
-	t.recordUndeclaredRead(entity, fmt.Sprintf("%v to %q", t.checkAddress(entity, table, start), end))
+	t.checkAddress(entity, table, "")
+	// A cursor is the last key of a page and one more byte.
+	t.enforceRule(max(len(start), len(end)) <= sdk.MaxKeyBytes+1,
+		"a scan has bounds of %d and %d bytes, expected at most %d", len(start), len(end), sdk.MaxKeyBytes+1)
+	t.recordUndeclaredRead(entity, fmt.Sprintf("%v to %q", rowAddress{entity, table, start}, end))
 	values := map[string]string{}
 	// The runtime charges each scan for the buffered writes, and for the whole of those in its range.
 	t.countReadBytes(rowAddress{entity, table, start}.countStoredBytes() + len(t.writes))
@@ -119,7 +123,7 @@ func (t *transaction) Delete(entity, table, key string) {
 }
 
 func (t *transaction) Emit(entity, effectName, businessKey, payload string) {
-	t.checkWrite(businessKey, payload)
+	t.checkWrite("", payload) // The runtime stores only a hash of the business key.
 	entityType, entityID, _ := strings.Cut(t.checkEntity(entity), ":")
 	effect, found := t.harness.findEffect(effectName)
 	t.enforceRule(found, "effect %q is not part of the module", effectName)
@@ -237,11 +241,6 @@ func (t *transaction) enforceRule(isSatisfied bool, format string, arguments ...
 func (d declarations) validate() (err error) {
 	for _, entity := range d.entities {
 		err = errors.Join(err, validateEntity(entity))
-	}
-	for address := range d.rows {
-		if len(address.key) > sdk.MaxKeyBytes {
-			return errors.Join(err, fmt.Errorf("a declared row key has more than %d bytes", sdk.MaxKeyBytes))
-		}
 	}
 	return err
 }
