@@ -136,13 +136,15 @@ func New(configuration Config) (*Node, error) {
 	n.matcher = n.createMatcher()
 	n.adoptTopology(topology.ConvertConfig(configuration.Cluster))
 	n.catalogs.adopt(cachedCatalog)
+	n.guard.Evaluate()
 	return n, nil
 }
 
 func (n *Node) createGossiper() {
 	n.guard = clockguard.New(clockguard.Config{
 		GetUnixNanos: n.config.Runtime.GetUnixNanos, GetUptime: n.config.GetUptime,
-		PeerCount:     len(n.config.Cluster.Nodes) - 1,
+		// The config of a founder omits the added nodes, so only the cached topology shows that it has no peer.
+		PeerCount:     max(len(n.config.Cluster.Nodes)-1, 1),
 		SavedBaseline: n.config.SavedClockBaseline, SaveBaseline: n.config.SaveClockBaseline, Logger: n.config.Logger,
 	})
 	// A write to the store can stall, and gossip must not.
