@@ -118,9 +118,10 @@ func (v *VerifiedProof) ConfirmContent(request, result []byte) (commandName stri
 		Result    jsontext.Value `json:"result"`
 		Rejection *Rejection     `json:"rejection"`
 		Receipt   *Receipt       `json:"receipt"`
-		// The leaf binds neither of these. Any other key makes the document a result.
+		// The leaf binds none of these. Any other key makes the document a result.
 		SessionToken string `json:"session_token"`
 		Line         int    `json:"line"`
+		Replayed     bool   `json:"replayed"`
 	}
 	if json.Unmarshal(trimByteOrderMark(result), &response, json.RejectUnknownMembers(true)) != nil || response.Result == nil && response.Rejection == nil {
 		return handler.Name, resultErr

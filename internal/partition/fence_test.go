@@ -1,11 +1,13 @@
 package partition
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -62,4 +64,19 @@ func TestRenewableIDIsRefusedWithoutTheApplyLoop(t *testing.T) {
 		replica.Handle(delayed, func(response *wire.Response) { codes = append(codes, response.Code) })
 	}
 	require.Equal(t, []wire.Code{wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_NOT_LEADER}, codes)
+}
+
+func TestUndeclaredReadDoesNotMeetTheFenceOfAnotherPartition(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 3)
+	c.groups[1].rollBack(len(c.groups[1].log))
+	c.groups[1].beginEpoch(2)
+	c.RunFor(time.Second)
+	command := c.newCommand("get:b/1:a add:a/1:a", "a/1")
+	command.HasRenewableId = true
+	knownbug.ExpectFailure(t, "K10", func() error {
+		if c.call(command).Code == wire.Code_CODE_TOO_OLD {
+			return errors.New("a command that never ran ended as too_old")
+		}
+		return nil
+	})
 }

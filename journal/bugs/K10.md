@@ -20,6 +20,8 @@ commands that declare an entity of another partition, as in [K9](K9.md). The bou
 
 `too_old` remains for a command that was passed on before the home learned of the cold start: nothing can show that it never ran. It also remains,
 for at most 1.5 s after a cold start, for one that reaches the other partition only by an undeclared read, or whose home's leader has restarted meanwhile.
+A home cannot foresee an undeclared read, and refusing all its commands would stop every partition at each cold start of one.
+`TestUndeclaredReadDoesNotMeetTheFenceOfAnotherPartition` is an expected failure.
 
 ## Cost
 
