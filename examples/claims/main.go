@@ -38,7 +38,7 @@ var module = &sdk.Module{
 	}, payout.ListHandlers()...),
 	// A version without this field stores claims that the member's ClaimIDCases does not cover. It
 	// also assumes that spending never exceeds the plan's limits, which update_member can lower.
-	Required: []string{"field member/member/claim_id_cases_generation"},
+	Required: []string{"field member/member/claim_id_cases_generation", payout.RequiredField},
 }
 
 func init() { sdk.Register(module) }

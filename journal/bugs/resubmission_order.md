@@ -10,6 +10,6 @@
 the resubmitted one would need a second key. `PayClaim` offsets it and emits nothing. If the claim was resubmitted first, its callback offsets it. A shortfall becomes a failed payout, and a surplus an ordinary overpayment.
 
 **Cost.** Up to two more row reads for each claim of a provider with lost payouts. A lost claim that is never resubmitted stays an overpayment that no other claim recovers.
-The fix is in the module, so it needs a deployment. A rollback of the module while such a callback is pending books that payout twice in the ledger.
+The fix is in the module, so it needs a deployment. An earlier version would book such a payout twice, so a rollback to one is refused.
 
 **Test.** `TestLostClaimsResubmittedInAnotherOrderAreNotPaidAgain` and `TestLostPayoutIsBookedOnceWheneverItsClaimIsResubmitted` fail without the fix. The script now has 10,000 cents paid.

@@ -2,6 +2,10 @@ package payout
 
 import "github.com/nivara-health/quorate/sdk"
 
+// RequiredField belongs in sdk.Module.Required. A version without it lets another claim
+// recover a lost payout, and then books that payout again when its own claim is resubmitted.
+const RequiredField = "field provider/provider/reserved_cents"
+
 // ListHandlers returns the handlers that use only a provider.
 func ListHandlers() []sdk.Handler {
 	provider := DeclareProvider()
@@ -27,6 +31,7 @@ func NewModule() *sdk.Module {
 	return &sdk.Module{
 		Name:        "payout",
 		EntityTypes: []*sdk.EntityType{ProviderEntity},
+		Required:    []string{RequiredField},
 		Handlers: append(ListHandlers(),
 			sdk.Query("check_provider", checkProvider, DeclareProvider()).Export(),
 			sdk.Command("pay_claim", payClaim, DeclareProvider()).Export().HideFromClients(),

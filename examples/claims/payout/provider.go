@@ -61,9 +61,9 @@ type Provider struct {
 	// IsReissuePending is true until the bank answers the last such payout.
 	IsReissuePending bool `quorate:"10,is_reissue_pending"`
 	// LostPayoutCount counts the provider's rows in lostPayouts.
-	LostPayoutCount int64 `quorate:"11,lost_payout_count"`
+	LostPayoutCount int64 `quorate:"20,lost_payout_count"`
 	// ReservedCents of the overpayment are lost payouts that only their own claims may recover.
-	ReservedCents int64 `quorate:"12,reserved_cents"`
+	ReservedCents int64 `quorate:"21,reserved_cents"`
 }
 
 // ProviderRequest is the request of get_ledger and reissue_payouts.
