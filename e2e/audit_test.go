@@ -40,6 +40,7 @@ func testAuditCommands(t *testing.T, cluster *devCluster) {
 	var answer struct{ Result, Receipt json.RawMessage }
 	require.NoError(t, json.Unmarshal([]byte(response), &answer))
 	verify(0, proof, request, string(answer.Result))
+	verify(0, proof, request, strings.Replace(response, "{", `{"replayed": false, `, 1))
 	verify(1, proof, request, `{"plan_paid_cents": 999999, "result": `+string(answer.Result)+`}`)
 	var receipt client.Receipt
 	require.NoError(t, json.Unmarshal(answer.Receipt, &receipt))

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +54,19 @@ func TestKeyThatWasCertifiedForTwoNodesCountsOnce(t *testing.T) {
 	proof.Checkpoint = audit.JoinNote(text, getSigner(1).Sign(text), getSigner(2).Sign(text))
 	_, err := c.keys.TrustRoot.Verify(proof)
 	require.ErrorContains(t, err, "signed by 1 of 3 members")
+}
+
+func TestReplicaWithoutACertifiedKeyIsNotReadyUntilATimeout(t *testing.T) {
+	for rotatedCount, expectedDelay := range map[int]time.Duration{1: 0, 2: keyCertificationTimeout} {
+		c := newTestCluster(t, 1, 1, 3)
+		c.RunFor(time.Minute + time.Millisecond)
+		for _, replica := range c.groups[0].replicas[1:][:rotatedCount] {
+			replica.ready.Store(false)
+			replica.replaceSigner(audittest.DeriveSigner(replica.config.NodeID.String(), "rotated"))
+		}
+		rotated, start := c.groups[0].replicas[1], c.GetElapsed()
+		require.True(t, c.RunUntil(time.Minute, rotated.IsReady))
+		require.InDelta(t, expectedDelay, c.GetElapsed()-start, float64(4*idleTickInterval))
+		require.EqualValues(t, 2-rotatedCount, rotated.machine.GetNotes().GetMembershipCount())
+	}
 }

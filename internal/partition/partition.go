@@ -93,6 +93,8 @@ type Partition struct {
 	leader *leader
 	// lastEntryTime is the monotonic time at which the last entry with a stamp was applied.
 	lastEntryTime time.Duration
+	// keyCertificationDeadline is 0 unless readiness waits for the certification of the node's key.
+	keyCertificationDeadline time.Duration
 	// isSharingSlots is true while the node hosts MinSharingReplicas.
 	isSharingSlots bool
 
@@ -226,7 +228,7 @@ func (p *Partition) sendReplicaMessage(node group.NodeID, message *corepb.PeerMe
 // updateReadiness ignores a full archive backlog, whose repair may be a rolling restart.
 func (p *Partition) updateReadiness() {
 	if !p.IsReady() && p.status.CaughtUp && p.getUnreadyReason() == "" &&
-		p.machine.GetModules().PreloadActiveVersions() {
+		p.machine.GetModules().PreloadActiveVersions() && !p.awaitsKeyCertification() {
 		p.ready.Store(true)
 		p.listPaymentHolds() // A follower asks the archive now, so that a later outage does not hold its payments.
 	}

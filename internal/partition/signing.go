@@ -4,10 +4,30 @@ package partition
 
 import (
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 )
+
+// keyCertificationTimeout lets a partition that has lost its majority of keys go on serving commands.
+const keyCertificationTimeout = 30 * time.Second
+
+// awaitsKeyCertification keeps a replica that cannot sign from being ready, so that a rolling restart does not take the next key too.
+func (p *Partition) awaitsKeyCertification() bool {
+	switch now := p.loop.GetElapsed(); {
+	case !p.verifier.LacksCertifiedKey():
+		p.keyCertificationDeadline = 0
+		return false
+	case p.keyCertificationDeadline == 0:
+		p.keyCertificationDeadline = now + keyCertificationTimeout
+	case now >= p.keyCertificationDeadline && p.verifier.HasUsableKey():
+		p.config.Logger.Error("no majority has certified signing_key; restore the nodes' previous keys, and rotate no other", "partition", p.config.ID)
+		p.keyCertificationDeadline = 0
+		return false
+	}
+	return true
+}
 
 func (p *Partition) newVerifier() *checkpoint.Verifier {
 	configuration := checkpoint.Config{

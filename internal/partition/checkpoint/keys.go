@@ -44,6 +44,19 @@ func (v *Verifier) isKeyOutdated() bool {
 	return false
 }
 
+// HasUsableKey reports whether the node's current key is its alone, and so can be certified.
+func (v *Verifier) HasUsableKey() bool { return v.getUsableKey(v.config.NodeID) != "" }
+
+// LacksCertifiedKey reports whether the voters' membership lists this node with a key that it no longer has.
+func (v *Verifier) LacksCertifiedKey() bool {
+	membership, _ := v.findClosestMembership(v.config.GetVoters())
+	if membership == nil {
+		return false
+	}
+	key := membership.GetVerifierKey(v.config.NodeID)
+	return key != "" && !slices.ContainsFunc(v.config.Signer.ListKeys(), func(signer *audit.Signer) bool { return signer.GetVerifierKey() == key })
+}
+
 // selectSigners returns the node's current key, and each previous one that the signers of text may list.
 func (v *Verifier) selectSigners(text string) []*audit.Signer {
 	signers := v.config.Signer.ListKeys()
@@ -55,7 +68,7 @@ func (v *Verifier) selectSigners(text string) []*audit.Signer {
 
 // AnnounceKey runs periodically. It tells leader of a new key, since an idle partition requests no signature.
 func (v *Verifier) AnnounceKey(leader group.NodeID) {
-	if len(v.loadMemberships()) > 0 && v.getUsableKey(v.config.NodeID) == "" && !v.hasLoggedRepeatedKey {
+	if len(v.loadMemberships()) > 0 && !v.HasUsableKey() && !v.hasLoggedRepeatedKey {
 		v.hasLoggedRepeatedKey = true
 		v.config.Logger.Error("signing_key is or was the key of another node, and is not certified; replace it with a new key")
 	}
