@@ -1,6 +1,6 @@
 # Positions in a suffix that a cold start adopts
 
-> Not in the product. This entry describes commit 9f5161b, which was reverted. A bug fix that was ported from it has its own entry.
+> This entry describes commit 9f5161b, which was reverted. Its fix is in the product again, from protocol 3: [bugs/lost_position_is_accepted.md](bugs/lost_position_is_accepted.md).
 
 ## Problem
 

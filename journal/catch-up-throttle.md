@@ -1,6 +1,6 @@
 # Throttling catch-up and snapshots
 
-> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/catch-up-throttle.md` shows describe commit 9f5161b, which was reverted.
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/catch-up-throttle.md` shows describe commit 9f5161b, which was reverted. Its fix of rebuilds is in the product again: [bugs/K11.md](bugs/K11.md).
 
 ## Problem
 A node's return raised p99 up to twenty times ([scale.md](scale.md)). Each leader sent a returning follower 1 MiB at once and more with each

@@ -1,6 +1,6 @@
 # A large state on five machines
 
-> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/large-state.md` shows describe commit 9f5161b, which was reverted.
+> Partly not in the product. The passages that `git diff fc25118 9f5161b -- journal/large-state.md` shows describe commit 9f5161b, which was reverted. Its fix of rebuilds is in the product again: [bugs/K11.md](bugs/K11.md).
 
 ## Problem
 
