@@ -40,3 +40,4 @@ A node waits 1 s instead of 1.5 s for the leader of a command with a renewable I
 the fix. So did, each in its way, `TestRenewableIDBeforeTheFenceIsRefusedAsUnexecuted`, `TestIDIsRenewedOnlyAfterAnAbandonedAttemptWasRefused`,
 `TestRefusalOfARenewableCommandAwaitsItsEarlierAttempt` and `TestRenewableCommandIsNotForwardedJustBeforeItsTimeout`,
 and `TestRenewableIDIsRefusedWithoutTheApplyLoop`. The two original tests are unchanged.
+With the final fix, each passed 30 of 30 runs beside other builds and tests, at a load average of about 50 on 32 cores.
