@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"context"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +36,12 @@ func TestNodeServesWithoutALogReader(t *testing.T) {
 			waitUntilServing(t, clusterFilePath)
 			require.NoError(t, command.Process.Signal(unix.SIGTERM))
 			require.NoError(t, command.Wait())
+
+			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+			defer cancel()
+			failing := exec.CommandContext(ctx, executable, "node", "--config", "missing.json")
+			failing.Stderr = writer
+			require.EqualError(t, failing.Run(), "exit status 1")
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -48,6 +49,8 @@ type commandLine struct {
 	GatewayStub gatewayStubCommand `cmd:"" help:"Run the stand-in bank."`
 	Version     versionCommand     `cmd:"" help:"Print the build and the protocol versions that it implements."`
 }
+
+const lastLineTimeout = 2 * time.Second
 
 // exitError is an error with its own exit code.
 type exitError struct {
@@ -96,6 +99,10 @@ func runCommandLine(arguments []string) (exitCode int) {
 	}
 	if ctx.Err() != nil && exitCode != exitOutcomeUnknown {
 		exitCode = exitInterrupted
+	}
+	if invocation.Command() == "node" {
+		// A stalled log reader must not keep a failed node from its restart.
+		time.AfterFunc(lastLineTimeout, func() { os.Exit(exitCode) })
 	}
 	fmt.Fprintf(os.Stderr, "quorate: %v\n", err)
 	return exitCode
