@@ -78,7 +78,9 @@ groups:
           summary: "p99 of commands is over 50 ms."
           runbook: docs/operating/runbook.md#overload
       - alert: QuorateDiskSlow
-        expr: quorate_log_write_delay_seconds > 0.1
+        expr: >-
+          rate(quorate_log_sync_seconds_total[5m]) / rate(quorate_log_syncs_total[5m]) > 0.1
+          or quorate_log_write_delay_seconds > 0.1
         for: 2m
         labels: {severity: warning}
         annotations:

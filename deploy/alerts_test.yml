@@ -80,3 +80,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="QuorateDuplicateNode"}', value: 1}]
+
+  - name: slow syncs alert although no scrape meets one, and so does a sync that never ends
+    interval: 1m
+    input_series:
+      - {series: 'quorate_log_syncs_total{job="quorate", instance="slow"}', values: 0+60x10}
+      - {series: 'quorate_log_sync_seconds_total{job="quorate", instance="slow"}', values: 0+24x10}
+      - {series: 'quorate_log_write_delay_seconds{job="quorate", instance="slow"}', values: 0x10}
+      - {series: 'quorate_log_syncs_total{job="quorate", instance="fast"}', values: 0+60000x10}
+      - {series: 'quorate_log_sync_seconds_total{job="quorate", instance="fast"}', values: 0+24x10}
+      - {series: 'quorate_log_write_delay_seconds{job="quorate", instance="stuck"}', values: 0+60x10}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="QuorateDiskSlow", alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{instance="slow"}', value: 1}, {labels: '{instance="stuck"}', value: 1}]
