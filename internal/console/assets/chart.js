@@ -44,6 +44,10 @@ export function createChart(samples, unit, lines) {
   for (let ageMs = 0; ageMs <= windowMs; ageMs += 60_000) {
     chart.append(createShape("text", { x: getX(ageMs), y: PLOT.bottom + 18, "text-anchor": ageMs ? "middle" : "end" }, ageMs ? `−${ageMs / 60_000} min` : "now"));
   }
+  for (const sample of samples.filter(({ isPartial }) => isPartial)) {
+    const x = getX((newest?.timeMs ?? 0) - sample.timeMs);
+    chart.append(createShape("line", { x1: x, x2: x, y1: PLOT.top, y2: PLOT.bottom, class: "partial" }));
+  }
   for (const line of lines.toReversed()) {
     const segments = samples.map((sample, index) => {
       const earlier = samples[index - 1];
@@ -58,8 +62,8 @@ export function createChart(samples, unit, lines) {
     return createElement("span", {}, createElement("i", { className: line.color }), `${line.label} `,
       createElement("b", {}, Number.isFinite(value) ? formatNumber(value) + unit : newest?.isPartial ? "unknown" : "–"));
   });
-  if (newest?.isPartial) {
-    legend.push(createElement("span", { className: "warning" }, "Not all partitions are counted"));
+  if (samples.some(({ isPartial }) => isPartial)) {
+    legend.push(createElement("span", { className: "warning" }, "Not all partitions are counted at the dashed lines"));
   }
   return createElement("div", {}, createElement("div", { className: "legend" }, ...legend), chart);
 }

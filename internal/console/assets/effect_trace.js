@@ -9,10 +9,10 @@ import { computeSum } from "./series.js";
 
 /** @typedef {{partition: number, leaf_index: number} & EffectTrace} Search The trace of one leaf so far. */
 
-/** @param {Api} api @param {{partition: number, leaf_index: number}[]} leaves */
-export function createEffectSection(api, leaves) {
+/** @param {Api} api @param {{partition: number, leaf_index: number}[]} leaves @param {string} title */
+export function createEffectSection(api, leaves, title) {
   if (!api.hasRole("audit")) {
-    return createSection("Payouts and other effects", createRoleNote("audit", "Effects"));
+    return createSection(title, createRoleNote("audit", "Effects"));
   }
   /** @type {Search[]} */
   const searches = leaves.map(({ partition, leaf_index }) => ({ partition, leaf_index, intents: [], results: [], next_leaf_index: 0, tree_size: 0 }));
@@ -55,7 +55,7 @@ export function createEffectSection(api, leaves) {
         scope, unsearchedCount > 0 && `Not searched yet: ${formatNumber(unsearchedCount)} newer leaves.`)));
   };
   void runSearch(false);
-  return createSection("Payouts and other effects", content);
+  return createSection(title, content);
 }
 
 /** @param {Api} api @param {Search} search */

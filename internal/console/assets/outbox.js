@@ -16,6 +16,8 @@ import { computeSum } from "./series.js";
 /** @typedef {Outbox & {partition: number}} PartitionOutbox */
 
 const PAGE_SIZE = 100;
+/** An outbox with pending intents counts as retrying for this long after an error. */
+const RECENT_ERROR_MS = 60_000;
 const COUNT_HEADINGS = ["#Pending", "#Needs review", "#Callback failed", "#Applied", "#Declined"];
 const COUNT_FIELDS = /** @type {const} */ (["pending_count", "needs_review_count", "callback_failed_count", "applied_count", "declined_count"]);
 
@@ -98,7 +100,7 @@ async function createOutboxPage(api, outbox, firstSequence) {
 
 /** @param {Api} api @param {Intent[]} intents @param {string} emptyText */
 function createIntentTable(api, intents, emptyText) {
-  return createTable(["Intent", "Entity", "State", "Created", ""], intents.map((intent) => [
+  return createTable(["Intent", "Entity", "State", "Last queued", ""], intents.map((intent) => [
     createElement("div", {}, createCode(intent.key), createNote(`${intent.effect} to ${intent.gateway} · `,
       createLink("command", buildPath`#command/${intent.partition}/${intent.leaf_index}`))),
     createElement("span", { className: "wrap" }, intent.entity),
@@ -130,10 +132,12 @@ function createIntentButtons(api, { partition, gateway, sequence, key, entity, s
 function createDeliveryState(outboxes, partitions) {
   const pausedCount = outboxes.filter((outbox) => outbox.paused).length;
   const heldCount = outboxes.filter((outbox) => outbox.hold && !outbox.paused).length;
+  const retryingCount = outboxes.filter((outbox) =>
+    !outbox.paused && !outbox.hold && outbox.pending_count > 0 && Date.now() - Date.parse(outbox.last_error_at ?? "") < RECENT_ERROR_MS).length;
   const lostCount = computeSum(outboxes, (outbox) => outbox.lost_payment_count ?? 0);
   const unknownCount = countUnanswered(partitions);
   const counts = /** @type {const} */ ([
-    ["good", "active", partitions.length - pausedCount - heldCount - unknownCount],
+    ["good", "active", partitions.length - pausedCount - heldCount - retryingCount - unknownCount], ["warning", "retrying", retryingCount],
     ["warning", "paused", pausedCount], ["warning", "held", heldCount], ["error", "unknown", unknownCount],
   ]);
   const failed = outboxes.filter((outbox) => outbox.last_error).sort((a, b) => Date.parse(b.last_error_at ?? "") - Date.parse(a.last_error_at ?? ""))[0];
@@ -175,7 +179,7 @@ function createGatewayTable(api, status, allOutboxes) {
         outboxes.some((outbox) => outbox.reconcile_since) && createActionButton("end_reconciliation", "End reconciliation",
           "Intents are then sent without a look-up first. Confirm only once every command that may have been lost has been submitted again.")),
     ];
-  }), describeEmptyList("No command has emitted an intent yet.", isPartial));
+  }), describeEmptyList("No command has emitted an intent yet. Until then, only 'quorate effects pause' can pause a gateway.", isPartial));
 }
 
 /**

@@ -17,6 +17,7 @@ export function openOverview(container) {
     createMissingWarning(status.partitions),
     ...createActivationAlerts(status.activations ?? []),
     createSummary(status),
+    ...createQueueNotes(status),
     !activity ? createSection("Rate and latency", createRoleNote("monitor", "The charts")) : createElement("div", { className: "columns" },
       createSection("Rate", createChart(samples, "/s", [
         { label: "Commands", color: "accent", getValue: (sample) => sample.commandRate },
@@ -73,6 +74,17 @@ function createSummary({ nodes, partitions }) {
     createTile("Pending effects", formatSum(computeSum(outboxes, (outbox) => outbox.pending_count), isPartial), "#outbox"),
     createTile("Effects to review", formatSum(reviewCount, isPartial), "#outbox", reviewCount > 0 ? "warning" : ""),
     createTile("Failed or blocked sends", formatSum(sendCount, isPartial), "#overview", sendCount > 0 ? "warning" : ""));
+}
+
+/** Names what waits for an operator although every partition serves. @param {Status} status */
+function createQueueNotes({ partitions }) {
+  const answered = listAnswered(partitions);
+  const texts = answered.flatMap(({ outboxes }) => outboxes).filter((outbox) => outbox.paused || outbox.hold)
+    .map((outbox) => `Delivery to ${outbox.gateway} is ${outbox.paused ? "paused" : "held"} on at least one partition.`);
+  if (answered.some(({ sends }) => sends.blocked_count > 0 || sends.failed_count)) {
+    texts.push("Some sends have failed or are blocked. 'quorate status' has the details.");
+  }
+  return [...new Set(texts)].map((text) => createElement("p", { className: "warning" }, text));
 }
 
 /** @param {PartitionStatus} partition */

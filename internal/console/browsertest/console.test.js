@@ -185,6 +185,8 @@ test("an operator pauses, resumes and resolves, and markup in an ID stays text",
   await waitForText(page, "Review queue", `provider:r01/${name}`);
   assert.equal(await page.locator("main img, td b").count(), 0);
   await saveScreenshot(page, "review queue");
+  await page.setViewportSize({ width: 1280, height: 800 });
+  assert.equal(await page.getByRole("region", { name: "Review queue" }).locator(".scroll").evaluate((element) => element.scrollWidth - element.clientWidth), 0);
   await page.getByRole("link", { name: "command", exact: true }).click();
   await waitForText(page, "Audit leaf: decision", response.receipt.command_id);
   await waitForText(page, EFFECTS, `${key}1needs review`);
@@ -290,6 +292,36 @@ test("a silent node and an invalid address are reported, and a failed request ke
   await page.getByRole("alert").filter({ hasText: "The address is not valid" }).waitFor();
   await page.route("**/v1/status", () => {});
   await page.getByRole("alert").filter({ hasText: "has not answered yet" }).waitFor();
+});
+
+test("a paused or failing gateway and a partial sample are marked", async (t) => {
+  const status = await fetchStatus();
+  const [first, second] = listAnswered(status.partitions).flatMap((partition) => partition.outboxes);
+  Object.assign(first ?? {}, { paused: true });
+  Object.assign(second ?? {}, { paused: false, pending_count: 1, last_error: "send: refused", last_error_at: new Date().toISOString() });
+  const page = await openConsole(t);
+  await waitForText(page, "Rate", /Commands [\d.]+\/s/);
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/v1/activity", async (route) => {
+    const activity = await (await route.fetch()).json();
+    activity.partitions[0].node = "n9";
+    await route.fulfill({ json: activity });
+  }, { times: 1 });
+  await page.getByText("Delivery to bank is paused").waitFor();
+  await page.locator(".chart line.partial").first().waitFor({ state: "attached" });
+  await openPage(page, "Outbox");
+  await waitForText(page, "Gateways", "retrying on 1 of 3");
+});
+
+test("the leaf of a payout's result names no command", async (t) => {
+  const claim = prepareClaim("result-leaf");
+  const response = submitCommand("submit_claim", claim);
+  await waitUntil(async () => queryLedger(claim.provider_id).payout_settled_cents === 1234);
+  const page = await openConsole(t);
+  await followReceipt(page, response);
+  await page.getByRole("region", { name: EFFECTS }).getByRole("link", { name: /^leaf/ }).click();
+  await page.getByRole("region", { name: "Effects that this result's callback emitted" }).waitFor();
+  assert.doesNotMatch((await page.getByRole("region", { name: "Audit leaf: effect result" }).textContent()) ?? "", /Command ID/);
 });
 
 test("an earlier version is activated", async (t) => {
