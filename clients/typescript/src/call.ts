@@ -21,6 +21,8 @@ export class Call {
   commandId: string | undefined;
   /** True if no earlier call has sent commandId, so that this one may replace it. */
   isIdRenewable = false;
+  /** Defers the timeout of the call to the end of the current attempt. */
+  isDownloading = false;
   readonly #nodes: NodeSet;
   readonly #budgets: RetryBudgets;
   /** The partition that was unavailable at the last attempt, if a node has named one. */
@@ -52,7 +54,7 @@ export class Call {
     const marginMs = Math.min(Math.floor(timeoutMs / 4), maxAnswerMarginMs);
     this.#timeout = setTimeout(() => {
       const error = (this.#timeoutError = new Error(`call timed out after ${timeoutMs} ms`));
-      this.#timeout = setTimeout(() => this.cancel(error), marginMs);
+      this.#timeout = setTimeout(() => (this.isDownloading ? (this.#cancellation ??= error) : this.cancel(error)), marginMs);
       this.#cancelRefusedCommandInMargin();
     }, timeoutMs - marginMs);
   }
@@ -89,7 +91,7 @@ export class Call {
       this.#interruptWait = exchange.cancel;
       this.#isAttemptInFlight = true;
       const outcome = await exchange.outcome;
-      this.#isAttemptInFlight = false;
+      this.#isAttemptInFlight = this.isDownloading = false;
       this.#interruptWait = undefined;
       let failure: Failure;
       if ("error" in outcome) {

@@ -114,7 +114,7 @@ export class Client {
   /** Returns the next page of a partition's change feed. After `cursor_lost`, replace the copy with `exportRows`. */
   readChanges({ partition, cursor, from, tables = [], limit, waitMs }: ChangeRequest, options: CallOptions = {}): Promise<ChangePage> {
     const path = formatPagePath(partition, "feed", tables, { cursor, from, limit, wait_ms: waitMs });
-    return this.#fetchDocument(path, options, (body) => decodePage<ChangePage>(body, "records"));
+    return this.#fetchPage(path, options, (body) => decodePage<ChangePage>(body, "records"));
   }
 
   /** Yields page after page, empty ones too, until a request fails after its retries. `options` apply to each request. */
@@ -132,7 +132,7 @@ export class Client {
     let pageToken: string | undefined;
     do {
       const path = formatPagePath(partition, "rows", pageToken ? [] : tables, { page_token: pageToken });
-      const page = await this.#fetchDocument(path, options, (body) => decodePage<RowPage>(body, "rows"));
+      const page = await this.#fetchPage(path, options, (body) => decodePage<RowPage>(body, "rows"));
       pageToken = page.next_page_token;
       yield page;
     } while (pageToken);
@@ -147,6 +147,12 @@ export class Client {
 
   #fetchDocument<Value>(path: string, options: CallOptions, decode: (body: string) => Value): Promise<Value> {
     return this.#runCall(options, (call) => call.sendUntilAnswered({ path, headers: { authorization: this.#authorization } }, ({ body }) => decode(body)));
+  }
+
+  /** A page does not time out while it keeps arriving: over a slow link, each retry would time out too. */
+  #fetchPage<Value>(path: string, options: CallOptions, decode: (body: string) => Value): Promise<Value> {
+    const headers = { authorization: this.#authorization };
+    return this.#runCall(options, (call) => call.sendUntilAnswered({ path, headers, onProgress: () => (call.isDownloading = true) }, ({ body }) => decode(body)));
   }
 
   #buildRequest(call: Call, path: string, request: object | string, options: HandlerOptions): HTTPRequest {

@@ -14,6 +14,8 @@ export interface HTTPRequest {
   headers: Record<string, string>;
   /** Selects POST instead of GET. */
   body?: string;
+  /** Follows each part of a successful response's body, which then restarts the timeout. */
+  onProgress?: () => void;
 }
 
 export interface HTTPResponse {
@@ -55,7 +57,7 @@ export class Connection {
   }
 
   /** Sends request once. timeoutMs begins when it has a socket, so a local queue does not count against the node. */
-  sendRequest({ path, headers, body }: HTTPRequest, timeoutMs: number, isBackground = false): Exchange {
+  sendRequest({ path, headers, body, onProgress }: HTTPRequest, timeoutMs: number, isBackground = false): Exchange {
     const request = http.request({ ...this.#options, method: body === undefined ? "GET" : "POST", path, headers });
     const exchange: Partial<Exchange> = {};
     exchange.outcome = new Promise((resolve) => {
@@ -81,6 +83,10 @@ export class Connection {
         let byteCount = 0;
         response.on("error", fail).on("data", (chunk: Buffer) => {
           chunks.push(chunk);
+          if (onProgress && response.statusCode === 200) {
+            timer?.refresh();
+            onProgress();
+          }
           if ((byteCount += chunk.length) > maxResponseBytes) fail(new Error(`response exceeds ${maxResponseBytes} bytes`));
         });
         response.on("end", () => {

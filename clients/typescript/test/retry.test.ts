@@ -262,3 +262,13 @@ test("the retries of an unavailable partition do not delay those of another call
   await client.submit("m", "healthy", {});
   assert.ok(attempts.length - previousCount < 1000);
 });
+
+test("a page of the feed times out only if its body stops arriving", async (context) => {
+  const sendSlowly: Reply = async (response) => {
+    for (let index = 0; index < 30; index++) await sleep(100, response.write(" "));
+    response.end('{"records": [], "cursor": "next"}');
+  };
+  const { client } = await startNodes(context, [sendSlowly, (response) => response.write(" ")], { timeoutMs: 2000, attemptTimeoutMs: 2000 });
+  assert.equal((await client.readChanges({ partition: 0, from: "start" })).cursor, "next");
+  await assert.rejects(client.readChanges({ partition: 0, cursor: "next" }), { code: "unavailable" });
+});
