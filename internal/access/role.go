@@ -31,10 +31,8 @@ const (
 var Roles = []Role{RoleSubmit, RoleRead, RoleAudit, RoleFeed, RoleDeploy, RoleMonitor, RoleAdmin}
 
 const (
-	// MaxCredentialCount bounds a cluster's tokens, revoked and expired ones included.
-	MaxCredentialCount = 4096
-	maxModuleCount     = 32
-	tokenIDBytes       = 8
+	maxModuleCount = 32
+	tokenIDBytes   = 8
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9_.@-]{1,64}$`)

@@ -56,14 +56,14 @@ func (c *Control) administer(request *wire.AdministrationRequest, respond func(*
 func (c *Control) validateAdministration(request *wire.AdministrationRequest) *wire.Response {
 	switch operation := request.Operation.(type) {
 	case *wire.AdministrationRequest_MergeCredentials:
-		credentials := c.machine.catalog.Credentials
-		for _, update := range operation.MergeCredentials.Credentials {
+		updates := operation.MergeCredentials.Credentials
+		for _, update := range updates {
 			if err := access.Validate(update); err != nil {
 				return wire.NewErrorResponse(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 			}
-			if len(credentials) >= access.MaxCredentialCount && !update.Revoked && access.Find(credentials, update.TokenHash) == nil {
-				return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE, "the cluster has %d tokens, limit %d", len(credentials), access.MaxCredentialCount)
-			}
+		}
+		if err := access.CheckCapacity(c.machine.catalog.Credentials, updates, c.config.Loop.GetUnixNanos()); err != nil {
+			return wire.NewErrorResponse(wire.Code_CODE_TOO_LARGE, "%v", err)
 		}
 	case *wire.AdministrationRequest_RecordAction:
 		if length := len(operation.RecordAction.Id); length != operationIDBytes {
