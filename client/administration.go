@@ -43,6 +43,9 @@ type Revocation struct {
 	// Replicated is false if the control group has not confirmed the revocation.
 	// The node refuses the token anyway, and tells the control group when it returns.
 	Replicated bool `json:"replicated"`
+	// Complete means that more than half of the nodes have it too, so that all others refuse the token
+	// by the end of their token lease. Otherwise one side of a split may accept it for as long as that lasts.
+	Complete bool `json:"complete"`
 }
 
 // OperatorAction records one request that could change the cluster.

@@ -36,6 +36,8 @@ type Config struct {
 	CertificateAuthorityFile string
 	// TrustRootFile names the cluster's trust-root file. Only VerifyReceipt reads it.
 	TrustRootFile string
+	// ClusterSecret is the cluster_secret of a node's config. Only ForceRecovery needs it, at a node without a token lease.
+	ClusterSecret []byte
 	// MaxInFlight bounds the unfinished commands and queries; further calls block.
 	MaxInFlight int
 	// RequestTimeout bounds a request with all its retries. It does not end a page of the feed that keeps arriving.

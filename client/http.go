@@ -29,7 +29,8 @@ type httpCall struct {
 	// timeout replaces Config.RequestTimeout and attemptTimeout if it is set.
 	timeout time.Duration
 	// extraTimeout is added to the timeout of each attempt.
-	extraTimeout time.Duration
+	extraTimeout  time.Duration
+	recoveryProof string
 	// isDownload exempts a response from both timeouts while its body keeps arriving.
 	isDownload bool
 	// onProgress, unless it is nil, follows each read of a successful response's body.
@@ -110,6 +111,9 @@ func (c *Client) sendHTTP(ctx context.Context, destination *node, call httpCall,
 		return newError(CodeInvalidRequest, "%v", err)
 	}
 	c.authorize(request.Header)
+	if call.recoveryProof != "" {
+		request.Header.Set(protocol.HeaderRecoveryProof, call.recoveryProof)
+	}
 	if !call.id.IsZero() {
 		request.Header.Set(protocol.HeaderIdempotencyKey, call.id.String())
 		request.Header.Set(protocol.HeaderNodeURL, destination.url)

@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/server/protocol"
 )
 
 // deployTimeout covers staging and compiling a module on every partition.
@@ -115,7 +118,11 @@ func (c *Client) OperateEffects(ctx context.Context, operation EffectOperation) 
 // partition number, from a bare majority of its replicas. Acknowledged commands
 // are lost if one of those has an old disk. It returns once recovery has begun.
 func (c *Client) ForceRecovery(ctx context.Context, nodeURL, group string) error {
-	return c.operateNode(ctx, nodeURL, "/v1/groups/"+url.PathEscape(group)+"/force-recovery")
+	call := httpCall{nodeURL: nodeURL, path: "/v1/groups/" + url.PathEscape(group) + "/force-recovery"}
+	if tokenHash := sha256.Sum256([]byte(c.config.Token)); len(c.config.ClusterSecret) > 0 {
+		call.recoveryProof = protocol.ComputeRecoveryProof(c.config.ClusterSecret, tokenHash[:])
+	}
+	return c.postOnce(ctx, call)
 }
 
 // ConfirmClock tells the node at nodeURL that its clock is correct after a step.
@@ -125,9 +132,14 @@ func (c *Client) ConfirmClock(ctx context.Context, nodeURL string) error {
 
 // operateNode makes one attempt: these actions are not deduplicated, and an operator decides on a repeat.
 func (c *Client) operateNode(ctx context.Context, nodeURL, path string) error {
+	return c.postOnce(ctx, httpCall{nodeURL: nodeURL, path: path})
+}
+
+func (c *Client) postOnce(ctx context.Context, call httpCall) error {
+	call.method = http.MethodPost
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
-	if failure := c.sendHTTP(ctx, c.getNode(nodeURL), httpCall{method: http.MethodPost, path: path}, &struct{}{}); failure != nil {
+	if failure := c.sendHTTP(ctx, c.getNode(call.nodeURL), call, &struct{}{}); failure != nil {
 		return failure
 	}
 	return nil

@@ -13,7 +13,7 @@ import (
 // confirm it, it tells each node. Its error names the nodes that may still accept the token.
 func (c *Client) RevokeTokenEverywhere(ctx context.Context, tokenID string) error {
 	revocation, err := c.RevokeToken(ctx, "", tokenID)
-	if err != nil {
+	if err != nil || revocation.Complete {
 		return err
 	}
 	status, err := c.GetStatus(ctx)

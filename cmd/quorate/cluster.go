@@ -141,6 +141,7 @@ type clusterRecoverCommand struct {
 	Group          string `arg:"" help:"A partition number, or 'control'."`
 	Node           string `required:"" placeholder:"NAME" help:"A running node with a replica of the group, such as n1."`
 	AcceptDataLoss bool   `help:"Confirm that acknowledged commands are lost if a remaining replica has an old disk."`
+	Config         string `placeholder:"FILE" help:"Any node's config, whose secret a node without a token lease requires. Default: that of --node, beside the cluster file."`
 	clientFlags
 }
 
@@ -152,6 +153,12 @@ func (c *clusterRecoverCommand) Run(ctx context.Context) error {
 	nodeURL, err := c.findNodeURL(c.Node)
 	if err != nil {
 		return err
+	}
+	nodeConfig, err := config.ReadNode(cmp.Or(c.Config, filepath.Join(filepath.Dir(c.Cluster), c.Node+".json")))
+	if err == nil {
+		c.clusterSecret = nodeConfig.ClusterSecret
+	} else if c.Config != "" {
+		return fmt.Errorf("--config: %w", err)
 	}
 	return c.useClient(func(clusterClient *client.Client) error {
 		if err := clusterClient.ForceRecovery(ctx, nodeURL, c.Group); err != nil {

@@ -56,6 +56,8 @@ func getDefaultVariables() kong.Vars {
 type clientFlags struct {
 	Cluster string        `required:"" env:"QUORATE_CLUSTER" placeholder:"FILE" help:"The cluster.json that 'dev' or 'cluster create' wrote."`
 	Timeout time.Duration `default:"30s" help:"Time limit of each request, retries included."`
+
+	clusterSecret []byte
 }
 
 func (f *clientFlags) loadClusterFile() (*client.ClusterFile, error) {
@@ -78,7 +80,7 @@ func (f *clientFlags) useClient(action func(*client.Client) error) error {
 		return err
 	}
 	clientConfig := file.GetConfig()
-	clientConfig.RequestTimeout = f.Timeout
+	clientConfig.RequestTimeout, clientConfig.ClusterSecret = f.Timeout, f.clusterSecret
 	clusterClient, err := client.New(clientConfig)
 	if err != nil {
 		return err

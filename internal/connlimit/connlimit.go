@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 )
 
 // Role is what a connection has authenticated as.
@@ -29,13 +30,16 @@ type listener struct {
 	mutex                  sync.Mutex
 	openCount, clientCount int
 	// evictable holds each open *connection with roleNone, oldest first.
-	evictable list.List
+	evictable                                 list.List
+	smallHeaders, largeHeaders, clientHeaders headerBudget
 }
 
 type connection struct {
 	*net.TCPConn
-	listener *listener
-	// element, role and isClosed belong to listener.mutex.
+	listener               *listener
+	isRequestAuthenticated atomic.Bool
+	// The other fields belong to listener.mutex.
+	charge   headerCharge
 	element  *list.Element
 	role     Role
 	isClosed bool
@@ -43,7 +47,10 @@ type connection struct {
 
 // NewListener returns a listener that keeps at most limit connections open.
 func NewListener(inner *net.TCPListener, limit int) net.Listener {
-	return &listener{TCPListener: inner, limit: limit}
+	return &listener{
+		TCPListener: inner, limit: limit, clientHeaders: headerBudget{maxBytes: clientHeaderBudgetBytes},
+		smallHeaders: headerBudget{maxBytes: smallHeaderBudgetBytes}, largeHeaders: headerBudget{maxBytes: largeHeaderBudgetBytes},
+	}
 }
 
 // Accept implements net.Listener. If all others have authenticated, it returns the new connection closed.
@@ -81,6 +88,7 @@ func (c *connection) removeFromCounts() {
 		return
 	}
 	c.isClosed = true
+	c.releaseCharge()
 	c.listener.evictable.Remove(c.element)
 	if c.listener.openCount--; c.role == RoleClient {
 		c.listener.clientCount--
@@ -91,10 +99,14 @@ type contextKey struct{}
 
 // AddConnection is an http.Server's ConnContext. It makes the connection known to MarkAuthenticated.
 func AddConnection(ctx context.Context, accepted net.Conn) context.Context {
+	return context.WithValue(ctx, contextKey{}, unwrapTLS(accepted))
+}
+
+func unwrapTLS(accepted net.Conn) net.Conn {
 	if secured, usesTLS := accepted.(*tls.Conn); usesTLS {
-		accepted = secured.NetConn()
+		return secured.NetConn()
 	}
-	return context.WithValue(ctx, contextKey{}, accepted)
+	return accepted
 }
 
 // MarkAuthenticated protects the connection of a request's ctx from eviction.
@@ -106,6 +118,8 @@ func MarkAuthenticated(ctx context.Context, role Role) {
 	l := c.listener
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	c.isRequestAuthenticated.Store(true)
+	c.releaseCharge()
 	if c.isClosed || c.role != roleNone || role == RoleClient && l.clientCount >= l.limit*3/4 {
 		return
 	}

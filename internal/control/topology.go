@@ -63,17 +63,18 @@ type placementState struct {
 	topologyLogIndex uint64
 	topologyTick     int
 	// reportTicks holds the tick of each node's last report.
-	reportTicks  map[uint32]int
-	groups       map[int]GroupReport
-	loads        *topology.LoadHistory
-	isMassOutage bool
+	reportTicks   map[uint32]int
+	blocksRemoval map[uint32]bool
+	groups        map[int]GroupReport
+	loads         *topology.LoadHistory
+	isMassOutage  bool
 	// isProposing is true while a topology is in flight. Its application answers proposedChanges.
 	isProposing                    bool
 	queuedChanges, proposedChanges []nodeChange
 }
 
 // RecordReport notes that a node runs and leads groups. load may be nil. It is safe for concurrent use.
-func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *topology.LoadReport) {
+func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *topology.LoadReport, blocksRemoval bool) {
 	if c.config.Loop.GetQueueLength() >= maxQueuedTasks {
 		return
 	}
@@ -82,7 +83,7 @@ func (c *Control) RecordReport(from group.NodeID, groups []GroupReport, load *to
 		if p == nil {
 			return
 		}
-		p.reportTicks[uint32(from)] = p.tickCount
+		p.reportTicks[uint32(from)], p.blocksRemoval[uint32(from)] = p.tickCount, blocksRemoval
 		if load != nil {
 			p.loads.RecordReport(uint32(from), *load, p.tickCount/int(ReportInterval/planInterval))
 		}
@@ -112,7 +113,7 @@ func (c *Control) getLiveness(id uint32) topology.Liveness {
 // advancePlacement records the first topology, and proposes the operators' changes.
 func (c *Control) advancePlacement() {
 	if c.placement == nil {
-		c.placement = &placementState{reportTicks: map[uint32]int{}, groups: map[int]GroupReport{}}
+		c.placement = &placementState{reportTicks: map[uint32]int{}, blocksRemoval: map[uint32]bool{}, groups: map[int]GroupReport{}}
 		c.placement.topologyLogIndex = c.machine.catalog.LogIndex
 		c.placement.loads = topology.NewLoadHistory(cmp.Or(c.config.LoadSettleCount, topology.DefaultSettleCount))
 		c.schedulePlan(c.placement)
@@ -163,7 +164,7 @@ func (c *Control) planMoves(p *placementState) {
 	next := c.machine.catalog.Topology.CloneVT()
 	observation := topology.Observation{
 		GetLiveness: c.getLiveness, Groups: make([]*topology.GroupReport, len(next.Groups)),
-		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads,
+		DisableBalancing: c.config.Cluster.DisableBalancing, Loads: p.loads, BlocksRemoval: p.blocksRemoval,
 	}
 	for index := range next.Groups {
 		if report, found := p.groups[index]; found && p.tickCount-report.tick <= silentTicks {

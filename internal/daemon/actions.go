@@ -59,7 +59,7 @@ func (s *actionSpool) listActionFiles() (paths []string, err error) {
 	return paths, err
 }
 
-// BeginAction implements server.Host.
+// BeginAction returns once action is durable.
 func (s *actionSpool) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
 	limit := maxSpooledActionCount
 	if isAdmin {
@@ -89,7 +89,28 @@ func (s *actionSpool) EndAction(action *wire.OperatorAction) {
 	}
 }
 
+// BeginAction implements server.Host.
+func (h *host) BeginAction(action *wire.OperatorAction, isAdmin bool) error {
+	h.removalMutex.RLock()
+	defer h.removalMutex.RUnlock()
+	if h.IsAwaitingRemoval() {
+		return errors.New("it is being removed from the cluster")
+	}
+	h.SetRemovalBlocked(true)
+	return h.actionSpool.BeginAction(action, isAdmin)
+}
+
+// updateRemovalBlock allows the node's removal once it has no action, and can begin none.
+func (h *host) updateRemovalBlock(unreadableCount int) {
+	h.removalMutex.Lock()
+	defer h.removalMutex.Unlock()
+	paths, _ := h.listActionFiles()
+	h.SetRemovalBlocked(!h.IsAwaitingRemoval() || len(paths) > unreadableCount)
+}
+
 func (h *host) forwardActions(ctx context.Context) error {
+	unreadableCount := 0
+	defer func() { h.updateRemovalBlock(unreadableCount) }()
 	paths, err := h.listActionFiles()
 	for _, path := range paths {
 		if _, isRunning := h.running.Load(path); isRunning {
@@ -98,6 +119,7 @@ func (h *host) forwardActions(ctx context.Context) error {
 		action := &wire.OperatorAction{}
 		content, readErr := os.ReadFile(path)
 		if readErr = errors.Join(readErr, action.UnmarshalVT(content)); readErr != nil || h.getPath(action) != path {
+			unreadableCount++
 			err = errors.Join(fmt.Errorf("%s is not a readable operator action", path), readErr)
 		} else if err := h.forwardAction(ctx, action); err != nil {
 			return err

@@ -35,20 +35,28 @@ type host struct {
 	executable string
 	logger     *slog.Logger
 	// restarts holds a token once a restart is accepted.
-	restarts chan struct{}
+	restarts       chan struct{}
+	recordRemovals func(context.Context) error
+	// removalMutex keeps an action from beginning while updateRemovalBlock finds none.
+	removalMutex sync.RWMutex
+}
+
+// getFileOwner names the cluster in the files beside the config. A restored cluster
+// keeps the ID but has a new secret, and must not inherit those of its predecessor.
+func (i *instance) getFileOwner() string {
+	return fmt.Sprintf("%s/%.8x", i.config.Cluster.ID, sha256.Sum256(i.config.ClusterSecret))
 }
 
 func (i *instance) openHost() (*host, error) {
 	initialTokenHash, _ := hex.DecodeString(i.config.TokenHash) // LoadNode has validated it.
-	// A restored cluster keeps the ID but has a new secret, and must not inherit the file of its predecessor.
-	owner := fmt.Sprintf("%s/%.8x", i.config.Cluster.ID, sha256.Sum256(i.config.ClusterSecret))
-	credentials, err := openCredentialFile(i.configPath+".tokens", owner, access.NewRegistry(initialTokenHash))
+	credentials, err := openCredentialFile(i.configPath+".tokens", i.getFileOwner(), access.NewRegistry(initialTokenHash))
 	if err != nil {
 		return nil, err
 	}
 	return &host{
 		Node: i.node, actionSpool: newActionSpool(i.configPath+".actions", i.logger), credentialFile: credentials,
 		executable: i.executable, logger: i.logger, restarts: make(chan struct{}, 1),
+		recordRemovals: i.newRemovalRecorder(i.getTopology),
 	}, nil
 }
 
@@ -82,7 +90,9 @@ func (h *host) startSynchronizing() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	// Each task has its own goroutine, so that an unavailable partition 0 does not delay a revocation.
-	for name, task := range map[string]func(context.Context) error{"tokens": h.synchronizeCredentials, "operator actions": h.forwardActions} {
+	for name, task := range map[string]func(context.Context) error{
+		"tokens": h.synchronizeCredentials, "operator actions": h.forwardActions, "removed nodes": h.recordRemovals,
+	} {
 		running.Go(func() {
 			for hasFailed := false; ctx.Err() == nil; {
 				err := task(ctx)

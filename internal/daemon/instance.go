@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/certificate"
@@ -64,6 +65,8 @@ type instance struct {
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
 	node          *node.Node
+	// removedIDs is set before the node starts.
+	removedIDs []group.NodeID
 }
 
 func (i *instance) reportFault(err error) {
@@ -139,7 +142,9 @@ func (i *instance) createTransport() *transport.Transport {
 func (i *instance) listAddresses(peers []config.Peer) map[group.NodeID]string {
 	addresses := map[group.NodeID]string{}
 	for _, peer := range peers {
-		addresses[peer.ID] = cmp.Or(i.config.DialAddresses[peer.ID], peer.GetAddress())
+		if !slices.Contains(i.removedIDs, peer.ID) {
+			addresses[peer.ID] = cmp.Or(i.config.DialAddresses[peer.ID], peer.GetAddress())
+		}
 	}
 	return addresses
 }
@@ -173,6 +178,10 @@ func (i *instance) startNode() error {
 	if err := version.CheckSupported(i.node.GetProtocolVersion()); err != nil {
 		return err
 	}
+	if err := i.refuseRemovedNodes(); err != nil {
+		return err
+	}
+	i.node.SetRemovalBlocked(true)
 	i.transport.SetReceiver(i.node)
 	i.node.Start()
 	if !isFirstStart {
@@ -200,7 +209,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{
-		NodeURL: self.URL,
+		NodeURL: self.URL, ClusterSecret: i.config.ClusterSecret,
 		Backend: metrics, NodeID: i.config.ID, Credentials: host.registry, Host: host, Profiler: i.createProfiler(),
 		Metrics: metrics.newHandler(func(emit emitter) { i.collectHost(emit, host, clientServer) }), Logger: i.logger,
 	})

@@ -44,6 +44,7 @@ type catalogKeeper struct {
 	round         *refreshRound
 	// nextWaiters arrived after the current round began, so its replies may be too old for them.
 	nextWaiters []func()
+	polls       []*catalogPoll
 }
 
 type refreshRound struct {
@@ -108,7 +109,7 @@ func (k *catalogKeeper) sendRequest(to group.NodeID, tag uint64) bool {
 }
 
 func (k *catalogKeeper) handleRequest(from group.NodeID, request *nodepb.CatalogRequest) {
-	reply := &nodepb.CatalogReply{Tag: request.Tag, FromControlLeader: k.control.status.Load().Leading}
+	reply := &nodepb.CatalogReply{Tag: request.Tag, FromControlLeader: k.control.status.Load().Leading, Position: k.getPosition()}
 	lane := network.LaneUrgent
 	if isLater(k.getPosition(), request.Known) {
 		reply.Catalog, lane = k.encoded, network.LaneNormal
@@ -121,6 +122,7 @@ func (k *catalogKeeper) handleReply(from group.NodeID, reply *nodepb.CatalogRepl
 		catalogFetchedStep.Record()
 		k.nextFetchTime = 0
 	}
+	k.recordPosition(from, reply.Position)
 	if k.round == nil || reply.Tag != k.round.tag {
 		return
 	}

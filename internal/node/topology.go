@@ -122,7 +122,7 @@ func (n *Node) sendReport(load *nodepb.LoadReport) {
 	if leader == 0 {
 		return
 	}
-	report := &nodepb.NodeReport{Load: load}
+	report := &nodepb.NodeReport{Load: load, BlocksRemoval: n.isRemovalBlocked.Load()}
 	for hosted := range n.listHosted {
 		if status := hosted.entry.status.Load(); status.Leading && !status.ReplacingVoter {
 			report.Groups = append(report.Groups, &nodepb.GroupReport{
@@ -150,5 +150,5 @@ func (n *Node) handleReport(from group.NodeID, report *nodepb.NodeReport) {
 			})
 		}
 	}
-	hosted.control.RecordReport(from, groups, n.decodeLoad(report.Load))
+	hosted.control.RecordReport(from, groups, n.decodeLoad(report.Load), report.BlocksRemoval)
 }

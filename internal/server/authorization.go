@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/sha256"
 	"net/http"
 	"strings"
@@ -14,14 +15,16 @@ import (
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/server/protocol"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // authorizer checks the token of each request, and counts the refusals. It is safe for concurrent use.
 type authorizer struct {
-	backend     Backend
-	nodeID      group.NodeID
-	credentials *access.Registry
+	backend       Backend
+	nodeID        group.NodeID
+	credentials   *access.Registry
+	clusterSecret []byte
 	// mergedCatalog is the last catalog whose credentials were merged.
 	mergedCatalog atomic.Pointer[catalog.Catalog]
 
@@ -109,13 +112,25 @@ func (a *authorizer) authorizeRequest(r *http.Request, role access.Role, allowsS
 	case role != access.RoleMonitor && !a.credentials.IsLoaded():
 		// The initial token may have been revoked before this node was added.
 		return a.newCredentialsNotLoaded()
-	case role != access.RoleMonitor && !a.backend.HasTokenLease() && r.Method+" "+r.Pattern != forceRecoveryRoute:
-		// A forced recovery may be what brings the control group back.
-		return a.newLeaseExpired()
+	case role != access.RoleMonitor && !a.backend.HasTokenLease():
+		return a.authorizeWithoutLease(r, credential)
 	case r.PathValue("module") != "":
 		return a.authorizeModule(credential, r.PathValue("module"))
 	}
 	return nil
+}
+
+// authorizeWithoutLease allows only a forced recovery, which may be what brings the control group back.
+// The token may have been revoked, so its holder must also know the cluster's secret.
+func (a *authorizer) authorizeWithoutLease(r *http.Request, credential *wire.Credential) *problem {
+	failure, proof := a.newLeaseExpired(), protocol.ComputeRecoveryProof(a.clusterSecret, credential.TokenHash)
+	if r.Method+" "+r.Pattern != forceRecoveryRoute {
+		return failure
+	} else if hmac.Equal([]byte(r.Header.Get(protocol.HeaderRecoveryProof)), []byte(proof)) {
+		return nil
+	}
+	failure.detail += ", so a forced recovery also needs its cluster_secret; pass a node's config to 'quorate cluster recover --config'"
+	return failure
 }
 
 func (a *authorizer) authorizeModule(credential *wire.Credential, module string) *problem {
@@ -172,7 +187,7 @@ func (a *authorizer) authorizeArtifact(ctx context.Context, compressedArtifact [
 	if err != nil {
 		return newInvalidRequest("%v", err)
 	}
-	return a.authorizeModule(credential, manifest.Module)
+	return a.authorizeManifest(ctx, manifest)
 }
 
 // authorizeCodeHash checks the module of a leaf. A leaf without code belongs to no module.

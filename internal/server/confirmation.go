@@ -10,17 +10,23 @@ import (
 // confirmationTimeout leaves slack below the promise of an answer within 2 s.
 const confirmationTimeout = 1700 * time.Millisecond
 
-// confirmCatalog returns nil once the backend's catalog is current. Only then is a refusal that rests on it final.
-func confirmCatalog(ctx context.Context, backend Backend) *problem {
+// waitForConfirmation returns the result of confirm, or false after confirmationTimeout.
+func waitForConfirmation(ctx context.Context, confirm func(done func(bool))) bool {
 	results := make(chan bool, 1)
-	backend.ConfirmCatalog(func(isConfirmed bool) { results <- isConfirmed })
+	confirm(func(isConfirmed bool) { results <- isConfirmed })
 	select {
 	case isConfirmed := <-results:
-		if isConfirmed {
-			return nil
-		}
+		return isConfirmed
 	case <-ctx.Done():
 	case <-time.After(confirmationTimeout):
+	}
+	return false
+}
+
+// confirmCatalog returns nil once the backend's catalog is current. Only then is a refusal that rests on it final.
+func confirmCatalog(ctx context.Context, backend Backend) *problem {
+	if waitForConfirmation(ctx, backend.ConfirmCatalog) {
+		return nil
 	}
 	return newProblem(wire.Code_CODE_UNAVAILABLE, "the control group has not confirmed that this node's catalog is current")
 }

@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	streamWriteTimeout = time.Minute
 	// streamLingerTimeout bounds the wait for the client to close an ended stream. Closing
 	// with unread requests resets the connection, which can discard the last responses.
 	streamLingerTimeout = 250 * time.Millisecond
@@ -22,7 +21,7 @@ func allowHTTP1Streams(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		controller := http.NewResponseController(w)
 		if r.ProtoMajor != 1 || !r.Close || controller.EnableFullDuplex() != nil {
-			next.ServeHTTP(w, r)
+			next.ServeHTTP(duplexWriter{w, controller}, r)
 			return
 		}
 		// Connect tests the version only to learn whether the connection is full duplex.
@@ -64,7 +63,7 @@ type duplexWriter struct {
 }
 
 func (w duplexWriter) Write(data []byte) (int, error) {
-	_ = w.controller.SetWriteDeadline(time.Now().Add(streamWriteTimeout))
+	_ = w.controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 	return w.ResponseWriter.Write(data)
 }
 

@@ -2,7 +2,6 @@ package server
 
 import (
 	"net/http"
-	"strconv"
 
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/backup/export"
@@ -18,13 +17,6 @@ type Exporter interface {
 
 // protobufDocument is an encoded message that an endpoint returns instead of JSON.
 type protobufDocument []byte
-
-func (d protobufDocument) write(w http.ResponseWriter) {
-	w.Header().Set("Content-Type", "application/x-protobuf")
-	w.Header().Set("Content-Length", strconv.Itoa(len(d)))
-	w.Header().Set("Cache-Control", "no-store")
-	_, _ = w.Write(d) // It fails only if the client is gone.
-}
 
 func (s *Server) postExportStep(w http.ResponseWriter, r *http.Request) (any, *problem) {
 	body, failure := readBody(w, r, maxExportRequestBytes)

@@ -115,6 +115,10 @@ func (s *Server) decodeResult(ctx context.Context, handler string, response *wir
 			time.Sleep(catalogPollInterval)
 		}
 	}
+	if len(response.Result) > maxSmallResultBytes {
+		s.conversions <- struct{}{}
+		defer func() { <-s.conversions }()
+	}
 	return s.backend.GetCatalog().DecodeResult(codeHash, handler, response.Result)
 }
 

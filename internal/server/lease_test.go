@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/access"
 	"github.com/nivara-health/quorate/internal/server/servertest"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -23,11 +24,17 @@ func TestNodeWithoutTokenLeaseAllowsOnlyMonitoringAndRecovery(t *testing.T) {
 	for pattern, route := range listRoutes(node) {
 		answer := sendWithToken(t, node, servertest.Token, route, "{}")
 		role := expectedRoles[pattern]
-		if role == access.RoleAny || role == access.RoleMonitor || pattern == "POST /v1/groups/{partition}/force-recovery" {
+		if role == access.RoleAny || role == access.RoleMonitor {
 			require.NotContains(t, answer.text, detail, pattern)
 		} else {
 			requireProblem(t, answer, http.StatusServiceUnavailable, "unavailable", detail)
 		}
+	}
+	for secret, expectedCode := range map[string]client.Code{"": client.CodeUnavailable, "wrong": client.CodeUnavailable, servertest.ClusterSecret: ""} {
+		operator, err := client.New(client.Config{URLs: []string{node.URL}, Token: servertest.Token, ClusterSecret: []byte(secret)})
+		require.NoError(t, err)
+		require.Equal(t, expectedCode, client.GetCode(operator.ForceRecovery(t.Context(), node.URL, "control")), "secret %q", secret)
+		operator.Close()
 	}
 	// The token may have been created since, so the client must try another node.
 	require.Equal(t, http.StatusServiceUnavailable, sendWithToken(t, node, "unknown", "GET /v1/status", "").status)

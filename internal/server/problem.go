@@ -62,28 +62,45 @@ func (p *problem) write(w http.ResponseWriter) {
 		w.Header().Set("Retry-After", strconv.Itoa(max((int(p.retryDelayMillis)+999)/1000, 1)))
 	}
 	code := protocol.FormatCode(p.code)
-	writeJSON(w, p.status, "application/problem+json", struct {
+	writeResponse(w, p.status, "application/problem+json", encodeJSON(struct {
 		Type   string `json:"type"`
 		Title  string `json:"title"`
 		Status int    `json:"status"`
 		Code   string `json:"code"`
 		Detail string `json:"detail"`
-	}{"about:blank", http.StatusText(p.status), p.status, code, cmp.Or(p.detail, code)})
+	}{"about:blank", http.StatusText(p.status), p.status, code, cmp.Or(p.detail, code)}))
 }
 
-// writeJSON writes document, which is either encoded JSON or a Go value.
-func writeJSON(w http.ResponseWriter, status int, contentType string, document any) {
+// writeDocument writes the result of an endpoint, unless the node has no memory for it.
+func writeDocument(w http.ResponseWriter, r *http.Request, document any) *problem {
+	contentType := "application/x-protobuf"
+	body, isProtobuf := document.(protobufDocument)
+	if !isProtobuf {
+		contentType, body = "application/json", encodeJSON(document)
+	}
+	failure := reserveResponse(r, body)
+	if failure == nil {
+		writeResponse(w, http.StatusOK, contentType, body)
+	}
+	return failure
+}
+
+// encodeJSON takes either encoded JSON or a Go value.
+func encodeJSON(document any) []byte {
 	body, isEncoded := document.([]byte)
 	if !isEncoded {
 		body = mustMarshal(document)
 	}
-	body = append(body, '\n')
+	return append(body, '\n')
+}
+
+func writeResponse(w http.ResponseWriter, status int, contentType string, body []byte) {
 	header := w.Header()
 	header.Set("Content-Type", contentType)
 	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("Cache-Control", "no-store")
 	w.WriteHeader(status)
-	_, _ = w.Write(body) // It fails only if the client is gone.
+	writeBody(w, body)
 }
 
 func mustMarshal(document any) []byte {

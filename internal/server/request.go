@@ -33,13 +33,16 @@ type reservedBody struct {
 	io.ReadCloser
 	server    *Server
 	byteCount int64
+	// mayChangeState rules out a refusal that says that the request was not executed.
+	mayChangeState bool
 }
 
-func (b *reservedBody) reserveBytes(byteCount int64) *problem {
-	b.byteCount += byteCount
-	if b.server.reservedBytes.Add(byteCount) > maxReservedBytes {
+func (b *reservedBody) reserveBytes(byteCount, limit int64) *problem {
+	if b.server.reservedBytes.Add(byteCount) > limit {
+		b.server.reservedBytes.Add(-byteCount)
 		return newProblem(wire.Code_CODE_OVERLOADED, "node %v has too many unfinished HTTP requests", b.server.nodeID)
 	}
+	b.byteCount += byteCount
 	return nil
 }
 
@@ -48,7 +51,7 @@ func (s *Server) limitMemory(next http.Handler) http.Handler {
 		limited, body := *r, &reservedBody{ReadCloser: r.Body, server: s}
 		limited.Body = body
 		defer func() { s.reservedBytes.Add(-body.byteCount) }()
-		if failure := body.reserveBytes(requestOverheadBytes); failure != nil {
+		if failure := body.reserveBytes(requestOverheadBytes, maxReservedBytes); failure != nil {
 			failure.write(w)
 			return
 		}
@@ -62,7 +65,7 @@ func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, *
 	if r.ContentLength >= 0 {
 		cost = min(cost, r.ContentLength)
 	}
-	if failure := r.Body.(*reservedBody).reserveBytes(cost); failure != nil {
+	if failure := r.Body.(*reservedBody).reserveBytes(cost, maxReservedBytes); failure != nil {
 		return nil, failure
 	}
 	// Only test recorders lack deadlines.

@@ -28,5 +28,8 @@ func (s *Server) postActivation(_ http.ResponseWriter, r *http.Request) (any, *p
 	if version := modules.GetVersion(codeHash[:]); version == nil || version.Manifest.Module != r.PathValue("module") {
 		return nil, newProblem(wire.Code_CODE_NOT_FOUND, "module %.64q has no version with code hash %s", r.PathValue("module"), codeHash)
 	}
+	if failure := s.authorizer.authorizeManifest(r.Context(), modules.GetVersion(codeHash[:]).Manifest); failure != nil {
+		return nil, failure
+	}
 	return s.runDeployment(r, deploy)
 }

@@ -114,7 +114,7 @@ func (s *Server) newRouter(config Config) http.Handler {
 	_, service := wireconnect.NewQuorateServiceHandler(streamService{s}, connect.WithCodec(protocol.Codec{}),
 		connect.WithCompression("gzip", nil, nil), connect.WithReadMaxBytes(protocol.MaxRequestBatchBytes))
 	mux.Handle(wireconnect.QuorateServiceDescribeProcedure, s.guardHandler(access.RoleAny, service))
-	mux.Handle(wireconnect.QuorateServiceStreamProcedure, s.guardHandler(access.RoleAny, allowHTTP1Streams(service)))
+	mux.Handle(wireconnect.QuorateServiceStreamProcedure, s.guardHandler(access.RoleAny, allowHTTP1Streams(meterBody(service))))
 	if config.Metrics != nil {
 		mux.Handle("/metrics", s.guardHandler(access.RoleMonitor, config.Metrics))
 	}
@@ -143,6 +143,7 @@ func (s *Server) guardRoute(guarded route, allowsScopedToken bool) endpoint {
 		if failure := s.authorizer.authorizeRequest(r, guarded.role, allowsScopedToken); failure != nil {
 			return nil, failure
 		}
+		r.Body.(*reservedBody).mayChangeState = !isRead && guarded.role != access.RoleRead
 		return serve(w, r)
 	}
 }

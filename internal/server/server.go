@@ -39,6 +39,8 @@ type Backend interface {
 	RefreshCatalog(done func())
 	// ConfirmCatalog reports whether GetCatalog now includes every change that had succeeded before the call.
 	ConfirmCatalog(done func(isConfirmed bool))
+	// ConfirmDistribution reports whether more than half of the nodes have the current catalog.
+	ConfirmDistribution(done func(isOnMajority bool))
 	IsReady() bool
 	// AnnounceRestart calls done with the peers that will not restart without regard to this node, until WithdrawRestart.
 	AnnounceRestart(done func(stayingNodes []group.NodeID))
@@ -61,9 +63,10 @@ type Config struct {
 	Backend Backend
 	NodeID  group.NodeID
 	// NodeURL is the URL at which the node's peers reach it.
-	NodeURL     string
-	Credentials *access.Registry
-	Host        Host
+	NodeURL       string
+	Credentials   *access.Registry
+	ClusterSecret []byte
+	Host          Host
 	// Metrics serves /metrics and Profiler serves /debug/pprof/, if they are set.
 	Metrics, Profiler http.Handler
 	Logger            *slog.Logger
@@ -85,7 +88,10 @@ type Server struct {
 	// reservedBytes is the memory charged to unfinished HTTP requests.
 	reservedBytes atomic.Int64
 	streamCount   atomic.Int32
+	streamBytes   atomic.Int64
 	feedLimiter   feedLimiter
+	// conversions has one element for each large result that is being converted to JSON.
+	conversions chan struct{}
 
 	statementUpload matching.Upload
 }
@@ -99,8 +105,9 @@ type methods map[string]endpoint
 // New returns a Server.
 func New(config Config) *Server {
 	s := &Server{backend: config.Backend, nodeID: config.NodeID, logger: cmp.Or(config.Logger, slog.Default())}
-	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials}
+	s.authorizer = &authorizer{backend: config.Backend, nodeID: config.NodeID, credentials: config.Credentials, clusterSecret: config.ClusterSecret}
 	s.host, s.processID, s.nodeURL = config.Host, rand.Text(), strings.TrimSuffix(config.NodeURL, "/")
+	s.conversions = make(chan struct{}, maxConversionCount)
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 
 	s.router = s.newRouter(config)
@@ -121,7 +128,7 @@ func ConfigureHTTPServer(httpServer *http.Server) {
 	}
 	httpServer.ReadHeaderTimeout, httpServer.IdleTimeout = 10*time.Second, 2*time.Minute
 	httpServer.MaxHeaderBytes = 128 << 10
-	httpServer.ConnContext = connlimit.AddConnection
+	httpServer.ConnContext, httpServer.ConnState = connlimit.AddConnection, connlimit.RecordState
 }
 
 // ServeHTTP implements http.Handler.
@@ -149,12 +156,12 @@ func (m methods) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		failure.write(w)
 		return
 	}
-	if document, failure := serve(w, r); failure != nil {
+	document, failure := serve(w, r)
+	if failure == nil {
+		failure = writeDocument(w, r, document)
+	}
+	if failure != nil {
 		failure.write(w)
-	} else if encoded, isProtobuf := document.(protobufDocument); isProtobuf {
-		encoded.write(w)
-	} else {
-		writeJSON(w, http.StatusOK, "application/json", document)
 	}
 }
 

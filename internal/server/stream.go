@@ -54,6 +54,7 @@ func (s streamService) Stream(ctx context.Context, batches *batchStream) error {
 		wakeup: make(chan struct{}, 1), pacer: protocol.NewBatchPacer(),
 	}
 	current.drained.L = &current.mutex
+	ctx.Value(meteredBodyKey{}).(*meteredBody).chargeBytes = current.chargeBatch
 	defer context.AfterFunc(s.lifetime, func() { current.stop(errStopping) })()
 	defer current.discardResponses()
 	// Returning closes the request's body, which ends the receiver.
@@ -85,6 +86,8 @@ type stream struct {
 	// requestCount and requestBytes cover the requests that the backend has not answered.
 	requestCount int
 	requestBytes int
+	// batchBytes and sendingBytes are held by the receiver and the sender. chargedBytes is part of Server.streamBytes.
+	batchBytes, sendingBytes, chargedBytes int
 	// stopReason is set once the stream should end after its last response.
 	stopReason error
 	// isClosed is set once no further response is sent.
@@ -92,8 +95,12 @@ type stream struct {
 }
 
 func (s *stream) receiveBatches() error {
-	for {
+	defer s.releaseBatch()
+	for ; ; s.releaseBatch() {
 		batch, err := s.batches.Receive()
+		if err == nil {
+			err = s.chargeBatch(len(batch.Requests) * decodedRequestBytes)
+		}
 		if err != nil {
 			return err
 		}
@@ -130,6 +137,8 @@ func (s *stream) admitRequest(size int) *wire.Response {
 		return wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "node %v is stopping", s.server.nodeID)
 	case s.requestCount > maxStreamRequests || s.requestBytes > maxStreamRequestBytes || s.queuedBytes > maxQueuedResponseBytes:
 		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unfinished requests"}
+	case s.updateCharge() > maxStreamBytes:
+		return &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the node's streams have too many unfinished requests"}
 	}
 	return nil
 }
@@ -155,7 +164,7 @@ func (s *stream) queueResponse(tag uint64, requestSize int, isCommand bool, resp
 	s.mutex.Lock()
 	s.requestCount--
 	s.requestBytes -= requestSize
-	if s.queuedBytes > maxQueuedResponseBytes && response.Code == wire.Code_CODE_OK {
+	if (s.updateCharge() > maxStreamBytes || s.queuedBytes > maxQueuedResponseBytes) && response.Code == wire.Code_CODE_OK {
 		response = &wire.Response{Code: wire.Code_CODE_OVERLOADED, Message: "the stream has too many unread responses"}
 		if isCommand {
 			response.Code = wire.Code_CODE_OUTCOME_UNKNOWN
@@ -205,7 +214,8 @@ func (s *stream) takeResponses(spare []*wire.Response) (responses []*wire.Respon
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	clear(spare)
-	responses, s.queue, s.queuedBytes = s.queue, spare[:0], 0
+	responses, s.queue, s.sendingBytes, s.queuedBytes = s.queue, spare[:0], s.queuedBytes, 0
+	s.updateCharge()
 	s.drained.Broadcast()
 	s.pacer.RecordCounts(0, s.requestCount)
 	if s.requestCount == 0 {

@@ -147,7 +147,15 @@ func (s *Server) postRevocation(_ http.ResponseWriter, r *http.Request) (any, *p
 		return nil, newProblem(wire.Code_CODE_OUTCOME_UNKNOWN, "node %v refuses the token, but cannot store that: %v", s.nodeID, err)
 	}
 	isReplicated := access.Find(s.backend.GetCatalog().GetCredentials(), revoked.TokenHash).GetRevoked()
-	return client.Revocation{Replicated: isReplicated || s.replicateCredentials(r.Context(), revoked) == nil}, nil
+	isReplicated = isReplicated || s.replicateCredentials(r.Context(), revoked) == nil
+	return client.Revocation{Replicated: isReplicated, Complete: isReplicated && s.isRevokedOnMajority(r.Context(), revoked)}, nil
+}
+
+func (s *Server) isRevokedOnMajority(ctx context.Context, revoked *wire.Credential) bool {
+	if !access.Find(refreshCatalog(ctx, s.backend).GetCredentials(), revoked.TokenHash).GetRevoked() {
+		return false
+	}
+	return waitForConfirmation(ctx, s.backend.ConfirmDistribution)
 }
 
 // removeCredentials returns a shallow copy of source for clients.

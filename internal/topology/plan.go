@@ -49,6 +49,8 @@ type Observation struct {
 	DisableBalancing bool
 	// Loads may be nil. Plan records its moves there.
 	Loads *LoadHistory
+	// BlocksRemoval marks the nodes that stay leaving while they are alive.
+	BlocksRemoval map[uint32]bool
 }
 
 // Reason says why a replica moves.
@@ -106,7 +108,7 @@ func Plan(t *wire.Topology, observation Observation) Outcome {
 	for _, node := range t.Nodes {
 		hasReplicas := CountReplicas(t, node.Id) > 0
 		switch {
-		case node.State == wire.NodeState_NODE_STATE_LEAVING && !hasReplicas:
+		case node.State == wire.NodeState_NODE_STATE_LEAVING && !hasReplicas && (!p.BlocksRemoval[node.Id] || !p.isAlive(node.Id)):
 			node.State = wire.NodeState_NODE_STATE_REMOVED
 		case isActive(node) && p.isAlive(node.Id):
 			activeCount++

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -70,31 +71,51 @@ func (c *inboundConnections) replaceConnection(lane network.Lane, connection net
 	c.byLane[lane] = connection
 }
 
-// isDuplicate asks source's address which process runs there, once for each restart. Without an answer
-// the dialer counts as the node, so that a one-way partition does not become a full one.
-func (t *Transport) isDuplicate(source *peer, processID string) bool {
-	if !source.inbound.isOtherProcess(processID) {
-		return false
-	}
+// isHeard reports whether the known process is still sending on a connection.
+func (c *inboundConnections) isHeard() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.byLane[:], func(connection net.Conn) bool {
+		reader, isSet := connection.(*acknowledgingReader)
+		return isSet && reader.hasAcknowledgedWithin(acknowledgementTimeout)
+	})
+}
+
+// probeProcess returns the ID of the process at source's address.
+func (t *Transport) probeProcess(source *peer) (string, error) {
 	ctx, cancel := context.WithTimeout(source.ctx, probeTimeout)
 	defer cancel()
 	// The probe never sends its proof, so it replaces none of this node's connections.
 	connection, exchange, err := t.beginHandshake(ctx, source, network.LaneUrgent)
 	if err != nil {
-		return false
+		return "", err
 	}
 	_ = connection.Close()
-	return cmp.Or(exchange.acceptorProcessID, processID) != processID
+	return exchange.acceptorProcessID, nil
 }
 
-// refuseDuplicate reads until the dialer closes, since closing first would reset the connection and lose duplicateByte.
-func (t *Transport) refuseDuplicate(source *peer, connection net.Conn) {
+// refuseDuplicate reports whether the dialer of connection is a second process of source. It asks source's address
+// once for each restart. Without an answer the dialer counts as the node as soon as the known process is silent,
+// so that a one-way partition does not become a full one.
+func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID string) bool {
+	if !source.inbound.isOtherProcess(processID) {
+		return false
+	}
+	registeredID, err := t.probeProcess(source)
+	if err == nil && cmp.Or(registeredID, processID) == processID ||
+		err != nil && (!source.inbound.isHeard() || !source.inbound.isOtherProcess(processID)) {
+		return false
+	}
 	t.duplicateCount.Add(1)
 	if !source.isDuplicateLogged.Swap(true) {
 		t.config.Logger.Error("refusing a second process with a peer's identity",
 			"peer", source.id.String(), "address", source.address, "refused_address", connection.RemoteAddr().String())
 	}
-	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
-	_, _ = connection.Write([]byte{duplicateByte})
-	_, _ = io.Copy(io.Discard, connection)
+	// Without an answer, either process may be the clone, so neither is told to exit.
+	if err == nil {
+		_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
+		_, _ = connection.Write([]byte{duplicateByte})
+		_, _ = io.Copy(io.Discard, connection) // Closing first would reset the connection and lose duplicateByte.
+	}
+	return true
 }

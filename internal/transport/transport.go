@@ -190,19 +190,19 @@ func (t *Transport) serveConnection(requestContext context.Context, connection n
 	if t.acceptUpgrade(connection, exchange) != nil {
 		return
 	}
-	if t.isDuplicate(source, exchange.dialerProcessID) {
-		t.refuseDuplicate(source, connection)
+	if t.refuseDuplicate(source, connection, exchange.dialerProcessID) {
 		return
 	}
 	connlimit.MarkAuthenticated(requestContext, connlimit.RolePeer)
-	source.inbound.replaceConnection(exchange.lane, connection, exchange.dialerProcessID)
+	reader := &acknowledgingReader{Conn: connection}
+	source.inbound.replaceConnection(exchange.lane, reader, exchange.dialerProcessID)
 	for _, sender := range source.senders {
 		sender.resumeAccepting()
 	}
 	if exchange.lane == network.LaneNormal {
 		source.senders[network.LaneNormal].openStandby()
 	}
-	t.receiveFrames(source, exchange.lane, bufio.NewReaderSize(&acknowledgingReader{connection: connection}, bufferBytes))
+	t.receiveFrames(source, exchange.lane, bufio.NewReaderSize(reader, bufferBytes))
 }
 
 // receiveFrames returns when reader fails.
@@ -236,16 +236,24 @@ func (t *Transport) receiveFrames(source *peer, lane network.Lane, reader *bufio
 
 // acknowledgingReader acknowledges bytes, not frames, so that a large frame on a slow link is not a timeout.
 type acknowledgingReader struct {
-	connection          net.Conn
-	lastAcknowledgement time.Time
+	net.Conn
+	// lastAcknowledgement is nil before the first bytes, and once the connection has failed.
+	lastAcknowledgement atomic.Pointer[time.Time]
 }
 
 func (r *acknowledgingReader) Read(buffer []byte) (int, error) {
-	count, err := r.connection.Read(buffer)
-	if err == nil && time.Since(r.lastAcknowledgement) >= acknowledgementInterval {
-		r.lastAcknowledgement = time.Now()
+	count, err := r.Conn.Read(buffer)
+	if err != nil {
+		r.lastAcknowledgement.Store(nil)
+	} else if !r.hasAcknowledgedWithin(acknowledgementInterval) {
+		r.lastAcknowledgement.Store(new(time.Now()))
 		// A failed write surfaces in a later read, after the bytes that have arrived.
-		_, _ = r.connection.Write([]byte{0})
+		_, _ = r.Write([]byte{0})
 	}
 	return count, err
+}
+
+func (r *acknowledgingReader) hasAcknowledgedWithin(duration time.Duration) bool {
+	last := r.lastAcknowledgement.Load()
+	return last != nil && time.Since(*last) < duration
 }

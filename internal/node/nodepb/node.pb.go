@@ -512,7 +512,9 @@ type NodeReport struct {
 	// Each group that the sender leads, unless it is between two sets of voters.
 	Groups []*GroupReport `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Set once per report interval, from protocol 2 on, by a node that can measure its processors.
-	Load          *LoadReport `protobuf:"bytes,100,opt,name=load,proto3" json:"load,omitempty"`
+	Load *LoadReport `protobuf:"bytes,100,opt,name=load,proto3" json:"load,omitempty"`
+	// The sender may have operator actions that the cluster has not recorded.
+	BlocksRemoval bool `protobuf:"varint,130,opt,name=blocks_removal,json=blocksRemoval,proto3" json:"blocks_removal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *NodeReport) GetLoad() *LoadReport {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *NodeReport) GetBlocksRemoval() bool {
+	if x != nil {
+		return x.BlocksRemoval
+	}
+	return false
 }
 
 // LoadReport has the fields of topology.LoadReport.
@@ -975,8 +984,10 @@ type CatalogReply struct {
 	// An encoded Catalog, if the responder has a newer one.
 	Catalog           []byte `protobuf:"bytes,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
 	FromControlLeader bool   `protobuf:"varint,3,opt,name=from_control_leader,json=fromControlLeader,proto3" json:"from_control_leader,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// That of the responder's catalog. An earlier release omits it.
+	Position      *CatalogPosition `protobuf:"bytes,130,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogReply) Reset() {
@@ -1030,6 +1041,13 @@ func (x *CatalogReply) GetFromControlLeader() bool {
 	return false
 }
 
+func (x *CatalogReply) GetPosition() *CatalogPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_internal_node_nodepb_node_proto protoreflect.FileDescriptor
 
 const file_internal_node_nodepb_node_proto_rawDesc = "" +
@@ -1071,11 +1089,12 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\rR\x04node\x12\x12\n" +
 	"\x04beat\x18\x04 \x01(\x04R\x04beat\x12\x1b\n" +
-	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"s\n" +
+	"\tis_fenced\x18\x05 \x01(\bR\bisFenced\"\x9b\x01\n" +
 	"\n" +
 	"NodeReport\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.quorate.node.v1.GroupReportR\x06groups\x12/\n" +
-	"\x04load\x18d \x01(\v2\x1b.quorate.node.v1.LoadReportR\x04load\"\xb3\x01\n" +
+	"\x04load\x18d \x01(\v2\x1b.quorate.node.v1.LoadReportR\x04load\x12&\n" +
+	"\x0eblocks_removal\x18\x82\x01 \x01(\bR\rblocksRemoval\"\xb3\x01\n" +
 	"\n" +
 	"LoadReport\x12'\n" +
 	"\x0fprocessor_count\x18\x01 \x01(\rR\x0eprocessorCount\x12\x1d\n" +
@@ -1109,11 +1128,12 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Z\n" +
 	"\x0eCatalogRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x126\n" +
-	"\x05known\x18\x02 \x01(\v2 .quorate.node.v1.CatalogPositionR\x05known\"j\n" +
+	"\x05known\x18\x02 \x01(\v2 .quorate.node.v1.CatalogPositionR\x05known\"\xa9\x01\n" +
 	"\fCatalogReply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x06R\x03tag\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12.\n" +
-	"\x13from_control_leader\x18\x03 \x01(\bR\x11fromControlLeaderB7Z5github.com/nivara-health/quorate/internal/node/nodepbb\x06proto3"
+	"\x13from_control_leader\x18\x03 \x01(\bR\x11fromControlLeader\x12=\n" +
+	"\bposition\x18\x82\x01 \x01(\v2 .quorate.node.v1.CatalogPositionR\bpositionB7Z5github.com/nivara-health/quorate/internal/node/nodepbb\x06proto3"
 
 var (
 	file_internal_node_nodepb_node_proto_rawDescOnce sync.Once
@@ -1162,11 +1182,12 @@ var file_internal_node_nodepb_node_proto_depIdxs = []int32{
 	11, // 14: quorate.node.v1.GroupReport.settled_catalog:type_name -> quorate.node.v1.CatalogPosition
 	11, // 15: quorate.node.v1.ClockReply.catalog:type_name -> quorate.node.v1.CatalogPosition
 	11, // 16: quorate.node.v1.CatalogRequest.known:type_name -> quorate.node.v1.CatalogPosition
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 17: quorate.node.v1.CatalogReply.position:type_name -> quorate.node.v1.CatalogPosition
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_node_nodepb_node_proto_init() }

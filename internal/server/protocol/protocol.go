@@ -111,6 +111,9 @@ func (Codec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 func (Codec) Unmarshal(encoded []byte, message any) error {
 	// Requests are short-lived, so those of one batch can share one copy.
 	if batch, isRequestBatch := message.(*wire.RequestBatch); isRequestBatch {
+		if err := checkRequestBatch(encoded); err != nil {
+			return err
+		}
 		return batch.UnmarshalVTUnsafe(slices.Clone(encoded))
 	}
 	// A result that its caller keeps retains the whole copy, so only the responses of a small batch share one.

@@ -137,6 +137,9 @@ func (n *Node) AnnounceRestart(done func(stayingNodes []group.NodeID)) {
 // WithdrawRestart implements server.Backend.
 func (n *Node) WithdrawRestart() { n.restartCount.Add(-1) }
 
+// ConfirmDistribution implements server.Backend.
+func (n *Node) ConfirmDistribution(done func(isOnMajority bool)) { done(!n.IsCutOff.Load()) }
+
 // IsReady implements server.Backend.
 func (n *Node) IsReady() bool { return n.GetCatalog() != nil }
 

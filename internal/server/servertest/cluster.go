@@ -26,6 +26,7 @@ import (
 // Properties of every Cluster. Placement group rNN is partition NN.
 const (
 	Token          = "test-token"
+	ClusterSecret  = "test-secret"
 	PartitionCount = 3
 )
 
@@ -67,9 +68,10 @@ func StartCluster(t testing.TB, nodeCount int) *Cluster {
 		node.Credentials.Merge(nil)
 		node.Server = server.New(server.Config{
 			Backend: node, NodeID: group.NodeID(index + 1), NodeURL: node.URL, Credentials: node.Credentials, Host: &node.Host,
-			Metrics:  http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
-			Profiler: http.NotFoundHandler(),
-			Logger:   slog.New(slog.DiscardHandler),
+			Metrics:       http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "up 1") }),
+			ClusterSecret: []byte(ClusterSecret),
+			Profiler:      http.NotFoundHandler(),
+			Logger:        slog.New(slog.DiscardHandler),
 		})
 		node.httpServer.Handler = node.Server
 		server.ConfigureHTTPServer(&node.httpServer)

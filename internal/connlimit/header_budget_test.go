@@ -1,0 +1,46 @@
+package connlimit
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind(t *testing.T) {
+	inner, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	limited := NewListener(inner, 1000)
+	defer limited.Close()
+	receiveBytes := func(byteCount int64, prepare ...func(net.Conn)) *connection {
+		dialed, err := net.Dial("tcp", inner.Addr().String())
+		require.NoError(t, err)
+		accepted, err := limited.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+		for _, step := range prepare {
+			step(accepted)
+		}
+		go func() { _, _ = dialed.Write(make([]byte, byteCount)) }()
+		_, err = io.CopyN(io.Discard, accepted, byteCount)
+		require.NoError(t, err)
+		return accepted.(*connection)
+	}
+	authenticate := func(accepted net.Conn) { MarkAuthenticated(AddConnection(t.Context(), accepted), RoleClient) }
+	endRequest := func(accepted net.Conn) { RecordState(accepted, http.StateIdle) }
+
+	const headerBytes = 128 << 10
+	handshake, body := receiveBytes(2000), receiveBytes(headerBytes, authenticate)
+	for budgetBytes, steps := range map[int][]func(net.Conn){largeHeaderBudgetBytes: nil, clientHeaderBudgetBytes: {authenticate, endRequest}} {
+		var headers []*connection
+		for range budgetBytes/headerBytes + 2 {
+			headers = append(headers, receiveBytes(headerBytes, steps...))
+		}
+		for index, header := range headers {
+			require.Equal(t, index < 2, header.isClosed, "connection %d", index)
+		}
+	}
+	require.False(t, handshake.isClosed || body.isClosed)
+}

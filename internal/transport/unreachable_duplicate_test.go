@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/network"
+)
+
+// checkCloneIsRefused starts two processes of node 1, whose registered address node 2 cannot reach.
+func checkCloneIsRefused(t *testing.T, isOriginalHeard bool) error {
+	silent := openListener(t, "127.0.0.1:0")
+	defer silent.Close()
+	acceptor := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(2, silent.Addr().String()))
+	original := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(1, acceptor.address))
+	if isOriginalHeard {
+		require.True(t, original.Send(2, network.LaneUrgent, newMessage("from the original")))
+		receiveValue(t, acceptor.messages)
+	}
+	clone := startNode(t, openListener(t, "127.0.0.1:0"), newConfig(1, acceptor.address))
+	require.True(t, clone.Send(2, network.LaneUrgent, newMessage("from the clone")))
+	require.Eventually(t, func() bool {
+		return len(acceptor.messages) > 0 || acceptor.GetStatistics().DuplicateCount > 0
+	}, time.Minute, time.Millisecond)
+	if len(acceptor.messages) > 0 {
+		return errors.New("node 2 has accepted the clone")
+	}
+	return nil
+}
+
+func TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard(t *testing.T) {
+	require.NoError(t, checkCloneIsRefused(t, true))
+}
+
+func TestKnownBugCloneOfACutOffNodeIsAccepted(t *testing.T) {
+	knownbug.ExpectFailure(t, "K17", func() error { return checkCloneIsRefused(t, false) })
+}

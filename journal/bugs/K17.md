@@ -1,0 +1,19 @@
+# K17: removed and cloned nodes were accepted (partly open)
+
+**Found by:** The journal, by reasoning (K17).
+
+**How it showed:** On real processes, a node with an empty data directory fetched its catalog from a removed node. A peer that could not dial n1
+refused none of the connections of n1's clone, while it heard n1 too.
+
+**Cause:** The list of members lived only in the data directory. A failed probe of a node's address counted as proof for the dialer.
+
+**Fix:** A node lists removed nodes beside its config, and in the same run now sends the removed one nothing. After a failed probe, a peer refuses a
+second process while the first still sends: 233 times in the same run. Neither is told to exit, since either may be the clone. A restart behind a
+one-way partition can wait 3 s longer.
+
+Two cases stay open, because the node sees exactly what it sees in a run in which it must accept. A machine that has only an old config cannot know of
+a later removal. A peer that neither reaches nor hears the original cannot tell its clone from a restart behind a one-way partition. Refusing every
+process that cannot be dialed would close the second, but would also cut off a node that has missed its peers' new URLs.
+
+**Test:** `TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory` in `internal/daemon`. `TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard` and the
+expected failure `TestKnownBugCloneOfACutOffNodeIsAccepted` in `internal/transport`.

@@ -1,0 +1,18 @@
+# The larger side of a split accepts a revoked token (open)
+
+**Found by:** An independent model tester (`contracts/revoked_token_after_split`).
+
+**How it showed:** Three control replicas were split from four nodes. The revocation answered `{"replicated": true}`, and 60 s later all four accepted
+the token.
+
+**Cause:** Half of the nodes renew their token lease without the control group, so that commands continue while it is down.
+
+**Fix:** None is possible while that holds. The four nodes receive the same messages as in a run in which the three have died and nothing is revoked,
+and there they must accept the token.
+
+What can be right is the answer. It now has `complete`, which is true only once more than half of the nodes have reported a catalog with the
+revocation. Every half overlaps those. `token revoke` fails unless a majority, or every node that it tells itself, has the revocation. The script
+still fails.
+
+**Test:** `TestDistributionIsConfirmedOnlyByMoreThanHalfOfTheNodes` and the expected failure `TestKnownBugLargerSideOfASplitAcceptsARevokedToken`, in
+`internal/node`.
