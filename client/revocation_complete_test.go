@@ -1,0 +1,30 @@
+package client_test
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/access"
+	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/server/servertest"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestCompleteRevocationNeedsOnlyOneReachableNode(t *testing.T) {
+	cluster := servertest.StartCluster(t, 3)
+	cluster.Nodes[1].Kill()
+	cluster.Nodes[2].Kill()
+	revoked := &wire.Credential{TokenHash: make([]byte, sha256.Size), Name: "leaked", Roles: []string{"read"}, Revoked: true}
+	withRevocation, err := catalog.Compile(&wire.Catalog{
+		Modules: cluster.Catalog.Load().GetWireCatalog().Modules, Credentials: []*wire.Credential{revoked},
+	})
+	require.NoError(t, err)
+	cluster.Catalog.Store(withRevocation)
+	connection, err := client.New(client.Config{URLs: cluster.GetURLs()[:1], Token: servertest.Token, DisableDirectRouting: true})
+	require.NoError(t, err)
+	defer connection.Close()
+	require.NoError(t, connection.RevokeTokenEverywhere(t.Context(), access.GetTokenID(revoked)))
+}
