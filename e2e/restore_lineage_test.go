@@ -136,7 +136,7 @@ const servingLogText = "msg=serving"
 
 func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
-	original, copyPath := l.old.Nodes[0], filepath.Join(t.TempDir(), "copy")
+	original := l.old.Nodes[0]
 	l.waitUntilArchived()
 	firstBackup := l.createBackup(l.old.GetClusterFilePath())
 	original.Kill()
@@ -145,7 +145,6 @@ func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
 	l.registerAndArchive(restored.client, 0)
 
 	// The original has a cold start without its mount, and so begins a later epoch than its successor's.
-	require.NoError(t, errors.Join(original.CopyData(copyPath), original.RollBackData(copyPath)))
 	require.NoError(t, errors.Join(os.Remove(l.mountPath), original.Start(), l.old.WaitUntilServing(t.Context())))
 	require.NoError(t, os.Symlink(l.location.URL, l.mountPath))
 	waitForLogLine(t, original.Process, daemon.ErrSuperseded.Error())

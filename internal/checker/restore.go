@@ -63,7 +63,7 @@ func (x *index) checkRestores(result *CheckResult) {
 	}
 }
 
-// runRestores loses the cluster twice: it restores a backup alone, and then one with the archive.
+// runRestores loses the cluster three times: it restores a backup alone, then one with the archive, then that again.
 func (r *runner) runRestores(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, finalStateTimeout)
 	defer cancel()
@@ -73,6 +73,11 @@ func (r *runner) runRestores(ctx context.Context) {
 	for round := 0; err == nil && round < 2; round++ {
 		fault := &Fault{Name: faultRestore, Start: r.recorder.getElapsed()}
 		fault.Detail, err = run.loseAndRestore(ctx, round)
+		r.recordFault(fault)
+	}
+	if err == nil {
+		fault := &Fault{Name: faultRestore, Start: r.recorder.getElapsed()}
+		fault.Detail, err = run.restoreAgain(ctx)
 		r.recordFault(fault)
 	}
 	if err != nil {
@@ -241,14 +246,18 @@ func (r *restoreRun) startNodes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return waitUntilServing(ctx, r.client)
+}
+
+func waitUntilServing(ctx context.Context, clusterClient *client.Client) error {
 	return retryUntilRecovered(ctx, func() error {
-		status, err := r.client.GetStatus(ctx)
+		status, err := clusterClient.GetStatus(ctx)
 		if err != nil {
 			return err
 		}
 		for _, partition := range status.Partitions {
 			if !partition.Serving {
-				return fmt.Errorf("restored partition %d does not serve: %s%s", partition.ID, partition.Error, partition.HaltReason)
+				return fmt.Errorf("partition %d does not serve: %s%s", partition.ID, partition.Error, partition.HaltReason)
 			}
 		}
 		return nil
@@ -261,6 +270,10 @@ func verifySuperseded(ctx context.Context, oldNode *localcluster.Process) error 
 		return err
 	}
 	defer oldNode.Kill()
+	return waitUntilSuperseded(ctx, oldNode)
+}
+
+func waitUntilSuperseded(ctx context.Context, oldNode *localcluster.Process) error {
 	return retryUntilRecovered(ctx, func() error {
 		if oldNode.IsRunning() || !strings.Contains(oldNode.ReadLogTail(), daemon.ErrSuperseded.Error()) {
 			return fmt.Errorf("node %s of the old cluster has not stopped as superseded: %s", oldNode.Name, oldNode.ReadLogTail())

@@ -21,3 +21,7 @@ listing.
 
 **Test.** `TestReturningOriginalDoesNotDisplaceItsSuccessor` (e2e/restore_lineage_test.go) fails without the fix.
 `TestRestoredClusterOutranksALaterEpochOfTheOriginal` covers lineages without a cluster ID. The script keeps 101 of 101.
+
+The `restore` fault of `quorate check` now ends with the same steps, and a further restore without a new backup. Built on
+the code before the fix, it fails with the refused backup. One earlier run on that code, in which the original resumed
+instead, left 9 payouts of a provider unsettled; its data was not kept, and five runs like it passed.
