@@ -98,10 +98,27 @@ func (h *host) synchronizeCredentials(ctx context.Context) error {
 		}
 	}
 	h.registry.Merge(current.GetCredentials())
-	err := h.SaveCredentials()
-	if _, missing := access.Merge(current.GetCredentials(), h.registry.List()); len(missing) > 0 {
-		merge := &wire.AdministrationRequest_MergeCredentials{MergeCredentials: &wire.CredentialSet{Credentials: missing}}
-		err = errors.Join(err, h.administer(ctx, &wire.AdministrationRequest{Operation: merge}))
+	return errors.Join(h.SaveCredentials(), sendMissingCredentials(current.GetCredentials(), h.registry.List(), func(batch []*wire.Credential) error {
+		merge := &wire.AdministrationRequest_MergeCredentials{MergeCredentials: &wire.CredentialSet{Credentials: batch}}
+		return h.administer(ctx, &wire.AdministrationRequest{Operation: merge})
+	}))
+}
+
+// sendMissingCredentials sends what known adds to stored. New tokens have a batch of their own, since a full cluster refuses it whole.
+func sendMissingCredentials(stored, known []*wire.Credential, send func(batch []*wire.Credential) error) (err error) {
+	var restrictions, additions []*wire.Credential
+	_, missing := access.Merge(stored, known)
+	for _, credential := range missing {
+		if credential.Revoked || access.Find(stored, credential.TokenHash) != nil {
+			restrictions = append(restrictions, credential)
+		} else {
+			additions = append(additions, credential)
+		}
+	}
+	for _, batch := range [][]*wire.Credential{restrictions, additions} {
+		if len(batch) > 0 {
+			err = errors.Join(err, send(batch))
+		}
 	}
 	return err
 }

@@ -17,3 +17,9 @@ func TestTokenRequestIsParsedStrictly(t *testing.T) {
 		requireProblem(t, sendRequest(t, node, "POST /v1/tokens", prefix+suffix), http.StatusBadRequest, "invalid_request", expected)
 	}
 }
+
+func TestEmptyListOfModulesGrantsNoToken(t *testing.T) {
+	body := `{"name": "service", "roles": ["read"], "modules": [], "token_hash": "0101010101010101010101010101010101010101010101010101010101010101"}`
+	answer := sendRequest(t, servertest.StartCluster(t, 1).Nodes[0], "POST /v1/tokens", body)
+	requireProblem(t, answer, http.StatusBadRequest, "invalid_request", "modules is empty")
+}

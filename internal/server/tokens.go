@@ -73,6 +73,9 @@ func (s *Server) postToken(w http.ResponseWriter, r *http.Request) (any, *proble
 			return nil, newInvalidRequest("field %s is null, expected a value", name)
 		}
 	}
+	if request.Modules != nil && len(request.Modules) == 0 {
+		return nil, newInvalidRequest("field modules is empty, expected a module; omit it for all modules")
+	}
 	updates, failure := buildCredentials(&request, s.listCredentials(r.Context()), time.Now())
 	if failure != nil {
 		return nil, failure
