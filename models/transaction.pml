@@ -61,6 +61,7 @@ typedef History {
   byte value;
   byte lockOwner; /* 1 + the command, or 0. */
   byte heldAttempts[COMMAND_COUNT]; /* Attempt numbers, or 0. */
+  Message waiters[COMMAND_COUNT]; /* Prepares that wait for the lock. attemptNumber is 0 if there is none. */
   byte dedupRecords[COMMAND_COUNT];
   byte lastAttemptNumber;
   byte fencedCommands;
@@ -80,12 +81,14 @@ Command commands[COMMAND_COUNT];
 byte copiedPartition = NONE;
 byte lostPartition = NONE;
 byte tryCount;
+bit olderCommand;
 
 /* The parameters of one step; 0 between steps. */
 byte partition, peer, senderHistory, messageIndex, command;
 bit needsExtra;
 hidden byte i, p, q, kind, attemptNumber, hasExtra, rows, target, sequence, heldCommand, appliedPartitions;
 hidden byte isMismatch, isSettled, isSecondRun, isWrongAnswer, isHalfApplied, isLockLeft, isFalseHalt;
+hidden byte isResumed, isTimedOut, isOldestAborted
 
 #define CURRENT(index) ((index) == lostPartition -> RESTORED : (index))
 #define self histories[CURRENT(partition)]
@@ -103,6 +106,8 @@ hidden byte isMismatch, isSettled, isSecondRun, isWrongAnswer, isHalfApplied, is
 
 #ifdef WITHOUT_FENCE_ON_WHOLE_ROUTE
 #define CHECKS_FENCE (partition == call.decider)
+#elif defined(WITHOUT_FENCE_ON_RESUMPTION)
+#define CHECKS_FENCE (!isResumed)
 #else
 #define CHECKS_FENCE true
 #endif
@@ -112,6 +117,17 @@ hidden byte isMismatch, isSettled, isSecondRun, isWrongAnswer, isHalfApplied, is
 #else
 #define IS_LOCKED (self.lockOwner != 0)
 #endif
+
+/* A command waits for a younger one, and for the lock of its own previous attempt. */
+#ifdef WITHOUT_WAITING
+#define MAY_WAIT(waiter) false
+#elif defined(WITHOUT_WAIT_ORDER)
+#define MAY_WAIT(waiter) IS_LOCKED
+#else
+#define MAY_WAIT(waiter) (IS_LOCKED && ((waiter) == olderCommand || self.lockOwner == 1 + (waiter)))
+#endif
+#define IS_WAITING(waiter) (self.waiters[waiter].attemptNumber != 0)
+#define IS_READY(waiter) (IS_WAITING(waiter) && !MAY_WAIT(waiter))
 
 #ifdef WITHOUT_DEDUP
 #define HAS_EARLIER_RESULT (self.heldAttempts[command] != 0 || IS_BEFORE_FENCE)
@@ -235,9 +251,41 @@ inline applyPrepare() {
      fi
   fi;
   if
+  :: kind == CONFLICT && !isTimedOut && MAY_WAIT(command) && !IS_WAITING(command) ->
+     self.waiters[command].attemptNumber = attemptNumber;
+     self.waiters[command].hasExtra = hasExtra;
+     self.waiters[command].rows = rows;
+     kind = PREPARE
+  :: else
+  fi;
+  isOldestAborted = kind == CONFLICT && command == olderCommand && !isTimedOut && !IS_WAITING(command);
+  assert(!isOldestAborted);
+  if
   :: kind != PREPARE -> distributeOutcome()
   :: else
   fi
+}
+
+inline resumeWaiter() {
+  attemptNumber = self.waiters[command].attemptNumber;
+  hasExtra = self.waiters[command].hasExtra;
+  rows = self.waiters[command].rows;
+  self.waiters[command].attemptNumber = 0;
+  self.waiters[command].hasExtra = 0;
+  self.waiters[command].rows = 0;
+  isResumed = true;
+  applyPrepare();
+  isResumed = false
+}
+
+inline resumeWaiters() {
+  do
+  :: IS_READY(0) || IS_READY(1) ->
+     command = (IS_READY(olderCommand) -> olderCommand : 1 - olderCommand);
+     resumeWaiter()
+  :: else -> break
+  od;
+  skip
 }
 
 /* The first try of a command, a client's retry, or the leader's retry after a conflict. */
@@ -310,7 +358,8 @@ inline applyChannelBatch() {
      if
      :: kind == PREPARE -> applyPrepare()
      :: else -> applyOutcome()
-     fi
+     fi;
+     resumeWaiters()
   :: else
   fi
 }
@@ -325,7 +374,8 @@ inline beginEpoch() {
 }
 
 /* A state is settled when every message has arrived. The next exchange of cursors
- * must then halt a partition, or else each command is applied everywhere or nowhere. */
+ * must then halt a partition, or else each command is applied everywhere or nowhere.
+ * A waiter in a settled state is a deadlock, which shows as isLockLeft without the help of a timeout. */
 inline checkInvariants() {
   isSettled = true;
   isMismatch = false;
@@ -381,6 +431,10 @@ active proctype runPartitions() {
 end_redundant_route:
     commands[0].home == 0 && (commands[0].decider == 1 || commands[0].decider == 0 && commands[0].extra == 1);
     chooseRoute(1);
+    if
+    :: olderCommand = 0
+    :: olderCommand = 1
+    fi;
     d_step {
       for (p : 0 .. PARTITION_COUNT - 1) {
         for (q : 0 .. PARTITION_COUNT - 1) { histories[p].channels[q].receivedHistory = q }
@@ -414,6 +468,12 @@ end_redundant_route:
        select(messageIndex : 0 .. histories[senderHistory].channels[partition].sentCount - 1);
        skip; /* Spin forbids a jump from select into a d_step. */
        d_step { applyChannelBatch(); skip }
+    :: select(partition : 0 .. PARTITION_COUNT - 1); /* A waiter's timeout. */
+       select(command : 0 .. COMMAND_COUNT - 1);
+       if
+       :: IS_WAITING(command) && !self.isHalted -> d_step { isTimedOut = true; resumeWaiter(); isTimedOut = false; resumeWaiters() }
+       :: else -> goto reset
+       fi
 #ifdef WITHOUT_WAIT_FOR_OUTCOME
     :: select(partition : 0 .. PARTITION_COUNT - 1); /* Unlock on a timeout. */
        select(command : 0 .. COMMAND_COUNT - 1);
