@@ -198,6 +198,7 @@ inline removeHold(holder) {
 }
 
 inline finishAttempt() {
+  kind = (kind == MISSING_READ && IS_READY(1 - command) -> CONFLICT : kind);
   kind = (kind == MISSING_READ && IS_BEFORE_FENCE -> TOO_OLD : kind);
   if
   :: kind == MISSING_READ -> hasExtra = true; beginAttempt()

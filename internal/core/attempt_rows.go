@@ -4,13 +4,16 @@ import (
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 // Declared rows are hints, which a handler may never read. Once an attempt has
-// maxHintBytes of rows, those above maxSmallRowBytes are left to discovery.
+// maxHintBytes of rows, those above maxSmallRowBytes are left to discovery. From protocol 3,
+// the discovery of one brings the declared rows nearest to it, until the attempt has maxExtendedHintBytes.
 const (
-	maxHintBytes     = 1 << 20
-	maxSmallRowBytes = 2 << 10
+	maxHintBytes         = 1 << 20
+	maxSmallRowBytes     = 2 << 10
+	maxExtendedHintBytes = maxHintBytes + maxReadBytes
 )
 
 // localReads are the reads of one attempt on one partition. The next attempt reuses their memory.
@@ -75,6 +78,7 @@ func (r *handlerRunner) fetchLocalRows(attempt *corepb.Attempt, c *call) (entiti
 		byteCount += read.SizeVT()
 	}
 	attempt.Fetched = slices.Grow(attempt.Fetched, len(local.reads))
+	var omittedIndexes []int
 	for index, read := range local.reads {
 		if read.Rows = r.store.performRead(read); read.IsLookahead {
 			trimLookahead(read, maxHintBytes-byteCount)
@@ -82,7 +86,39 @@ func (r *handlerRunner) fetchLocalRows(attempt *corepb.Attempt, c *call) (entiti
 		isHint := index < local.hintCount || read.IsLookahead
 		if size := read.SizeVT(); !isHint || size <= maxSmallRowBytes || byteCount < maxHintBytes {
 			attempt.Fetched, byteCount = append(attempt.Fetched, read), byteCount+size
+		} else if index < local.hintCount && r.metadata.Version >= version.Third {
+			omittedIndexes = append(omittedIndexes, index)
+		}
+	}
+	for _, index := range local.rankOmittedHints(omittedIndexes) {
+		if read := local.reads[index]; byteCount < maxExtendedHintBytes {
+			attempt.Fetched, byteCount = append(attempt.Fetched, read), byteCount+read.SizeVT()
 		}
 	}
 	return local.entities, ""
+}
+
+// rankOmittedHints returns those of omittedIndexes that no run has missed, in order of their
+// distance from one that a run has missed. It returns none if no run has missed any.
+func (l *localReads) rankOmittedHints(omittedIndexes []int) []int {
+	var missedIndexes []int
+	ranked := slices.DeleteFunc(omittedIndexes, func(index int) bool {
+		isMissed := slices.ContainsFunc(l.reads[l.hintCount:], func(read *corepb.Read) bool { return isSameRead(read, l.reads[index]) })
+		if isMissed {
+			missedIndexes = append(missedIndexes, index)
+		}
+		return isMissed
+	})
+	if len(missedIndexes) == 0 {
+		return nil
+	}
+	distances := make([]int, l.hintCount)
+	for _, index := range ranked {
+		distances[index] = l.hintCount
+		for _, missedIndex := range missedIndexes {
+			distances[index] = min(distances[index], max(index-missedIndex, missedIndex-index))
+		}
+	}
+	slices.SortStableFunc(ranked, func(a, b int) int { return distances[a] - distances[b] })
+	return ranked
 }

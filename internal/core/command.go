@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/schema"
@@ -27,6 +29,8 @@ type call struct {
 	fuelLimit uint64
 	// sessionToken is empty unless a query has one.
 	sessionToken []byte
+	// handlerSeed is empty unless the attempt has changed its decider.
+	handlerSeed []byte
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -74,7 +78,7 @@ func resolveCall(
 func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, Result) {
 	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
 	resolved, refusal := resolveCall(resolver, attempt.Command, version, linked)
-	resolved.sessionToken = attempt.SessionToken
+	resolved.sessionToken, resolved.handlerSeed = attempt.SessionToken, attempt.DeciderChange.GetHandlerSeed()
 	return resolved, refusal
 }
 
@@ -118,16 +122,23 @@ func (t *ModuleTable) resolveQuery(query *wire.Query) (call, Result) {
 	return t.resolveActiveCall(&schema.Resolver{}, command)
 }
 
-func (m *Machine) applyQuery(query *wire.Query, sessionToken []byte) (result Result) {
-	resolved, refusal := m.modules.resolveQuery(query)
+func (m *Machine) applyQuery(item *corepb.Item) (result Result) {
+	resolved, refusal := m.modules.resolveQuery(item.GetQuery())
 	if refusal.Code != wire.Code_CODE_OK {
 		return refusal
 	}
 	if m.entry.budget.isSpent(workRequests) {
 		return m.refuseOverBudget()
 	}
-	resolved.sessionToken = sessionToken
-	m.scrubber.addChecksumsAfter(func() { result = m.runCall(&resolved, requestIdentity{}) })
+	resolved.sessionToken = item.SessionToken
+	isRemote := func(read *corepb.Read) bool { return m.locator.getRowPartition(read.Key) != m.partition }
+	m.scrubber.addChecksumsAfter(func() {
+		if slices.ContainsFunc(item.Discovered, isRemote) {
+			result = m.beginAttempt(&resolved, requestIdentity{}, (&corepb.Attempt{Discovered: item.Discovered}).CloneVT())
+		} else {
+			result = m.runCall(&resolved, requestIdentity{})
+		}
+	})
 	return result
 }
 

@@ -26,6 +26,7 @@ func newMachine(config Config) *Machine {
 	}
 	m.modules = ModuleTable{partition: config.Partition, loader: config.Loader, store: &m.store, locator: &m.locator}
 	m.holds = HoldTable{partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store}
+	m.waiters = waiterTable{metadata: m.metadata, scratch: &m.scratch, store: &m.store, holds: &m.holds}
 	m.dedup = DedupTable{
 		metadata: m.metadata, scratch: &m.scratch, store: &m.store, ledger: &m.ledger, holds: &m.holds,
 	}

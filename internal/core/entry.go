@@ -13,6 +13,9 @@ type entryState struct {
 	// seedNumber is the number of the next seed.
 	seedNumber uint64
 	budget     entryBudget
+	// overduePeers and awaitedEntities are those of the Entry.
+	overduePeers    []uint32
+	awaitedEntities []string
 
 	scratch *scratchSlot
 }

@@ -43,7 +43,7 @@ type hold struct {
 // HoldTable indexes the stored holds.
 type HoldTable struct {
 	byAttempt      map[attemptID]*hold
-	lockedEntities map[string]struct{}
+	lockedEntities map[string]*hold
 	// byDedupKey, byRoute and homeCount cover the attempts whose home is this partition.
 	byDedupKey map[dedupKey]*hold
 	// byRoute lists attempts in the order of their numbers.
@@ -65,7 +65,7 @@ func formatRoute(route []uint32) string {
 }
 
 func (t *HoldTable) loadHolds() {
-	t.byAttempt, t.lockedEntities = map[attemptID]*hold{}, map[string]struct{}{}
+	t.byAttempt, t.lockedEntities = map[attemptID]*hold{}, map[string]*hold{}
 	t.byDedupKey, t.byRoute = map[dedupKey]*hold{}, map[string][]*hold{}
 	for _, stored := range readAll[corepb.Hold](t.store, holdPrefix) {
 		if len(stored.GetAttempt().GetRoute()) == 0 {
@@ -82,17 +82,27 @@ func (t *HoldTable) IsLocked(entity string) bool {
 	return locked
 }
 
+// IsLockedBySend reports whether an undecided attempt of a sent command holds entity.
+func (t *HoldTable) IsLockedBySend(entity string) bool {
+	holder := t.lockedEntities[entity]
+	return holder != nil && holder.Attempt.Send != nil
+}
+
 func (t *HoldTable) addHold(added *hold) {
-	id := getAttemptID(added.Attempt)
-	t.store.writeRecord(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number), added.Hold)
+	t.storeHold(added)
 	t.indexHold(added)
+}
+
+func (t *HoldTable) storeHold(held *hold) {
+	id := getAttemptID(held.Attempt)
+	t.store.writeRecord(t.scratch.buildSequenceKey(holdPrefix, id.home, id.number), held.Hold)
 }
 
 func (t *HoldTable) indexHold(added *hold) {
 	id := getAttemptID(added.Attempt)
 	t.byAttempt[id] = added
 	for _, entity := range added.LockedEntities {
-		t.lockedEntities[entity] = struct{}{}
+		t.lockedEntities[entity] = added
 	}
 	if id.home != t.partition {
 		return
@@ -126,10 +136,11 @@ func (t *HoldTable) removeHold(removed *hold) {
 	}
 }
 
-// admitAttempt returns a refusal if route may not take another attempt now.
-func (t *HoldTable) admitAttempt(route []uint32) Result {
+// admitAttempt returns a refusal if route may not take another attempt now. A restart
+// ignores a stall, which may be an attempt that waits for it.
+func (t *HoldTable) admitAttempt(route []uint32, isRestart bool) Result {
 	undecided := t.byRoute[formatRoute(route)]
-	if !t.isStalled(undecided) && len(undecided) < maxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
+	if (isRestart || !t.isStalled(undecided)) && len(undecided) < maxAttemptsPerRoute && t.homeCount < maxAttemptsPerHome {
 		return Result{}
 	}
 	stepRouteRefused.Record()

@@ -34,6 +34,7 @@ const (
 	sendPrefix        = 's'          // due time, command ID -> Send
 	discardPrefix     = 't'          // module, '/', handler and optionally '/', command ID -> log time of the discard
 	subqueuePrefix    = 'u'          // 1 for a retry or else 0, receiver, 0, sender, 0, generation, due time, command ID -> Send
+	waiterPrefix      = 'v'          // home partition, attempt number -> Waiter
 	callbackPrefix    = 'w'          // entity, 0, key of a parked intent -> that key
 	referencePrefix   = 'x'          // reference table, 0, row key -> rowFormat, row
 	publicationPrefix = 'y'          // see reference.go
@@ -88,7 +89,7 @@ func (s *scratch) buildChannelKey(peer group.ID) []byte {
 	return s.keyBuffer
 }
 
-// buildSequenceKey returns the key of a channel message or of a hold.
+// buildSequenceKey returns the key of a channel message, a hold or a waiter.
 func (s *scratch) buildSequenceKey(prefix byte, partition group.ID, sequence uint64) []byte {
 	key := binary.BigEndian.AppendUint16(s.buildKey(prefix, ""), uint16(partition))
 	s.keyBuffer = binary.BigEndian.AppendUint64(key, sequence)

@@ -56,6 +56,8 @@ type Result struct {
 type Completion struct {
 	Attempt uint64
 	Result  Result
+	// QueryAttempt is the attempt, for reading, if it is that of a query and has discovered reads.
+	QueryAttempt *corepb.Attempt
 }
 
 // Applied describes one entry. It is valid until the next Apply.
@@ -80,6 +82,7 @@ type Machine struct {
 	ledger     Ledger
 	modules    ModuleTable
 	holds      HoldTable
+	waiters    waiterTable
 	dedup      DedupTable
 	channels   ChannelTable
 	references referencePublisher
@@ -111,6 +114,7 @@ func Open(config Config, appliedIndex uint64) (*Machine, error) {
 	m.outboxes.loadOutboxes()
 	m.modules.loadModules()
 	m.holds.loadHolds()
+	m.waiters.loadWaiters()
 	m.channels.loadChannels()
 	return m, errors.Join(m.Err(), positionsErr, treeErr)
 }
@@ -164,6 +168,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.entry.budget = newEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
 	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
+	m.entry.overduePeers, m.entry.awaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.adoptRetention(entry)
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
 	var remaining []plannedCommand
@@ -185,6 +190,7 @@ func (m *Machine) applyItems(data []byte) {
 	}
 	m.applyAttemptMessage(m.entry.budget.deferredMessage, nil)
 	m.entry.budget.deferredMessage = nil
+	m.resumeWaiters()
 	m.deliverDueSends()
 }
 
@@ -210,7 +216,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_Command:
 		return m.applyCommand(planned)
 	case *corepb.Item_Query:
-		return m.applyQuery(operation.Query, item.SessionToken)
+		return m.applyQuery(item)
 	case *corepb.Item_ChannelBatch:
 		m.channels.applyChannelBatch(operation.ChannelBatch, m.applyMessage)
 	case *corepb.Item_EffectResult:
@@ -301,4 +307,5 @@ func (m *Machine) applyMessage(encoded []byte) {
 		m.store.recordFault(
 			fmt.Errorf("entry %d has a channel message that is malformed or of an unknown kind", m.entry.index))
 	}
+	m.resumeWaiters()
 }

@@ -1,9 +1,17 @@
 package core
 
 import (
+	"fmt"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+var stepOverduePeerRefused = probe.NewStep("core.refuse_overdue_peer")
 
 // CheckRoute returns the refusal that command would get from a stalled route if it were applied
 // now, and otherwise the zero Result. It changes nothing. Check Err afterwards.
@@ -15,15 +23,34 @@ func (m *Machine) CheckRoute(command *wire.Command) Result {
 	if refusal.Code != wire.Code_CODE_OK || resolved.isAllLocal {
 		return Result{}
 	}
-	if refusal = m.holds.admitAttempt(m.locator.planRoute(&resolved, nil)); refusal.Code == wire.Code_CODE_OK {
+	if refusal = m.holds.admitAttempt(m.locator.planRoute(&resolved, nil), false); refusal.Code == wire.Code_CODE_OK {
 		return Result{}
 	}
 	// A retry joins its attempt or gets its receipt, whatever the state of its route.
-	earlier, found := m.dedup.findEarlierResult(m.scratch.identifyCommand(command))
-	if found && earlier.Code != wire.Code_CODE_CLOCK_SKEW {
+	if m.HasEarlierResult(command) {
 		return Result{}
 	}
 	return refusal
+}
+
+// HasEarlierResult reports whether dedup would answer command, which then needs no lock and no route. Check Err afterwards.
+func (m *Machine) HasEarlierResult(command *wire.Command) bool {
+	earlier, found := m.dedup.findEarlierResult(m.scratch.identifyCommand(command))
+	return found && earlier.Code != wire.Code_CODE_CLOCK_SKEW
+}
+
+// findOverduePeer returns why no attempt may be passed along the rest of a route, or nil. Only the partition
+// that sends to a dead one can identify it: a home sees thousands of routes, each with one stalled attempt.
+func (m *Machine) findOverduePeer(remainingRoute []uint32) *wire.Rejection {
+	for _, peer := range m.entry.overduePeers {
+		if slices.Contains(remainingRoute, peer) {
+			stepOverduePeerRefused.Record()
+			return &wire.Rejection{
+				Message: fmt.Sprintf("partition %d does not acknowledge the transactions of partition %d", peer, m.partition),
+			}
+		}
+	}
+	return nil
 }
 
 func (t *HoldTable) hasStalledRoute() bool {
@@ -37,5 +64,23 @@ func (t *HoldTable) hasStalledRoute() bool {
 
 // isStalled takes the undecided attempts of one route.
 func (t *HoldTable) isStalled(undecided []*hold) bool {
-	return len(undecided) > 0 && t.metadata.LogUnixNanos-undecided[0].Attempt.UnixNanos > stalledRouteNanos
+	index := slices.IndexFunc(undecided, func(held *hold) bool { return !held.IsOvertaken })
+	return index >= 0 && t.metadata.LogUnixNanos-undecided[index].Attempt.UnixNanos > stalledRouteNanos
+}
+
+// markOvertaken takes an attempt of this home whose handler has run. The earlier ones on its route then wait
+// for a lock, not for a partition, and must not cause the refusal of commands on other entities.
+func (t *HoldTable) markOvertaken(decided *corepb.Attempt) {
+	if t.metadata.Version < version.Third {
+		return
+	}
+	for _, held := range t.byRoute[formatRoute(decided.Route)] {
+		if held.Attempt.Number > decided.Number {
+			return
+		}
+		if !held.IsOvertaken {
+			held.IsOvertaken = true
+			t.storeHold(held)
+		}
+	}
 }

@@ -5,8 +5,8 @@ package core
 // on. The last one, the decider, runs the handler and commits in one entry, so
 // it never holds a lock. It then sends the outcome to all the others.
 //
-// Nothing waits for a lock: a partition that meets one ends the attempt
-// instead of passing it on. Exactly one partition thus ends each attempt, and
+// A partition that meets a lock ends the attempt instead of passing it on, unless the attempt
+// may wait (waiters.go). Exactly one partition thus ends each attempt, and
 // channels deliver its outcome exactly once.
 
 import (
@@ -42,23 +42,38 @@ var (
 // beginAttempt runs on the home, with an attempt that has only what earlier runs
 // have discovered. The attempt keeps c's versions through every restart.
 func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
-	attempt.Route = m.locator.planRoute(c, attempt.Discovered)
-	if c.send != nil && m.holds.isSendShareFull(c.command.Module, attempt.Route) {
+	attempt.Route = m.locator.planRoute(c, attempt)
+	isRestart := len(attempt.Priority) > 0 // Below protocol 3, a restart counts as a new attempt.
+	if c.send != nil && (m.holds.isSendShareFull(c.command.Module, attempt.Route) || !isRestart && m.isAnyEntityAwaited(c)) {
 		return Result{Conflict: true}
 	}
-	if refusal := m.holds.admitAttempt(attempt.Route); refusal.Code != wire.Code_CODE_OK {
+	if refusal := m.holds.admitAttempt(attempt.Route, isRestart); refusal.Code != wire.Code_CODE_OK {
 		return refusal
+	}
+	if overdue := m.findOverduePeer(attempt.Route); overdue != nil {
+		return refuseThrottled(c, overdue)
 	}
 	// The hold outlives the entry, whose commands are reused.
 	attempt.Number, attempt.Command = m.metadata.LastAttemptNumber+1, c.command.CloneVT()
 	attempt.CodeHash, attempt.Send = c.version.codeHash[:], c.send
 	attempt.CalleeCodeHashes, attempt.SessionToken = c.linkage.getCalleeCodeHashes(), slices.Clone(c.sessionToken)
+	if !isRestart {
+		attempt.Priority = m.makePriority(attempt)
+	}
 	if passed, lockedEntity := m.passAttempt(attempt, 0, c, identity); !passed {
 		return Result{Conflict: true, LockedEntity: lockedEntity}
 	}
 	stepBeginAttempt.Record()
 	m.metadata.LastAttemptNumber++
 	return Result{PendingAttempt: attempt.Number}
+}
+
+// isAnyEntityAwaited reports whether clients wait for a declared entity of c. A backlog
+// of sends would otherwise lock it again in each entry that unlocks it.
+func (m *Machine) isAnyEntityAwaited(c *call) bool {
+	return slices.ContainsFunc(c.declared, func(access schema.Access) bool {
+		return slices.Contains(m.entry.awaitedEntities, access.Entity)
+	})
 }
 
 // passAttempt locks the local entities of attempt and sends it, with their
@@ -99,7 +114,10 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
 	resolved, refusal := m.modules.resolveAttempt(&m.scratch.planner.resolver, attempt)
-	outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
+	outcome, lockedEntity := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}, ""
+	if overload == nil {
+		overload = m.findOverduePeer(attempt.Route[routeIndex+1:])
+	}
 	switch {
 	case len(attempt.Command.Id) > 0 && m.dedup.isBeforeFence(attempt.Command.Id):
 		// Lost history may have passed or decided this attempt, and a conflict would let it run again.
@@ -110,12 +128,20 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection
 	case overload != nil:
 		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
 	case routeIndex < len(attempt.Route)-1:
-		if passed, _ := m.passAttempt(attempt, routeIndex, &resolved, identity); passed {
+		var passed bool
+		if passed, lockedEntity = m.passAttempt(attempt, routeIndex, &resolved, identity); passed {
 			stepPassAttempt.Record()
 			return
 		}
 	default:
 		outcome = m.decideWithinBudget(attempt, &resolved, identity)
+		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT {
+			lockedEntity = m.scratch.workspace.lockedEntity
+		}
+	}
+	if lockedEntity != "" &&
+		m.waiters.addWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}, attempt, lockedEntity) {
+		return
 	}
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
 		stepAbortAttempt.Record()
@@ -156,6 +182,9 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 	outcome := m.runner.runInEntry(c, isRestart, func() *corepb.Outcome {
 		return m.runner.runAttempt(attempt, c, &seed)
 	})
+	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
+		outcome.DeciderChange = m.runner.planDeciderChange(attempt, c, seed)
+	}
 	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
 		return outcome
@@ -211,6 +240,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
+			share.DeciderChange = outcome.DeciderChange
 		}
 		if group.ID(holder) == m.partition {
 			m.applyOutcome(share, nil)
@@ -229,11 +259,26 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 		// Only lost history removes a hold early, and the channel that carried its attempt reports that.
 		return
 	}
+	switch {
+	case outcome.MissingRead == nil || overload != nil: // No restart follows. Only the home is told of a missing read.
+	case m.waiters.hasWaiterFor(held):
+		// A restart would lock the entities again before the older attempt has resumed.
+		outcome.Status = corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT
+	case m.waiters.addWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Outcome{Outcome: outcome}},
+		held.Attempt, getRowEntity(outcome.MissingRead.Key)):
+		return
+	}
 	stepApplyOutcome.Record()
 	m.holds.removeHold(held)
 	attempt := held.Attempt
 	if group.ID(outcome.Home) == m.partition {
-		completion := Completion{attempt.Number, m.finishAttempt(held, outcome, overload)}
+		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.MissingRead != nil {
+			m.holds.markOvertaken(attempt)
+		}
+		completion := Completion{Attempt: attempt.Number, Result: m.finishAttempt(held, outcome, overload)}
+		if len(attempt.Command.Id) == 0 && len(attempt.Discovered) > 0 {
+			completion.QueryAttempt = attempt
+		}
 		m.entry.applied.Completions = append(m.entry.applied.Completions, completion)
 		if isSent(attempt.Command.Id) {
 			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
@@ -274,7 +319,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		resolved.send = attempt.Send
 		return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
 			Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
-			RestartCount: attempt.RestartCount + 1,
+			RestartCount: attempt.RestartCount + 1, Priority: attempt.Priority, DeciderChange: outcome.DeciderChange,
 		})
 	}
 	return m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")

@@ -44,6 +44,8 @@ type workspace struct {
 	invocation execution.Invocation
 	// fetched are the reads that other partitions made under their locks.
 	fetched []*corepb.Read
+	// usedReads are those of fetched that have answered a read exactly.
+	usedReads []*corepb.Read
 
 	entities []touchedEntity
 	// writes has one element for each key, in the order of the first writes.
@@ -86,8 +88,9 @@ func (w *workspace) resetForRun(r *handlerRunner, c *call, fetched []*corepb.Rea
 	if cap(w.buffer) > maxReusedBufferBytes {
 		w.buffer, w.writes, w.intents = nil, nil, nil
 	}
+	clear(w.usedReads)
 	*w = workspace{
-		runner: r, call: *c, fetched: fetched, calls: w.calls.reuseMemory(),
+		runner: r, call: *c, fetched: fetched, usedReads: w.usedReads[:0], calls: w.calls.reuseMemory(),
 		entities: w.entities[:0], writes: w.writes[:0], intents: w.intents[:0], key: w.key, buffer: w.buffer[:0],
 	}
 }
@@ -252,6 +255,9 @@ func (w *workspace) findFetchedRows(read *corepb.Read) ([]*corepb.Row, error) {
 				return rows, nil
 			}
 		} else if isSameRead(fetched, read) {
+			if !slices.Contains(w.usedReads, fetched) {
+				w.usedReads = append(w.usedReads, fetched)
+			}
 			return fetched.Rows, nil
 		}
 	}

@@ -40,6 +40,7 @@ type leader struct {
 	isWaitingForSlot bool
 	triggerPropose   func()
 	selection        followerSelection
+	queryReads       queryReadCache
 
 	// preloadReplies are the newest replies of followers that have compiled a version.
 	preloadReplies []preloadReply
@@ -185,7 +186,10 @@ func (l *leader) proposeEntry() bool {
 	}
 	entry.ElapsedNanos, l.lastStampTime = int64(now-l.lastStampTime), now
 
-	entry.IsArchiveBacklogFull = entry.Version >= version.Third && l.isArchiveBacklogFull()
+	if entry.Version >= version.Third {
+		entry.IsArchiveBacklogFull = l.isArchiveBacklogFull()
+		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.listAwaitedEntities()
+	}
 
 	byteCount, itemWeight := 0, 0
 	for len(entry.Items) < len(l.internalItems) && itemWeight < flow.MaxEntryItems && byteCount < maxEntryBytes {
@@ -205,6 +209,9 @@ func (l *leader) proposeEntry() bool {
 		r.inLog = true
 		item := makeItem(r.Request)
 		item.SessionToken = l.getItemSessionToken(r)
+		if query := r.GetQuery(); query != nil && entry.Version >= version.Third {
+			item.Discovered = l.queryReads.findReads(query, now)
+		}
 		proposed.requests, entry.Items = append(proposed.requests, r), append(entry.Items, item)
 		byteCount += r.byteCount
 	}

@@ -22,6 +22,8 @@ const (
 	maxWokenCommandCount = 4
 	// maxLockQueueDelay is the age of an entity's oldest waiting command above which no other joins it.
 	maxLockQueueDelay = 250 * time.Millisecond
+	// maxAwaitedEntityCount bounds Entry.awaited_entities. Those that have been awaited longest come first.
+	maxAwaitedEntityCount = 64
 )
 
 var (
@@ -47,7 +49,7 @@ func (p *Partition) submit(r *request) {
 	}
 	if stage := r.GetStageModule(); stage != nil && p.machine.GetModules().IsStaged(stage.CodeHash) {
 		p.answerWhenCompiled(r)
-	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil {
+	} else if home := r.GetCommand().GetHome(); p.leader != nil && p.lockWaiters.byEntity[home] != nil && p.needsLock(r.GetCommand()) {
 		p.joinLockQueue(home, r)
 	} else {
 		p.enqueue(r)
@@ -61,6 +63,12 @@ func (p *Partition) refuseOnStalledRoute(r *request) {
 			p.requests.refuse(r, refusal.Code, "%s", refusal.Message)
 		}
 	}
+}
+
+// needsLock is false for a command that dedup will answer, and after a fault.
+func (p *Partition) needsLock(command *wire.Command) bool {
+	hasEarlierResult := p.machine.HasEarlierResult(command)
+	return p.checkMachine() && !hasEarlierResult
 }
 
 // joinLockQueue refuses r at once if it would probably wait until its timeout.
@@ -124,6 +132,10 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 	for _, completion := range entry.completions {
 		waiters := p.attemptWaiters[completion.Attempt]
 		delete(p.attemptWaiters, completion.Attempt)
+		waiters = slices.DeleteFunc(waiters, (*request).IsAnswered)
+		if completion.QueryAttempt != nil && len(waiters) == 0 && p.leader != nil {
+			p.leader.queryReads.recordAttempt(completion.QueryAttempt, p.loop.GetElapsed())
+		}
 		for _, r := range waiters {
 			result := completion.Result
 			result.Replayed = r.joinedAttempt
@@ -185,6 +197,16 @@ func (w *lockWaiters) add(entity string, r *request) {
 		return cmp.Compare(waiter.arrival, arrival)
 	})
 	w.byEntity[entity] = slices.Insert(waiters, index, r)
+}
+
+// listAwaitedEntities returns the value of Entry.awaited_entities.
+func (p *Partition) listAwaitedEntities() (entities []string) {
+	for _, entity := range p.lockWaiters.entities {
+		if len(entities) < maxAwaitedEntityCount && p.machine.GetHolds().IsLockedBySend(entity) {
+			entities = append(entities, entity)
+		}
+	}
+	return entities
 }
 
 // wakeLockWaiters resumes the queries, and the oldest commands, of each entity that is no longer locked.

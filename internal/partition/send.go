@@ -7,12 +7,12 @@ import (
 )
 
 // proposeDueSends proposes an entry, at whose end the machine delivers the due
-// sends and timers. A busy partition needs none, because every entry does that.
+// sends and timers, and ends expired waits. A busy partition needs none, because every entry does that.
 func (l *leader) proposeDueSends() {
 	if l.isStopped() || len(l.proposals) > 0 || l.status.HandingOver {
 		return
 	}
-	dueUnixNanos, isQueued := l.machine.GetSends().GetNextSendTime()
+	dueUnixNanos, isQueued := l.machine.GetNextDueTime()
 	if !isQueued || l.getUnavailableReason() != "" {
 		return
 	}

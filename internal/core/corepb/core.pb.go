@@ -229,8 +229,12 @@ type Entry struct {
 	CreatedUnixNanos int64 `protobuf:"varint,170,opt,name=created_unix_nanos,json=createdUnixNanos,proto3" json:"created_unix_nanos,omitempty"`
 	// From protocol 3: the leader refuses requests because of its archive backlog, so the entry refuses prepares.
 	IsArchiveBacklogFull bool `protobuf:"varint,90,opt,name=is_archive_backlog_full,json=isArchiveBacklogFull,proto3" json:"is_archive_backlog_full,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From protocol 3: the partitions whose acknowledgements are overdue. The entry passes no attempt toward them.
+	OverduePeers []uint32 `protobuf:"varint,200,rep,packed,name=overdue_peers,json=overduePeers,proto3" json:"overdue_peers,omitempty"`
+	// From protocol 3: the entities that a send has locked while clients wait. No new attempt of a send locks them.
+	AwaitedEntities []string `protobuf:"bytes,201,rep,name=awaited_entities,json=awaitedEntities,proto3" json:"awaited_entities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -326,6 +330,20 @@ func (x *Entry) GetIsArchiveBacklogFull() bool {
 	return false
 }
 
+func (x *Entry) GetOverduePeers() []uint32 {
+	if x != nil {
+		return x.OverduePeers
+	}
+	return nil
+}
+
+func (x *Entry) GetAwaitedEntities() []string {
+	if x != nil {
+		return x.AwaitedEntities
+	}
+	return nil
+}
+
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Operation:
@@ -345,7 +363,9 @@ type Item struct {
 	//	*Item_ScrubStep
 	Operation isItem_Operation `protobuf_oneof:"operation"`
 	// From protocol 3: the session token of a query.
-	SessionToken  []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// From protocol 3: the reads that an earlier try of a query has discovered.
+	Discovered    []*Read `protobuf:"bytes,200,rep,name=discovered,proto3" json:"discovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +527,13 @@ func (x *Item) GetScrubStep() *ScrubStep {
 func (x *Item) GetSessionToken() []byte {
 	if x != nil {
 		return x.SessionToken
+	}
+	return nil
+}
+
+func (x *Item) GetDiscovered() []*Read {
+	if x != nil {
+		return x.Discovered
 	}
 	return nil
 }
@@ -1414,7 +1441,11 @@ type Attempt struct {
 	// The concatenated code hashes of the versions that the handler can call, directly or not.
 	CalleeCodeHashes []byte `protobuf:"bytes,70,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
 	// Item.session_token, which each partition along the route compares with its history.
-	SessionToken  []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	// From protocol 3: a time, the ID without its stamp, the home and the first attempt's number.
+	// The lesser is the older. Restarts keep it.
+	Priority      []byte         `protobuf:"bytes,200,opt,name=priority,proto3" json:"priority,omitempty"`
+	DeciderChange *DeciderChange `protobuf:"bytes,201,opt,name=decider_change,json=deciderChange,proto3" json:"decider_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1540,6 +1571,75 @@ func (x *Attempt) GetSessionToken() []byte {
 	return nil
 }
 
+func (x *Attempt) GetPriority() []byte {
+	if x != nil {
+		return x.Priority
+	}
+	return nil
+}
+
+func (x *Attempt) GetDeciderChange() *DeciderChange {
+	if x != nil {
+		return x.DeciderChange
+	}
+	return nil
+}
+
+// DeciderChange replaces the partition of the last declared entity as the decider. From protocol 3.
+type DeciderChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition of Attempt.discovered[read_count - 1] decides.
+	ReadCount uint32 `protobuf:"varint,1,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	// The seed that the first decider gave the handler.
+	HandlerSeed   []byte `protobuf:"bytes,2,opt,name=handler_seed,json=handlerSeed,proto3" json:"handler_seed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeciderChange) Reset() {
+	*x = DeciderChange{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeciderChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeciderChange) ProtoMessage() {}
+
+func (x *DeciderChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeciderChange.ProtoReflect.Descriptor instead.
+func (*DeciderChange) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *DeciderChange) GetReadCount() uint32 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
+func (x *DeciderChange) GetHandlerSeed() []byte {
+	if x != nil {
+		return x.HandlerSeed
+	}
+	return nil
+}
+
 // RunInputs are the time and the seed of one handler run.
 type RunInputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1551,7 +1651,7 @@ type RunInputs struct {
 
 func (x *RunInputs) Reset() {
 	*x = RunInputs{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1663,7 @@ func (x *RunInputs) String() string {
 func (*RunInputs) ProtoMessage() {}
 
 func (x *RunInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1676,7 @@ func (x *RunInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunInputs.ProtoReflect.Descriptor instead.
 func (*RunInputs) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RunInputs) GetUnixNanos() int64 {
@@ -1608,7 +1708,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1720,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[12]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1733,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Read) GetKey() []byte {
@@ -1682,7 +1782,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1794,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[13]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1807,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1749,13 +1849,15 @@ type Outcome struct {
 	CalleeCodeHashes []byte `protobuf:"bytes,70,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
 	// The version of the reference tables that the run has read or created; 0 if it accessed none.
 	ReferenceVersion uint64 `protobuf:"varint,80,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With missing_read: that of the next attempt.
+	DeciderChange *DeciderChange `protobuf:"bytes,200,opt,name=decider_change,json=deciderChange,proto3" json:"decider_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1869,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[14]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1882,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Outcome) GetHome() uint32 {
@@ -1902,6 +2004,13 @@ func (x *Outcome) GetReferenceVersion() uint64 {
 	return 0
 }
 
+func (x *Outcome) GetDeciderChange() *DeciderChange {
+	if x != nil {
+		return x.DeciderChange
+	}
+	return nil
+}
+
 type Metadata struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1944,7 +2053,7 @@ type Metadata struct {
 
 func (x *Metadata) Reset() {
 	*x = Metadata{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2065,7 @@ func (x *Metadata) String() string {
 func (*Metadata) ProtoMessage() {}
 
 func (x *Metadata) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[15]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2078,7 @@ func (x *Metadata) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Metadata.ProtoReflect.Descriptor instead.
 func (*Metadata) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Metadata) GetVersion() uint32 {
@@ -2152,7 +2261,7 @@ type ForwardedSends struct {
 
 func (x *ForwardedSends) Reset() {
 	*x = ForwardedSends{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2273,7 @@ func (x *ForwardedSends) String() string {
 func (*ForwardedSends) ProtoMessage() {}
 
 func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[16]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2286,7 @@ func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSends.ProtoReflect.Descriptor instead.
 func (*ForwardedSends) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardedSends) GetSenderModule() string {
@@ -2217,7 +2326,7 @@ type ReferenceState struct {
 
 func (x *ReferenceState) Reset() {
 	*x = ReferenceState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2338,7 @@ func (x *ReferenceState) String() string {
 func (*ReferenceState) ProtoMessage() {}
 
 func (x *ReferenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2351,7 @@ func (x *ReferenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
 func (*ReferenceState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReferenceState) GetVersion() uint64 {
@@ -2288,7 +2397,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2409,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2422,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -2355,7 +2464,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2367,7 +2476,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2380,7 +2489,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -2408,7 +2517,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2529,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2542,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -2459,7 +2568,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2580,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2593,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -2496,7 +2605,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2617,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2630,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -2537,7 +2646,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2658,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2671,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -2603,7 +2712,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2724,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2737,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -2692,7 +2801,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +2813,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +2826,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -2755,7 +2864,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2876,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2889,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -2817,13 +2926,15 @@ type Hold struct {
 	// Without fetched rows.
 	Attempt        *Attempt `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	LockedEntities []string `protobuf:"bytes,2,rep,name=locked_entities,json=lockedEntities,proto3" json:"locked_entities,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 3, on the home: a later attempt on the same route has reached its decider.
+	IsOvertaken   bool `protobuf:"varint,200,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2835,7 +2946,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2848,7 +2959,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -2861,6 +2972,99 @@ func (x *Hold) GetAttempt() *Attempt {
 func (x *Hold) GetLockedEntities() []string {
 	if x != nil {
 		return x.LockedEntities
+	}
+	return nil
+}
+
+func (x *Hold) GetIsOvertaken() bool {
+	if x != nil {
+		return x.IsOvertaken
+	}
+	return false
+}
+
+// Waiter is a message of an attempt that waits for the lock on entity. From protocol 3.
+type Waiter struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Home              uint32                 `protobuf:"varint,1,opt,name=home,proto3" json:"home,omitempty"`
+	Number            uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Priority          []byte                 `protobuf:"bytes,3,opt,name=priority,proto3" json:"priority,omitempty"`
+	Entity            string                 `protobuf:"bytes,4,opt,name=entity,proto3" json:"entity,omitempty"`
+	DeadlineUnixNanos int64                  `protobuf:"varint,5,opt,name=deadline_unix_nanos,json=deadlineUnixNanos,proto3" json:"deadline_unix_nanos,omitempty"`
+	// A prepare or, on the home, the outcome that restarts the attempt.
+	Message       *ChannelMessage `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Waiter) Reset() {
+	*x = Waiter{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Waiter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Waiter) ProtoMessage() {}
+
+func (x *Waiter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
+func (*Waiter) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Waiter) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
+func (x *Waiter) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Waiter) GetPriority() []byte {
+	if x != nil {
+		return x.Priority
+	}
+	return nil
+}
+
+func (x *Waiter) GetEntity() string {
+	if x != nil {
+		return x.Entity
+	}
+	return ""
+}
+
+func (x *Waiter) GetDeadlineUnixNanos() int64 {
+	if x != nil {
+		return x.DeadlineUnixNanos
+	}
+	return 0
+}
+
+func (x *Waiter) GetMessage() *ChannelMessage {
+	if x != nil {
+		return x.Message
 	}
 	return nil
 }
@@ -2885,7 +3089,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3101,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3114,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -2982,7 +3186,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3198,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3211,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -3057,7 +3261,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3069,7 +3273,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3082,7 +3286,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -3179,7 +3383,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3395,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3408,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3226,7 +3430,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3442,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3455,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3287,7 +3491,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3503,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3516,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -3340,7 +3544,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xd4\x02\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xa6\x03\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -3351,7 +3555,9 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05items\x18\x06 \x03(\v2\x15.quorate.core.v1.ItemR\x05items\x12\x12\n" +
 	"\x04term\x18\a \x01(\rR\x04term\x12-\n" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
-	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\"\xf5\x06\n" +
+	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
+	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
+	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\"\xad\a\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -3368,7 +3574,10 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStep\x12;\n" +
 	"\n" +
 	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12$\n" +
-	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionTokenB\v\n" +
+	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
+	"\n" +
+	"discovered\x18\xc8\x01 \x03(\v2\x15.quorate.core.v1.ReadR\n" +
+	"discoveredB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -3440,7 +3649,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
-	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\x90\x04\n" +
+	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\xf5\x04\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -3458,7 +3667,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	" \x03(\rR\x0efullPartitions\x12)\n" +
 	"\x04send\x18\x14 \x01(\v2\x15.quorate.core.v1.SendR\x04send\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12$\n" +
-	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\">\n" +
+	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x12\x1b\n" +
+	"\bpriority\x18\xc8\x01 \x01(\fR\bpriority\x12F\n" +
+	"\x0edecider_change\x18\xc9\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\"Q\n" +
+	"\rDeciderChange\x12\x1d\n" +
+	"\n" +
+	"read_count\x18\x01 \x01(\rR\treadCount\x12!\n" +
+	"\fhandler_seed\x18\x02 \x01(\fR\vhandlerSeed\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -3471,7 +3686,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd8\x05\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xa0\x06\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -3491,7 +3706,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
-	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\"\xe2\b\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12F\n" +
+	"\x0edecider_change\x18\xc8\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\"\xe2\b\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3570,10 +3786,18 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x123\n" +
-	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"c\n" +
+	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"\x87\x01\n" +
 	"\x04Hold\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptR\aattempt\x12'\n" +
-	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\"\xdc\x02\n" +
+	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\x12\"\n" +
+	"\fis_overtaken\x18\xc8\x01 \x01(\bR\visOvertaken\"\xd3\x01\n" +
+	"\x06Waiter\x12\x12\n" +
+	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
+	"\bpriority\x18\x03 \x01(\fR\bpriority\x12\x16\n" +
+	"\x06entity\x18\x04 \x01(\tR\x06entity\x12.\n" +
+	"\x13deadline_unix_nanos\x18\x05 \x01(\x03R\x11deadlineUnixNanos\x129\n" +
+	"\amessage\x18\x06 \x01(\v2\x1f.quorate.core.v1.ChannelMessageR\amessage\"\xdc\x02\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1d\n" +
 	"\n" +
@@ -3649,7 +3873,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -3665,105 +3889,111 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ReferenceUpdate)(nil),      // 11: quorate.core.v1.ReferenceUpdate
 	(*Send)(nil),                 // 12: quorate.core.v1.Send
 	(*Attempt)(nil),              // 13: quorate.core.v1.Attempt
-	(*RunInputs)(nil),            // 14: quorate.core.v1.RunInputs
-	(*Read)(nil),                 // 15: quorate.core.v1.Read
-	(*Row)(nil),                  // 16: quorate.core.v1.Row
-	(*Outcome)(nil),              // 17: quorate.core.v1.Outcome
-	(*Metadata)(nil),             // 18: quorate.core.v1.Metadata
-	(*ForwardedSends)(nil),       // 19: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),       // 20: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),              // 21: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),      // 22: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),        // 23: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),            // 24: quorate.core.v1.ScrubStep
-	(*FullScrubStep)(nil),        // 25: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 26: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 27: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),            // 28: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),          // 29: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 30: quorate.core.v1.Hold
-	(*Channel)(nil),              // 31: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 32: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 33: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 34: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 35: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 36: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 37: quorate.v1.Command
-	(*wire.Query)(nil),           // 38: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 39: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 40: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 41: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 42: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 43: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 44: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 45: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 46: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 47: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 48: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 49: quorate.v1.Receipt
+	(*DeciderChange)(nil),        // 14: quorate.core.v1.DeciderChange
+	(*RunInputs)(nil),            // 15: quorate.core.v1.RunInputs
+	(*Read)(nil),                 // 16: quorate.core.v1.Read
+	(*Row)(nil),                  // 17: quorate.core.v1.Row
+	(*Outcome)(nil),              // 18: quorate.core.v1.Outcome
+	(*Metadata)(nil),             // 19: quorate.core.v1.Metadata
+	(*ForwardedSends)(nil),       // 20: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),       // 21: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),              // 22: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),      // 23: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),        // 24: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),            // 25: quorate.core.v1.ScrubStep
+	(*FullScrubStep)(nil),        // 26: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 27: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 28: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),            // 29: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),          // 30: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 31: quorate.core.v1.Hold
+	(*Waiter)(nil),               // 32: quorate.core.v1.Waiter
+	(*Channel)(nil),              // 33: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 34: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 35: quorate.core.v1.PeerMessage
+	(*SignatureRequest)(nil),     // 36: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 37: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 38: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 39: quorate.v1.Command
+	(*wire.Query)(nil),           // 40: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 41: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 42: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 43: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 44: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 45: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 46: quorate.v1.SendFailure
+	(*wire.Rejection)(nil),       // 47: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 48: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 49: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 50: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 51: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	37, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	38, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	39, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	40, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	39, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	40, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	41, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	42, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	41, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	42, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	43, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	44, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	43, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	45, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	25, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	24, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
-	8,  // 14: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 15: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
-	13, // 16: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
-	17, // 17: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
-	12, // 18: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
-	11, // 19: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
-	0,  // 20: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	16, // 21: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	37, // 22: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	44, // 23: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 24: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 25: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	37, // 26: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	15, // 27: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	15, // 28: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	14, // 29: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 30: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	16, // 31: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 32: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	15, // 33: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	45, // 34: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	16, // 35: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	46, // 36: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	14, // 37: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 38: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	47, // 39: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	48, // 40: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	21, // 41: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	22, // 42: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	20, // 43: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	19, // 44: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	49, // 45: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	45, // 46: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 47: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	8,  // 48: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 49: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 50: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 51: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 52: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	36, // 53: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	34, // 54: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	35, // 55: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	26, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	25, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	16, // 14: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
+	8,  // 15: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 16: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
+	13, // 17: quorate.core.v1.ChannelMessage.prepare:type_name -> quorate.core.v1.Attempt
+	18, // 18: quorate.core.v1.ChannelMessage.outcome:type_name -> quorate.core.v1.Outcome
+	12, // 19: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
+	11, // 20: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
+	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
+	17, // 22: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	39, // 23: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	46, // 24: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 25: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 26: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	39, // 27: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 28: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 29: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 30: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 31: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 32: quorate.core.v1.Attempt.decider_change:type_name -> quorate.core.v1.DeciderChange
+	17, // 33: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 34: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 35: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	47, // 36: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 37: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	48, // 38: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 39: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 40: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	14, // 41: quorate.core.v1.Outcome.decider_change:type_name -> quorate.core.v1.DeciderChange
+	49, // 42: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	50, // 43: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	22, // 44: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	23, // 45: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	21, // 46: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	20, // 47: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	51, // 48: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	47, // 49: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 50: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 51: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 52: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 53: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 54: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 55: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 56: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	38, // 57: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	36, // 58: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	37, // 59: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -3799,7 +4029,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -20,6 +20,8 @@ import (
 const (
 	// resendTimeout is how long a leader waits for an acknowledgement before it sends again.
 	resendTimeout = 200 * time.Millisecond
+	// A peer that acknowledges nothing for overdueTimeout, despite two resends, is given no further attempt.
+	overdueTimeout = 500 * time.Millisecond
 	// maxUnacknowledgedMessages is the send window of one channel.
 	maxUnacknowledgedMessages = 1024
 	maxChannelBatchBytes      = 256 << 10
@@ -54,6 +56,8 @@ type peerChannel struct {
 	acknowledgement *corepb.ChannelBatch
 	// progressTime is when the peer last acknowledged something, or the wait for that began.
 	progressTime time.Duration
+	// waitStartTime is like progressTime, but no resend renews it.
+	waitStartTime time.Duration
 
 	// proposedSequence is the last incoming message that this leader has proposed.
 	proposedSequence uint64
@@ -118,7 +122,7 @@ func NewTable(config Config) *Table {
 	for index := range t.peers {
 		if peer := group.ID(index); peer != t.router.ID {
 			summary := t.machine.GetChannels().SummarizeChannel(peer)
-			t.peers[peer] = &peerChannel{peer: peer, epoch: summary.PeerEpoch, released: summary}
+			t.peers[peer] = &peerChannel{peer: peer, epoch: summary.PeerEpoch, released: summary, waitStartTime: config.Loop.GetElapsed()}
 			t.markChannelChanged(peer)
 		}
 	}
@@ -143,13 +147,33 @@ func (t *Table) Release(summary *core.Summary, channels []core.ChannelSummary) {
 	t.released = *summary
 	for _, channel := range channels {
 		if channel.Peer != t.router.ID {
-			t.peers[channel.Peer].released = channel
+			state := t.peers[channel.Peer]
+			if !t.awaitsAcknowledgement(state) {
+				state.waitStartTime = t.config.Loop.GetElapsed()
+			}
+			state.released = channel
 			t.markChannelChanged(channel.Peer)
 		}
 	}
 	if t.machine.GetChannels().GetChannel(t.router.ID) != nil {
 		t.triggerSend()
 	}
+}
+
+func (t *Table) awaitsAcknowledgement(channel *peerChannel) bool {
+	logged := t.machine.GetChannels().GetChannel(channel.peer).GetAcknowledged()
+	return channel.released.SentSequence > max(channel.getAcknowledgedSequence(), logged.GetSequence())
+}
+
+// ListOverduePeers returns the value of Entry.overdue_peers.
+func (t *Table) ListOverduePeers() (peers []uint32) {
+	now := t.config.Loop.GetElapsed()
+	for index, channel := range t.peers {
+		if channel != nil && !t.isIdle[index] && now-channel.waitStartTime > overdueTimeout && t.awaitsAcknowledgement(channel) {
+			peers = append(peers, uint32(channel.peer))
+		}
+	}
+	return peers
 }
 
 func (t *Table) markChannelChanged(peer group.ID) {
@@ -314,6 +338,7 @@ func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBa
 	if acknowledged := channel.getAcknowledgedSequence(); batch.Received.GetSequence() >= acknowledged {
 		if batch.Received.GetSequence() > acknowledged {
 			channel.progressTime = t.config.Loop.GetElapsed()
+			channel.waitStartTime = channel.progressTime
 		}
 		channel.acknowledgement = &corepb.ChannelBatch{
 			Sender: batch.Sender, SenderEpoch: batch.SenderEpoch, Received: batch.Received.CloneVT(), Mismatch: batch.Mismatch,

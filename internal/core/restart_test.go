@@ -1,0 +1,85 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/core/coretest"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/knownbug"
+)
+
+// runBesideCounter runs script while the rows "first" and "second" of b/1 name other entities after each message.
+func (c *testCluster) runBesideCounter(script string, entityIDs ...string) Result {
+	advanceCounter := func() {
+		c.submit(c.newCommand(fmt.Sprintf("put:b/1:first:a/n%d put:b/1:second:c/n%[1]d", c.lastSerial), "b/1"))
+	}
+	advanceCounter()
+	getResult := c.startCommand(c.newCommand(script, entityIDs...))
+	for range 30 {
+		for sender := range group.ID(len(c.partitions)) {
+			for receiver := range group.ID(len(c.partitions)) {
+				if sender != receiver {
+					c.deliver(sender, receiver)
+					advanceCounter()
+				}
+			}
+		}
+	}
+	return getResult()
+}
+
+func TestRemoteKeyMayDependOnABusyRow(t *testing.T) {
+	for _, entityIDs := range [][]string{{"a/1", "b/1"}, {"b/1"}, {"c/1", "b/1"}, {"a/1", "b/1", "c/1"}} {
+		c := newTestCluster(t, 0, 1, 2)
+		require.Equal(t, "1 1", c.formatResult(c.runBesideCounter("follow:b/1:first add:b/1:a", entityIDs...)), entityIDs)
+		require.Equal(t, "1", c.run("get:b/1:a", "b/1"))
+		c.requireIdle()
+	}
+}
+
+func TestRemoteKeysOnTwoPartitionsMayDependOnABusyRow(t *testing.T) {
+	result := newTestCluster(t, 0, 1, 2, 3).runBesideCounter("follow:b/1:first follow:b/1:second", "d/1", "b/1")
+	knownbug.ExpectFailure(t, "dependent_keys_on_two_partitions", func() error {
+		if result.Record == nil {
+			return fmt.Errorf("expected a receipt, got %+v", result)
+		}
+		return nil
+	})
+}
+
+func TestChangeOfTheDeciderKeepsTheHandlerSeed(t *testing.T) {
+	var seeds []string
+	for _, step := range []string{"get:b/1:first", "follow:b/1:first"} {
+		c := newTestCluster(t, 0, 1)
+		require.NotNil(t, c.runBesideCounter("put:b/2:$seed:x "+step, "a/1", "b/1").Record)
+		seeds = append(seeds, c.run("scan:b/2:::9", "b/2"))
+	}
+	require.NotEmpty(t, seeds[0])
+	require.Equal(t, seeds[0], seeds[1])
+}
+
+func TestLargeDeclaredRowsCostFewRestarts(t *testing.T) {
+	// The second size declares more than an attempt carries.
+	for _, rowBytes := range []int{60_000, 200_000} {
+		c := newTestCluster(t, 0, 1)
+		var steps []string
+		for index := range coretest.WideRowCount {
+			c.run(fmt.Sprintf("fill:a/1:%d:%d", index, rowBytes), "a/1")
+			steps = append(steps, fmt.Sprint("add:a/1:", index))
+		}
+		steps = steps[max(len(steps)-maxReadBytes/rowBytes, 0):]
+		for range 2 {
+			slices.Reverse(steps)
+			command := c.newCommand(strings.Join(steps, " ")+" fail:a/1", "a/1", "b/1")
+			command.Handler = "wide"
+			lastNumber := c.partitions[0].metadata.LastAttemptNumber
+			require.Equal(t, "rejected", c.formatResult(c.execute(command)))
+			require.LessOrEqual(t, c.partitions[0].metadata.LastAttemptNumber-lastNumber, uint64(6))
+		}
+	}
+}
