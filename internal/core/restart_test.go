@@ -83,3 +83,14 @@ func TestLargeDeclaredRowsCostFewRestarts(t *testing.T) {
 		}
 	}
 }
+
+func TestChangedDeciderCommitsSendsAndIntentsOnce(t *testing.T) {
+	c := newSendingCluster(t, 0, 1, 2)
+	result := c.runBesideCounter("follow:b/1:first emit:b/1:payment send:c/1:script:add.c/1.a", "a/1", "b/1")
+	require.Equal(t, "1", c.formatResult(result))
+	c.runSendsFor(0)
+	require.Equal(t, "1", c.run("get:c/1:a", "c/1"))
+	require.Len(t, readPairs(c.partitions[1].store, pendingPrefix, pendingPrefix+1), 1)
+	require.Empty(t, readPairs(c.partitions[0].store, pendingPrefix, pendingPrefix+1))
+	c.requireNoSends()
+}
