@@ -29,6 +29,19 @@ func (n *nemesis) stallApplyLoop(m *machine) bool {
 	return true
 }
 
+// cutPowerBeforeInstall rebuilds m while one of its apply loops is stalled. That replica
+// receives a snapshot and cannot install it, and the other replicas' flushes make its rows durable.
+func (n *nemesis) cutPowerBeforeInstall(m *machine) bool {
+	if !n.wipeDisk(m) {
+		return false
+	}
+	m.startProcess()
+	if n.stallApplyLoop(m) {
+		n.runFor(n.drawDuration(maxFaultDuration / 2))
+	}
+	return n.cutPower(m)
+}
+
 // coldStartWithoutNode restarts every other node while m is cut off, so that m returns as a member of an ended epoch.
 func (n *nemesis) coldStartWithoutNode(m *machine) bool {
 	const minReplicaCount = 5 // A smaller group needs every machine for a cold start.

@@ -29,6 +29,7 @@ var faults = []fault{
 	{"power_loss", (*nemesis).cutPower},
 	{"power_loss_of_all", (*nemesis).cutAllPower},
 	{"power_loss_during_recovery", (*nemesis).interruptRecovery},
+	{"power_loss_before_install", (*nemesis).cutPowerBeforeInstall},
 	{"pause", (*nemesis).pauseNode},
 	{"truncation", (*nemesis).truncateRepeatedly},
 	{"pause_before_acknowledgements", (*nemesis).pauseLeaderBeforeAcknowledgements},
