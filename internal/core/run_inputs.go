@@ -56,12 +56,25 @@ func planLookahead(missing *corepb.Read, discovered []*corepb.Read) *corepb.Read
 			starts = starts[1:]
 		}
 	}
-	if len(starts) == 0 || getRowEntity(missing.Key) == referenceOwnerEntity {
+	entity := getRowEntity(missing.Key)
+	if len(starts) == 0 || entity == referenceOwnerEntity || !mayLookAhead(entity, discovered) {
 		return nil
 	}
 	return &corepb.Read{
 		Key: starts[0], End: kv.GetPrefixEnd(tablePrefix), Limit: missing.Limit + lookaheadRowCount, IsLookahead: true,
 	}
+}
+
+// mayLookAhead lets the ranges of an attempt add one entity to those of its other reads.
+// An entity ID that depends on the time would otherwise add one with each restart.
+func mayLookAhead(entity string, discovered []*corepb.Read) bool {
+	isDiscovered, hasAddedEntity := map[string]bool{}, false
+	for _, read := range discovered {
+		readEntity := getRowEntity(read.Key)
+		hasAddedEntity = hasAddedEntity || read.IsLookahead && !isDiscovered[readEntity]
+		isDiscovered[readEntity] = true
+	}
+	return isDiscovered[entity] || !hasAddedEntity
 }
 
 // trimLookahead drops the rows of read after those that reach maxBytes. The limit then shows that others may follow.

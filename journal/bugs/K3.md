@@ -4,7 +4,7 @@
 
 **Cause.** The pass that sets `HasPaddedID`, and the search for a padded variant, both stopped after 20 pages and took that for absence.
 
-**Fix.** An incomplete pass sets the flag. One search (`examples/claims/adjudication/variant.go`) now finds case and padding variants: each page starts at the next key with
+**Fix.** An incomplete pass sets the flag. One search (`examples/claims/identifier/variant.go`) now finds case and padding variants: each page starts at the next key with
 which a variant can begin, so it skips any run of other claims, and has no page limit. If it ever exceeds the runtime's limit on reads, the claim is rejected, not paid.
 
 **Cost.** A member who had over 10,000 claims when the masks were rebuilt scans a few pages for each claim. A member with a padded ID scans fewer pages than before.

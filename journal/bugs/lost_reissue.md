@@ -6,7 +6,7 @@
 
 **Cause.** The lost reissue was not booked, and nothing stopped the payout that it had replaced.
 
-**Fix.** The module [books the reissue](resubmission_order.md) and skips its number. That alone would only show the second payment. So if the failed payouts do not explain the reissue, it returns `ReplacesEarlier`.
+**Fix.** The module [books the reissue](resubmission_order.md) and skips its number. That alone would only show the second payment. So it returns `ReplacesEarlier`.
 From protocol 3 the handler's commit then records the outbox's last sequence for the entity, and its intents up to that sequence are looked up but never sent.
 
 **Cost.** The provider's other pending payouts need a `resend`.

@@ -7,10 +7,12 @@
 **Cause.** A payout's key has the exact claim ID and the provider, and the lost payout was not booked.
 
 **Fix.** The lost payout is [booked](resubmission_order.md), and indexed by its claim ID in upper case. `PayClaim` offsets it in any letter case.
+If the variant came first, the handler finds it among the provider's claims and returns `ReplacesEarlier`, so its held payout needs review (protocol 3).
+`TestLostPayoutMayReplaceThatOfItsClaimInAnotherLetterCase` fails without that.
 
 **Cost.** One row for each lost payout.
 
 **Test.** `TestLostClaimResubmittedInAnotherLetterCaseIsNotPaidAgain` fails without the fix. The script now has 10,000 cents paid.
 
-**Open.** A claim with another provider is paid again, as is a case variant that is submitted before the handler has run. The ledger now shows the first payment as an overpayment.
+**Open.** A claim with another provider is paid again. The ledger now shows the first payment as an overpayment.
 A lost-payment handler may access only the provider, so it cannot mark the member. `TestLostClaimResubmittedForAnotherProviderIsNotPaidAgain` is the expected failure.

@@ -16,7 +16,8 @@ const (
 	claimPageSize = 500
 	// maxPageCount keeps a pass over a member's claims, and a rebuild before it, within the runtime's limits on reads.
 	maxPageCount = 20
-	caseBit      = 'a' - 'A'
+	// maxRebuildBytes does the same for the bytes and the fuel that long IDs take.
+	maxRebuildBytes = 512 << 10
 )
 
 // ReserveClaimID reports whether the member has or had no claim with the valid claimID in any letter case.
@@ -32,7 +33,7 @@ func ReserveClaimID(
 	}
 	upperMask, lowerMask := ComputeCaseMasks(claimID)
 	mayHaveVariant := cases.HasPaddedID || upperMask&cases.LowerMask|lowerMask&cases.UpperMask != 0
-	if mayHaveVariant && hasVariant(ctx, claims, memberID, claimID, cases.HasPaddedID) {
+	if mayHaveVariant && identifier.HasVariant(ctx, claims, memberID, "", claimID, cases.HasPaddedID) {
 		return false
 	}
 	cases.UpperMask |= upperMask
@@ -56,11 +57,12 @@ func ComputeCaseMasks(id string) (upperMask, lowerMask uint64) {
 // rebuildCases assumes both cases at every index, and padding, if the member has more claims than it can read.
 func rebuildCases(ctx *sdk.Context, claims *ClaimTable, memberID string, cases *eligibility.ClaimIDCases) {
 	cases.Generation = eligibility.ClaimIDCasesGeneration
-	start := ""
+	start, byteCount := "", 0
 	for range maxPageCount {
 		page := claims.Scan(ctx, memberID, sdk.Range{Start: start, Limit: claimPageSize})
 		for index := range page.Entries {
 			storedID := page.Entries[index].Key
+			byteCount += len(memberID) + len(storedID) + len(page.Entries[index].Row.ProviderID)
 			upperMask, lowerMask := ComputeCaseMasks(storedID)
 			cases.UpperMask |= upperMask
 			cases.LowerMask |= lowerMask
@@ -68,6 +70,9 @@ func rebuildCases(ctx *sdk.Context, claims *ClaimTable, memberID string, cases *
 		}
 		if start = page.NextStart; start == "" {
 			return
+		}
+		if byteCount >= maxRebuildBytes {
+			break
 		}
 	}
 	cases.UpperMask, cases.LowerMask, cases.HasPaddedID = math.MaxUint64, math.MaxUint64, true

@@ -51,12 +51,16 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	provider.OverpaymentCents += amountCents
 	provider.LostPayoutCount++
 	row := lostPayout{AmountCents: amountCents}
-	if lost.Payload.MemberID == "" {
+	switch {
+	case lost.Payload.MemberID == "":
 		number, _ := strconv.ParseInt(strings.TrimPrefix(lost.Payload.ClaimID, formatReissuePrefix(providerID)), 10, 64)
 		provider.ReissuePayoutCount = max(provider.ReissuePayoutCount, number)
-		// What the failed payouts do not explain was declined in lost history, and may be pending here.
-		result.ReplacesEarlier = provider.getRecoverableCents() > provider.PayoutFailedCents
-	} else if !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending {
+		// A payout that lost history declined may be pending here. The amount
+		// cannot rule that out, since it is net of overpayments that may be lost too.
+		result.ReplacesEarlier = true
+	case !hasClaim && provider.mayHavePendingVariant(ctx, &lost.Payload.ClaimReference):
+		result.ReplacesEarlier = true
+	case !hasClaim || claim.PayoutCents > 0 && claim.Answer == answerPending:
 		row.IsReserved = true
 		provider.ReservedCents += amountCents
 		lostClaims.Put(ctx, providerID, lost.Payload.formatCaselessKey(), lostClaim{ClaimID: lost.Payload.ClaimID})
@@ -64,6 +68,13 @@ func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostP
 	lostPayouts.Put(ctx, providerID, key, row)
 	record.Put(ctx, providerID, provider)
 	return result, nil
+}
+
+// mayHavePendingVariant reports whether a payout is pending, and claim was resubmitted in another letter case.
+func (p *Provider) mayHavePendingVariant(ctx *sdk.Context, claim *ClaimReference) bool {
+	keyPrefix := strings.TrimSuffix(claim.formatKey(), claim.ClaimID)
+	return p.PayoutIssuedCents > p.PayoutSettledCents+p.PayoutFailedCents &&
+		identifier.HasVariant(ctx, providerClaims, claim.ProviderID, keyPrefix, claim.ClaimID, false)
 }
 
 // findLostClaim returns claim with the letter case in which its lost payout, if any, names it.

@@ -19,8 +19,14 @@ import (
 	"github.com/nivara-health/quorate/internal/executor"
 )
 
-// reloadPeriod is the interval between readings of a gateway's files.
-const reloadPeriod = time.Second
+const (
+	// reloadPeriod is the interval between readings of a gateway's files.
+	reloadPeriod = time.Second
+	// reloadTimeout bounds the wait for a reading, which a hung mount can block for good.
+	reloadTimeout = 3 * time.Second
+)
+
+var errReloadTimeout = fmt.Errorf("reading the files takes over %v", reloadTimeout)
 
 // Client is a pool of connections, at most as large as the count of concurrent calls.
 type Client struct {
@@ -34,8 +40,8 @@ type Client struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	// reloadMutex keeps an older reading of the files from replacing a newer one. It is taken before mutex.
-	reloadMutex sync.Mutex
+	// reloadSemaphores admit one reading for each gateway name, so that an older one never replaces a newer one.
+	reloadSemaphores map[string]chan struct{}
 
 	mutex sync.Mutex
 	// profiles holds the current profile of each gateway, by name.
@@ -69,7 +75,10 @@ func (c *Client) Close() {
 // AddGateways reads the files of gateways, and reads them again until Close. A
 // file that later becomes unreadable or invalid leaves its last content in use.
 func (c *Client) AddGateways(gateways []config.Gateway, logger *slog.Logger) error {
-	c.gatewayCount = len(gateways)
+	c.gatewayCount, c.reloadSemaphores = len(gateways), map[string]chan struct{}{}
+	for index := range gateways {
+		c.reloadSemaphores[gateways[index].Name] = make(chan struct{}, 1)
+	}
 	for index := range gateways {
 		gateway := &gateways[index]
 		if err := c.reloadProfile(gateway); err != nil {
@@ -92,8 +101,8 @@ func (c *Client) watchFiles(gateway *config.Gateway, logger *slog.Logger) {
 			return
 		case <-ticker.C:
 		}
-		err := c.reloadProfile(gateway)
-		if err != nil && !hasFailed {
+		err := c.reloadWithTimeout(gateway)
+		if err != nil && !hasFailed && c.ctx.Err() == nil {
 			logger.Error("cannot load the gateway's credentials; the previous ones stay in use", "error", err)
 		} else if current := c.getProfile(gateway); current != reported {
 			reported = current
@@ -106,15 +115,34 @@ func (c *Client) watchFiles(gateway *config.Gateway, logger *slog.Logger) {
 // ReloadCredentials implements executor.CredentialReloader.
 func (c *Client) ReloadCredentials(gateway *config.Gateway, done func()) {
 	go func() {
-		_ = c.reloadProfile(gateway) // watchFiles reports errors and changes.
+		_ = c.reloadWithTimeout(gateway) // watchFiles reports errors and changes.
 		done()
 	}()
 }
 
+// reloadWithTimeout leaves a blocked reading running. It takes effect if it ever returns.
+func (c *Client) reloadWithTimeout(gateway *config.Gateway) error {
+	ctx, cancel := context.WithTimeoutCause(c.ctx, reloadTimeout, errReloadTimeout)
+	defer cancel()
+	semaphore, result := c.reloadSemaphores[gateway.Name], make(chan error, 1)
+	select {
+	case semaphore <- struct{}{}:
+		go func() {
+			result <- c.reloadProfile(gateway)
+			<-semaphore
+		}()
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
 // reloadProfile replaces the profile of gateway if its files have changed. The old profile's connections time out.
 func (c *Client) reloadProfile(gateway *config.Gateway) error {
-	c.reloadMutex.Lock()
-	defer c.reloadMutex.Unlock()
 	files, err := readCredentialFiles(gateway)
 	if current := c.getProfile(gateway); err != nil || current != nil && current.files == files {
 		return err

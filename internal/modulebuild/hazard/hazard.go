@@ -56,8 +56,10 @@ type analysis struct {
 	positions *token.FileSet
 	functions map[*types.Func]*function
 	// methods is indexed by name: a call through an interface may reach any of them.
-	methods  map[string][]*function
-	visited  map[visit]bool
+	methods map[string][]*function
+	visited map[visit]bool
+	// closures holds the function literals that initialization assigns to each variable.
+	closures map[types.Object][]visit
 	findings map[Finding]bool
 }
 
@@ -74,7 +76,8 @@ type function struct {
 func Find(positions *token.FileSet, packages []*Package) []Finding {
 	a := &analysis{
 		positions: positions, functions: map[*types.Func]*function{}, methods: map[string][]*function{},
-		visited: map[visit]bool{}, findings: map[Finding]bool{},
+		visited:  map[visit]bool{},
+		closures: map[types.Object][]visit{}, findings: map[Finding]bool{},
 	}
 	forEachDeclaration(packages, a.addFunction)
 	a.findMutatedParameters()

@@ -36,6 +36,13 @@ func TestFindReportsOnlyWhatAHandlerCanChangeOrRead(t *testing.T) {
 		`var run = create(); func create() func() { n := 0; return func() { n++ } }`:    {"p.n"},
 		`var name = os.Getenv("A"); func run() { time.Now(); time.LoadLocation(name) }`: {"os.Getenv", "time.Now", "time.LoadLocation"},
 
+		`var run = create(); func create() func() { n := 0; add := func() { n++ }; return func() { add() } }`:                            {"p.n"},
+		`var run = create(); func create() func() { n := 0; var add = func() { n++ }; return func() { add() } }`:                         {"p.n"},
+		`var run = create(); func create() func() { n := 0; var add func(); add = func() { n++ }; return func() { add() } }`:             {"p.n"},
+		`var run = create(); func create() func() { n := 0; step := func() { n++ }; add := func() { step() }; return func() { add() } }`: {"p.n"},
+		`func run() {}; var n int; func init() { add := func() { n++ }; fill := func() { add() }; fill() }`:                              nil,
+		`func run() {}; func each(f func()) { f() }; func init() { n := 0; add := func() { n++ }; each(func() { add() }) }`:              nil,
+
 		`var n int; func init() { step() }; func step() { n++ }; func run() { _ = n }`:      nil,
 		`var n int; func init() { add := func() { n++ }; add() }; func run() {}`:            nil,
 		`var n int; func unused() { n++ }; func run() {}`:                                   nil,

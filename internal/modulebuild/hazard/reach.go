@@ -39,6 +39,9 @@ func (a *analysis) visitCode(current visit) {
 	if current.isHandler {
 		a.recordStateWrites(current)
 	}
+	if current.outlivesCreator {
+		a.visitCapturedClosures(current)
+	}
 	// uses holds the functions whose phase an enclosing node has determined.
 	uses := map[ast.Node]visit{}
 	ast.Inspect(current.code, func(node ast.Node) bool {
@@ -86,7 +89,14 @@ func (a *analysis) determinePhases(current visit, node ast.Node, uses map[ast.No
 		if callee := current.owner.getCallee(node); callee != nil && oncePattern.MatchString(callee.FullName()) {
 			setPhase(false, node.Args...)
 		}
+	case *ast.ValueSpec:
+		for index, value := range node.Values {
+			a.recordClosure(current, node.Names[index], value)
+		}
 	case *ast.AssignStmt:
+		for index, value := range node.Rhs {
+			a.recordClosure(current, getName(node.Lhs[index]), value)
+		}
 		if _, isLiteral := node.Rhs[0].(*ast.FuncLit); isLiteral && node.Tok == token.DEFINE && !current.isHandler {
 			a.determineLocalClosurePhase(current, node, uses)
 		}
@@ -95,6 +105,31 @@ func (a *analysis) determinePhases(current visit, node ast.Node, uses map[ast.No
 			uses[result] = visit{isHandler: true, outlivesCreator: !current.isHandler}
 		}
 	}
+}
+
+// recordClosure takes an assignment of value to name, which may be nil.
+func (a *analysis) recordClosure(current visit, name *ast.Ident, value ast.Expr) {
+	variable := current.owner.Info.ObjectOf(name)
+	if literal, isLiteral := value.(*ast.FuncLit); isLiteral && variable != nil && !current.isHandler {
+		a.closures[variable] = append(a.closures[variable],
+			visit{owner: current.owner, code: literal, isHandler: true, outlivesCreator: true})
+	}
+}
+
+// visitCapturedClosures visits the closures that current names. They outlive initialization with it.
+func (a *analysis) visitCapturedClosures(current visit) {
+	ast.Inspect(current.code, func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.CallExpr:
+			callee := current.owner.getCallee(node)
+			return callee == nil || !oncePattern.MatchString(callee.FullName())
+		case *ast.Ident:
+			for _, closure := range a.closures[current.owner.Info.Uses[node]] {
+				a.visitCode(closure)
+			}
+		}
+		return true
+	})
 }
 
 // determineLocalClosurePhase keeps "name := func..." in initialization if name is only ever called.

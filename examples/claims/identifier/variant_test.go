@@ -1,10 +1,11 @@
-package adjudication
+package identifier
 
 import (
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 func TestNextStartSkipsNoVariant(t *testing.T) {
@@ -29,4 +30,17 @@ func TestNextStartSkipsNoVariant(t *testing.T) {
 		}
 		require.NotEmpty(t, nextVariant)
 	}
+}
+
+func TestFindNextVariantReturnsTheLeastOneNotBelowTheKey(t *testing.T) {
+	variants := []string{"B1B", "B1b", "b1B", "b1b"}
+	rapid.Check(t, func(t *rapid.T) {
+		key, expected := rapid.StringMatching(`[ABCabc]?[012]?[ABCabc]{0,2}`).Draw(t, "key"), ""
+		for _, variant := range variants {
+			if expected == "" && variant >= key {
+				expected = variant
+			}
+		}
+		require.Equal(t, expected, (&variantPattern{upper: "B1B", lower: "b1b"}).findNextStart(key))
+	})
 }

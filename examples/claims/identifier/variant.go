@@ -1,10 +1,14 @@
-package adjudication
+package identifier
 
 import (
 	"math"
 
-	"github.com/nivara-health/quorate/examples/claims/identifier"
 	"github.com/nivara-health/quorate/sdk"
+)
+
+const (
+	variantPageSize = 500
+	caseBit         = 'a' - 'A'
 )
 
 // variantPattern describes the stored IDs that make a valid claim ID a duplicate:
@@ -14,16 +18,19 @@ type variantPattern struct {
 	allowsPadding bool
 }
 
-// hasVariant scans the member's claims. Each further page starts where a variant may sort, so a run of other
-// claims costs one page however long it is. The runtime's limit on reads bounds the loop, and exceeding it rejects the claim.
-func hasVariant(ctx *sdk.Context, claims *ClaimTable, memberID, claimID string, allowsPadding bool) bool {
-	pattern := variantPattern{convertCase(claimID, 'a'), convertCase(claimID, 'A'), allowsPadding}
-	bounds := sdk.Range{Limit: claimPageSize}
+// HasVariant reports whether a key of the entity's claims is keyPrefix and then a variant of claimID.
+// Each further page starts where a variant may sort, so a run of other claims costs one page however long it is.
+// The runtime's limit on reads bounds the loop, and exceeding it rejects the claim.
+func HasVariant[Row any](
+	ctx *sdk.Context, claims *sdk.Table[Row], entityID, keyPrefix, claimID string, allowsPadding bool,
+) bool {
+	pattern := variantPattern{keyPrefix + convertCase(claimID, 'a'), keyPrefix + convertCase(claimID, 'A'), allowsPadding}
+	bounds := sdk.Range{Limit: variantPageSize}
 	if !allowsPadding {
 		bounds.Start, bounds.End = pattern.upper, pattern.lower+"\x00"
 	}
 	for {
-		page := claims.Scan(ctx, memberID, bounds)
+		page := claims.Scan(ctx, entityID, bounds)
 		for index := range page.Entries {
 			if pattern.matchesID(page.Entries[index].Key) {
 				return true
@@ -51,7 +58,7 @@ func convertCase(id string, firstLetter byte) string {
 
 func (p *variantPattern) matchesID(storedID string) bool {
 	if p.allowsPadding {
-		storedID = identifier.TrimPadding(storedID)
+		storedID = TrimPadding(storedID)
 	}
 	isMatch := len(storedID) == len(p.upper)
 	for index := 0; isMatch && index < len(storedID); index++ {
@@ -71,7 +78,7 @@ func (p *variantPattern) consumeByte(matchedCount int, character byte) (int, boo
 		return matchedCount + 1, true
 	}
 	isOutsideID := matchedCount == 0 || matchedCount == len(p.upper)
-	return matchedCount, p.allowsPadding && isOutsideID && identifier.IsPaddingByte(character)
+	return matchedCount, p.allowsPadding && isOutsideID && IsPaddingByte(character)
 }
 
 // findNextStart returns a key, not below key, such that no variant sorts between them. It returns "" if none follows key.
