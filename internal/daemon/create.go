@@ -20,6 +20,9 @@ import (
 	"github.com/nivara-health/quorate/internal/version"
 )
 
+// ClusterFileName is the name of the clients' file in a cluster's directory.
+const ClusterFileName = "cluster.json"
+
 const (
 	namedGroupCount        = 64
 	maxControlReplicaCount = 5
@@ -110,6 +113,9 @@ func CreateCluster(options ClusterOptions) (*CreatedCluster, error) {
 			ID: node.ID, URL: cluster.Nodes[index].URL, ConfigPath: GetConfigPath(directory, node.ID), DataDirectory: dataDirectory,
 		})
 	}
+	if err := checkNoClusterFiles(directory, created, options.AuditAuthorityKey == ""); err != nil {
+		return nil, err
+	}
 	if err := writeClusterFiles(created, nodes, trustRoot); err != nil {
 		return nil, err
 	}
@@ -196,14 +202,26 @@ func buildNodes(cluster *config.Cluster, token string, options *ClusterOptions) 
 	return nodes, nil
 }
 
-func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot []byte) error {
+// checkNoClusterFiles refuses a directory with a file of another cluster, whose founders may all have been removed.
+func checkNoClusterFiles(directory string, created *CreatedCluster, writesAuthorityKey bool) error {
+	paths, _ := ListNodeConfigs(directory) // It fails if there is none.
+	paths = append(paths, created.TrustRootPath, filepath.Join(directory, ClusterFileName),
+		filepath.Join(directory, CertificateDirectoryName))
+	if writesAuthorityKey {
+		paths = append(paths, GetAuditAuthorityKeyPath(directory))
+	}
 	for _, node := range created.Nodes {
-		for _, path := range []string{node.ConfigPath, node.DataDirectory, filepath.Join(filepath.Dir(node.ConfigPath), CertificateDirectoryName)} {
-			if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-				return errors.Join(fmt.Errorf("cannot create a cluster: %s exists or is not accessible", path), err)
-			}
+		paths = append(paths, node.ConfigPath, node.DataDirectory)
+	}
+	for _, path := range paths {
+		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+			return errors.Join(fmt.Errorf("cannot create a cluster: %s exists or is not accessible", path), err)
 		}
 	}
+	return nil
+}
+
+func writeClusterFiles(created *CreatedCluster, nodes []*config.Node, trustRoot []byte) error {
 	if err := os.MkdirAll(filepath.Dir(created.TrustRootPath), 0o700); err != nil {
 		return fmt.Errorf("create cluster directory: %w", err)
 	}

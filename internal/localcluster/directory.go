@@ -17,7 +17,7 @@ import (
 
 // The files of a cluster's directory, besides those of daemon.CreateCluster.
 const (
-	ClusterFileName      = "cluster.json"
+	ClusterFileName      = daemon.ClusterFileName
 	stateFileName        = "dev.json"
 	lockFileName         = "dev.lock"
 	logDirectoryName     = "logs"
