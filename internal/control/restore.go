@@ -66,6 +66,7 @@ func RestoreState(options RestoreOptions) error {
 	for _, module := range m.catalog.Modules {
 		m.resumeNewestActivation(module, options.Partitions)
 	}
+	m.sortCalleesFirst()
 	// The first leader records the new nodes.
 	if m.catalog.Topology = nil; !options.KeepTokens {
 		m.catalog.Credentials = nil

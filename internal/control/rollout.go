@@ -58,8 +58,9 @@ func (c *Control) advanceRollouts() {
 		r.isCancelled = !slices.Contains(c.machine.state.Pending, r.pending)
 		return r.isCancelled
 	})
-	for _, pending := range c.machine.state.Pending {
-		if slices.ContainsFunc(c.rollouts, func(r *rollout) bool { return r.pending == pending }) {
+	for index, pending := range c.machine.state.Pending {
+		if slices.ContainsFunc(c.rollouts, func(r *rollout) bool { return r.pending == pending }) ||
+			c.machine.importsAny(pending, c.machine.state.Pending[:index]) {
 			continue
 		}
 		artifact := c.config.Store.Get(getArtifactKey(pending.CodeHash))
