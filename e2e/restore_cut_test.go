@@ -15,6 +15,7 @@ import (
 
 	"github.com/nivara-health/quorate/client"
 	"github.com/nivara-health/quorate/internal/backup"
+	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/knownbug"
@@ -56,10 +57,15 @@ func TestRestoreNoticesALostChangeOfTheGatewayURL(t *testing.T) {
 	l.registerAndArchive(l.old.Client, 0)
 	original.Kill()
 
-	restored := l.restoreToNode("--no-roll-forward")
-	require.NoError(t, restored.Start())
-	const holdText = "URL or credential has changed"
-	require.Equal(t, holdText, waitForLogLine(t, restored.Process, "payments are matched and resume", holdText))
+	// The second restore loses nothing, but continues the hold of the first.
+	for _, flags := range [][]string{{"--no-roll-forward"}, nil} {
+		restored := l.restoreToNode(flags...)
+		require.NoError(t, restored.Start())
+		const holdText = "URL or credential has changed"
+		require.Equal(t, holdText, waitForLogLine(t, restored.Process, "payments are matched and resume", holdText))
+		l.registerAndArchive(restored.client, 0)
+		restored.Kill()
+	}
 }
 
 func TestRestoreRefusesAnUntilInsideTheBackup(t *testing.T) {
@@ -162,4 +168,29 @@ func TestRestoreKeepsTheOrderOfLaterDeployments(t *testing.T) {
 	restored := l.restoreToNode()
 	require.NoError(t, restored.Start())
 	require.Equal(t, expected, listCodeHashes(restored.client))
+}
+
+func TestUndecryptableScopeRecordBlocksNeitherRestoreNorRekey(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	l.createBackup(l.old.GetClusterFilePath())
+	other := blobtest.Open(t, config.BlobStore{URL: l.location.URL, KeyFile: blobtest.NewDirectory(t).KeyFile})
+	require.NoError(t, other.Write(t.Context(), fmt.Sprintf("ledger/scopes/%016x", time.Now().UnixNano()), []byte("{}")))
+	node, err := config.LoadNode(filepath.Join(filepath.Dir(l.restoreToNode().clusterFilePath), "n1.json"))
+	require.NoError(t, err)
+	require.Less(t, node.Cluster.Gateways[0].LostScopes.Uses[0].Scope, uint64(1<<63), "expected no fingerprint")
+	runCommand(t, 0, "archive", "rekey", "--cluster", l.old.GetClusterFilePath())
+}
+
+func TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart(t *testing.T) {
+	n := startNightlyTest(t, false)
+	localcluster.KillNodes(n.old.Nodes...)
+	require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
+	n.runTransfer("2027-01-01")
+	n.requirePaid(8000)
+	hidePath(t, filepath.Join(n.directory, "archive"))
+	n.run(0, "cluster", "restart")
+	n.addClaim("C", 500)
+	n.runTransfer("2027-01-02")
+	n.requirePaid(8500)
 }

@@ -165,7 +165,7 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 			if !isOwned && name != ledger.FounderPrefix {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
 			}
-			return isOwned
+			return isOwned && !ledger.NewArchive(store).IsLostKeyScopes(ctx, name)
 		})
 		fmt.Printf("Rewrote %d of %d objects.\n", rewrittenCount, objectCount)
 		if err == nil {

@@ -65,6 +65,8 @@ type Cut struct {
 	Restore ledger.Restore
 	// LogUnixNanos is the latest log time of the partitions.
 	LogUnixNanos int64
+	// LossSinceUnixNanos is the start of this loss, or of an earlier one that is still under reconciliation.
+	LossSinceUnixNanos int64
 	// HasFirstProtocol is true if a partition is at protocol 1, which logs no key scope.
 	HasFirstProtocol bool
 	// DiscardedScopes are the key scopes that the discarded entries have logged.
@@ -125,7 +127,9 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		return nil, err
 	}
 	cut.Report = buildReport(manifest, partitions)
+	cut.LossSinceUnixNanos = cut.Report.LostAfter.UnixNano()
 	for _, p := range partitions {
+		cut.addEarlierLosses(p.machine.GetOutboxes(), manifest)
 		cut.LogUnixNanos = max(cut.LogUnixNanos, p.machine.GetStatus().LogUnixNanos, 1)
 		cut.HasFirstProtocol = cut.HasFirstProtocol ||
 			max(p.machine.GetProtocolVersion(), manifest.Cluster.ProtocolVersion) <= version.First
@@ -136,6 +140,19 @@ func BuildCut(ctx context.Context, options CutOptions) (*Cut, error) {
 		cut.term = max(cut.term, replica.GetFirstTerm(partition.newestEpoch))
 	}
 	return cut, errors.Join(describeGroupError(group.ControlID, restoreControl(groups[0], partitions, &options)), ctx.Err())
+}
+
+func (c *Cut) addEarlierLosses(outboxes *core.OutboxTable, manifest *Manifest) {
+	for _, gateway := range manifest.Cluster.Gateways {
+		if loss, found := outboxes.FindPossibleLoss(gateway.Name); found {
+			c.LossSinceUnixNanos = min(c.LossSinceUnixNanos, loss.SinceUnixNanos)
+		}
+	}
+	for _, outbox := range outboxes.CopyOutboxes() {
+		if since := outbox.ReconcileSinceUnixNanos; since != 0 {
+			c.LossSinceUnixNanos = min(c.LossSinceUnixNanos, since)
+		}
+	}
 }
 
 func openPartition(ctx context.Context, g *loadedGroup, options *CutOptions) (*partitionReplay, error) {

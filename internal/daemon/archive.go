@@ -56,6 +56,13 @@ func (i *instance) initializeArchive(ctx context.Context, archive *ledger.Archiv
 	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
 		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", i.config.Archive.URL, err)
 	}
+	i.recordFounded = func() {
+		for archive.RecordFounded(ctx, &i.config.Cluster, i.config.ID) != nil {
+			if !delay.SleepFor(ctx, archiveRetryInterval) {
+				return
+			}
+		}
+	}
 	go func() {
 		for !isInitialized && delay.SleepFor(ctx, archiveRetryInterval) {
 			// A leader logs the failure of its first segment.
@@ -91,7 +98,7 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		}
 	}
 	archive = &checkpoint.Archive{
-		Client: client,
+		Client: lossCachingArchive{client, i.config.DataDirectory},
 		RunTask: func(timeout time.Duration, task func(context.Context)) {
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -3,8 +3,11 @@ package daemon
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +15,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
 
@@ -48,4 +52,23 @@ func TestOneEmptyMountPointDoesNotBecomeAnArchive(t *testing.T) {
 	}, testTimeout, time.Millisecond)
 	archive := ledger.NewArchive(blobtest.Open(t, location))
 	require.Eventually(t, func() bool { return archive.CheckBegun(t.Context(), 2) == nil }, testTimeout, pollInterval)
+}
+
+func TestFailedFirstStartKeepsItsBootstrapMarker(t *testing.T) {
+	location := blobtest.NewDirectory(t)
+	nodes := createNodes(t, 3, func(node *config.Node) {
+		node.Archive.BlobStore = location
+		node.Cluster.ControlReplicas, node.Cluster.PartitionReplicas = []group.NodeID{2}, [][]group.NodeID{{2}, {3}}
+	})
+	listener, err := net.Listen("tcp", strings.TrimPrefix(nodes[0].URL, "http://"))
+	require.NoError(t, err)
+	require.ErrorContains(t, nodes[0].run(t.Context()), "in use")
+	require.NoError(t, listener.Close())
+	startNodes(nodes[1:]...)
+	archive := ledger.NewArchive(blobtest.Open(t, location))
+	require.Eventually(t, func() bool { return archive.CheckBegun(t.Context(), 2) == nil }, testTimeout, pollInterval)
+	node, err := config.LoadNode(nodes[0].ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, removeRestoredBootstrapMarker(t.Context(), nodes[0].ConfigPath, node, slog.Default()))
+	require.FileExists(t, getBootstrapMarkerPath(nodes[0].ConfigPath))
 }

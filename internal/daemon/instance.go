@@ -64,6 +64,8 @@ type instance struct {
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
+	// recordFounded is set at a first start. It returns once the archive has the record, or is closed.
+	recordFounded func()
 	node          *node.Node
 	// removedIDs is set before the node starts.
 	removedIDs []group.NodeID
@@ -189,7 +191,11 @@ func (i *instance) startNode() error {
 	}
 	select {
 	case <-created:
-		return removeBootstrapMarker(i.configPath)
+		if err := removeBootstrapMarker(i.configPath); err != nil {
+			return err
+		}
+		go i.recordFounded()
+		return nil
 	case err := <-i.faults:
 		return err
 	}

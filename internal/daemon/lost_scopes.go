@@ -44,25 +44,27 @@ func (i *instance) recordKeyScopes(ctx context.Context) {
 
 // addLostScopes extends the LostScopes of each gateway in options by those of the history after cut.
 func addLostScopes(ctx context.Context, archive *ledger.Archive, options *ClusterOptions, cut *backup.Cut) error {
-	records, err := archive.ListKeyScopes(ctx, cut.Report.LostAfter.UnixNano()-core.MaxClockSkewNanos)
-	if err != nil {
-		return fmt.Errorf("read the key scopes: %w", err)
-	}
-	records = append(records, cut.DiscardedScopes...)
-	for _, gateway := range options.Original.Gateways {
-		if scope, err := getFirstScope(&gateway); err != nil {
-			return err
-		} else if cut.HasFirstProtocol {
-			records = append(records, ledger.KeyScopes{gateway.Name: scope})
-		}
-	}
 	options.Gateways = slices.Clone(options.Gateways)
 	for index := range options.Gateways {
 		gateway := &options.Gateways[index]
-		for _, scopes := range records {
-			if scope, isRecorded := scopes[gateway.Name]; isRecorded {
-				gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: scope, CutUnixNanos: cut.LogUnixNanos})
+		scopes, err := archive.ListGatewayScopes(ctx, gateway.Name, cut.LossSinceUnixNanos-core.MaxClockSkewNanos)
+		if err != nil {
+			return fmt.Errorf("read the key scopes: %w", err)
+		}
+		for _, discarded := range cut.DiscardedScopes {
+			if scope, isRecorded := discarded[gateway.Name]; isRecorded {
+				scopes = append(scopes, scope)
 			}
+		}
+		for _, original := range options.Original.Gateways {
+			if scope, err := getFirstScope(&original); err != nil {
+				return err
+			} else if cut.HasFirstProtocol && original.Name == gateway.Name {
+				scopes = append(scopes, scope)
+			}
+		}
+		for _, scope := range scopes {
+			gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: scope, CutUnixNanos: cut.LogUnixNanos})
 		}
 	}
 	return nil

@@ -17,8 +17,6 @@ const (
 	foreignScopeReason = "it may have been sent under another URL or credential; check the gateway's records of those"
 	firstScopeError    = "nothing is sent until \"quorate cluster finalize-upgrade\": " +
 		"this node's config may have another URL or credential than before the upgrade"
-	// unknownFirstScope can be logged, and differs from every fingerprint.
-	unknownFirstScope = wire.ScopeUnused + 1
 )
 
 // scopeTracker knows in which scope each intent of an outbox may have been sent.
@@ -90,7 +88,7 @@ func (t *scopeTracker) selectNextScope(state *wire.OutboxState) uint64 {
 	if state.KeyScope != wire.ScopeUnrecorded || state.ReconcileSinceUnixNanos == 0 {
 		return t.current
 	}
-	return max(t.gateway.FirstProtocolScope, unknownFirstScope)
+	return max(t.gateway.FirstProtocolScope, wire.ScopeUnknown)
 }
 
 func (t *scopeTracker) isWaitingForUpgrade(outbox Outbox) bool {

@@ -35,9 +35,8 @@ func (a *Archive) Initialize(ctx context.Context, cluster *config.Cluster) error
 func (a *Archive) VoteForLocation(
 	ctx context.Context, cluster *config.Cluster, node group.NodeID,
 ) (isInitialized bool, _ error) {
-	prefix, hasVoted := getVotePrefix(cluster), false
-	isInitialized, err := a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
-		hasVoted = true
+	prefix := getVotePrefix(cluster)
+	return a.initializeIfChosen(ctx, cluster, func(store *blobstore.Store) (bool, error) {
 		if err := store.Write(ctx, prefix+node.String(), nil); err != nil {
 			return false, err
 		}
@@ -50,13 +49,23 @@ func (a *Archive) VoteForLocation(
 		}
 		return 2*voteCount > len(cluster.Nodes), err
 	})
-	if isInitialized && !hasVoted { // HasFounded needs the votes of late founders too.
-		err = a.store.Write(ctx, prefix+node.String(), nil)
-	}
-	return isInitialized && err == nil, err
 }
 
 func getVotePrefix(cluster *config.Cluster) string { return FounderPrefix + cluster.ID + "/" }
+
+func getFoundedName(cluster *config.Cluster, node group.NodeID) string {
+	return getVotePrefix(cluster) + node.String() + ".founded"
+}
+
+// RecordFounded records that node has created its groups. Its vote does not show that: the start may have failed.
+func (a *Archive) RecordFounded(ctx context.Context, cluster *config.Cluster, node group.NodeID) error {
+	return a.usePinned(ctx, func(pinned *Archive) error {
+		if err := pinned.CheckOwner(ctx, cluster); err != nil {
+			return err
+		}
+		return pinned.store.Write(ctx, getFoundedName(cluster, node), nil)
+	})
+}
 
 // HasFounded reports whether the archive shows that node has had its first start, and that cluster has a
 // history. An archive that has a history and no votes is from an older release, whose founders have all started.
@@ -65,7 +74,7 @@ func (a *Archive) HasFounded(ctx context.Context, cluster *config.Cluster, node 
 		return false
 	}
 	names, err := a.store.List(ctx, getVotePrefix(cluster))
-	return err == nil && (len(names) == 0 || slices.Contains(names, getVotePrefix(cluster)+node.String()))
+	return err == nil && (len(names) == 0 || slices.Contains(names, getFoundedName(cluster, node)))
 }
 
 func (a *Archive) initializeIfChosen(

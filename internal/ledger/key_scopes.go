@@ -6,17 +6,34 @@ package ledger
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const keyScopePrefix = "ledger/scopes/"
 
-// KeyScopes maps the names of gateways to their key scopes.
+// KeyScopes maps the names of gateways to their key scopes. It is nil for a record that cannot be decrypted.
 type KeyScopes map[string]uint64
+
+// IsLostKeyScopes reports whether name is a record that cannot be decrypted. Older releases skip them in a rekey.
+func (a *Archive) IsLostKeyScopes(ctx context.Context, name string) bool {
+	if !strings.HasPrefix(name, keyScopePrefix) || name == keyScopePrefix {
+		return false
+	}
+	_, err := a.store.Read(ctx, name)
+	return isUndecryptable(err)
+}
+
+func isUndecryptable(err error) bool {
+	return errors.Is(err, blobstore.ErrUnknownKey) || errors.Is(err, blobstore.ErrDamaged)
+}
 
 func getKeyScopesName(unixNanos uint64) string {
 	return fmt.Sprintf("%s%016x", keyScopePrefix, unixNanos)
@@ -24,7 +41,9 @@ func getKeyScopesName(unixNanos uint64) string {
 
 func (a *Archive) readKeyScopes(ctx context.Context, unixNanos uint64) (scopes KeyScopes, _ error) {
 	encoded, err := a.store.Read(ctx, getKeyScopesName(unixNanos))
-	if err == nil {
+	if isUndecryptable(err) {
+		return scopes, nil
+	} else if err == nil {
 		err = json.Unmarshal(encoded, &scopes)
 	}
 	return scopes, err
@@ -52,14 +71,23 @@ func (a *Archive) RecordKeyScopes(ctx context.Context, cluster *config.Cluster, 
 	})
 }
 
-// ListKeyScopes returns the records that were the last one at some time from sinceUnixNanos on.
-func (a *Archive) ListKeyScopes(ctx context.Context, sinceUnixNanos int64) (records []KeyScopes, _ error) {
+// ListGatewayScopes returns the distinct scopes of gateway in the records that were
+// the last one at some time from sinceUnixNanos on. One that cannot be decrypted counts as wire.ScopeUnknown.
+func (a *Archive) ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) (scopes []uint64, _ error) {
 	recordTimes, err := a.listNumbers(ctx, keyScopePrefix, "")
 	for _, recordTime := range slices.Backward(recordTimes) {
-		scopes, err := a.readKeyScopes(ctx, recordTime)
-		if records = append(records, scopes); err != nil || recordTime < uint64(sinceUnixNanos) {
-			return records, err
+		record, err := a.readKeyScopes(ctx, recordTime)
+		if err != nil {
+			return nil, err
+		} else if record == nil {
+			record = KeyScopes{gateway: wire.ScopeUnknown}
+		}
+		if scope, isRecorded := record[gateway]; isRecorded && !slices.Contains(scopes, scope) {
+			scopes = append(scopes, scope)
+		}
+		if recordTime < uint64(max(sinceUnixNanos, 0)) {
+			break
 		}
 	}
-	return records, err
+	return scopes, err
 }

@@ -169,3 +169,15 @@ func TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments(t *testing.T) {
 		return nil
 	})
 }
+
+func TestColdStartLogsALostChangeOfScope(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.loseAPayment(5 * time.Second)
+	for index, scope := range []uint64{77, 78, 77} {
+		scopes, unixNanos := ledger.KeyScopes{c.config.Gateways[0].Name: scope}, c.GetUnixNanos()+int64(index)
+		require.NoError(t, c.archive.Client.(*ledger.Archive).RecordKeyScopes(t.Context(), c.config, scopes, unixNanos))
+	}
+	require.False(t, c.isNextIntentPaid())
+	outbox := c.group.getLeader().machine.GetOutboxes().CopyOutboxes()[0]
+	require.GreaterOrEqual(t, outbox.ScopeChangedUnixNanos, outbox.ReconcileSinceUnixNanos)
+}

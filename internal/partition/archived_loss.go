@@ -7,6 +7,9 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 const (
@@ -19,17 +22,23 @@ type archivedLoss struct {
 	// discardingEpoch is the last epoch that has lost archived entries, or 0.
 	checkedEpoch, discardingEpoch uint64
 	isChecking, isFailing         bool
+	// scopeTermByGateway is the last term in which this replica has called logLostScopes.
+	scopeTermByGateway map[string]uint64
 }
 
-// mayHaveLostArchivedEntries reports whether an epoch after releasedEpoch lacks entries that
+// mayHaveLostArchivedEntries reports whether an epoch after the last release lacks entries that
 // the archive holds. It is true until the archive has answered, and begins to ask it.
-func (p *Partition) mayHaveLostArchivedEntries(releasedEpoch uint64) bool {
+func (p *Partition) mayHaveLostArchivedEntries(gateway string, possible core.PossibleLoss) bool {
 	loss := &p.paymentHolds.archivedLoss
 	switch {
 	case p.config.Archive == nil:
 		return false
 	case loss.checkedEpoch == p.machine.GetLineage().GetEpoch():
-		return loss.discardingEpoch > releasedEpoch
+		hasLost := loss.discardingEpoch > possible.ReleasedEpoch
+		if hasLost && p.leader != nil {
+			p.leader.logLostScopes(gateway, possible.SinceUnixNanos)
+		}
+		return hasLost
 	case !loss.isChecking:
 		p.checkArchivedLoss()
 	}
@@ -55,6 +64,7 @@ func (p *Partition) checkArchivedLoss() {
 				p.loop.PostAfter(lossCheckRetryDelay, finishCheck)
 				return
 			}
+			loss.scopeTermByGateway = map[string]uint64{}
 			loss.checkedEpoch, loss.discardingEpoch = epochs[len(epochs)-1].Id, epochID
 			finishCheck()
 		})
@@ -71,4 +81,26 @@ func (l *leader) refreshPaymentHolds() {
 			l.executor.Notify()
 		}
 	}
+}
+
+// logLostScopes logs again, once in a term, a change of key scope that the archive records since the loss began.
+// Old disks may have brought the old configs back, so that neither the state nor the node shows it.
+func (l *leader) logLostScopes(gateway string, sinceUnixNanos int64) {
+	terms := l.paymentHolds.archivedLoss.scopeTermByGateway
+	if terms[gateway] == l.term || !l.machine.GetOutboxes().HasKeyScopes() {
+		return
+	}
+	terms[gateway] = l.term
+	l.config.Archive.RunTask(lossCheckTimeout, func(ctx context.Context) {
+		scopes, err := l.config.Archive.Client.ListGatewayScopes(ctx, gateway, sinceUnixNanos)
+		l.loop.Post(func() {
+			if err != nil {
+				l.loop.PostAfter(lossCheckRetryDelay, func() { delete(terms, gateway) })
+			} else if len(scopes) > 1 && !l.isStopped() && l.paymentHolds.isHeld(gateway) {
+				for _, scope := range scopes[:2] {
+					l.ProposeScopeChange(&wire.ScopeChange{Gateway: gateway, KeyScope: scope})
+				}
+			}
+		})
+	})
 }

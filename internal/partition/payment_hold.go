@@ -31,8 +31,8 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 		gateway := &cluster.Gateways[index]
 		loss, found := machine.GetOutboxes().FindPossibleLoss(gateway.Name)
 		isRestored := cluster.IsRestored && loss.ReleasedClusterID != cluster.ID
-		if !found || gateway.ListURL == "" && !isRestored && !loss.IsForced &&
-			!p.mayHaveLostArchivedEntries(loss.ReleasedEpoch) {
+		if !found || !isRestored && !p.mayHaveLostArchivedEntries(gateway.Name, loss) &&
+			gateway.ListURL == "" && !loss.IsForced {
 			continue
 		}
 		until := loss.UntilUnixNanos + int64(matching.GetSettlingTime(gateway))

@@ -6,4 +6,6 @@ const (
 	ScopeUnrecorded uint64 = iota
 	// ScopeUnused marks an outbox from which no leader has sent.
 	ScopeUnused
+	// ScopeUnknown can be logged, and differs from every fingerprint.
+	ScopeUnknown
 )

@@ -37,7 +37,7 @@ func New(scheduler *simloop.Scheduler) *Gateway {
 }
 
 // DefaultScope is the scope of a Gateway's own calls.
-const DefaultScope = wire.ScopeUnused + 1
+const DefaultScope = wire.ScopeUnknown + 1
 
 // GetScope implements executor.Client.
 func (*Gateway) GetScope(*config.Gateway) uint64 { return DefaultScope }

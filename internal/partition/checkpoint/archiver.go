@@ -39,6 +39,7 @@ type ArchiveClient interface {
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, match audit.SearchMatch,
 		archivedIndex, archivedTreeSize uint64,
 	) (string, error)
+	ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) ([]uint64, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)
