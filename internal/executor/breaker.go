@@ -96,6 +96,8 @@ type callReport struct {
 	// status is 0 without a response.
 	status   int
 	isLookup bool
+	// isRefusal is true if the gateway has refused the body of a send.
+	isRefusal bool
 	// wasThrottled is true if the latest failure of the same intent was a 429.
 	wasThrottled bool
 	// isRetry is true if a call for the same intent has failed before.
@@ -113,16 +115,31 @@ type gatewayBreaker struct {
 	failedEntities map[string]struct{}
 	// unreachableWeight is the part of failureWeight that any authenticated answer to a send disproves.
 	unreachableWeight int
+	// refusalWeight is failureWeight for refusals. They stop no call, since valid intents may follow any number of them.
+	refusalWeight int
+}
+
+// isOutageLikely reports whether so many calls have failed in a row that a failure says nothing about its intent.
+func (b *gatewayBreaker) isOutageLikely() bool {
+	return b.failureWeight+b.refusalWeight >= breakerThreshold
 }
 
 func (b *gatewayBreaker) recordCall(report *callReport, now time.Duration) {
 	if report.signal.isPositive() {
 		clear(b.failedEntities)
+		b.refusalWeight = 0
 	}
 	if report.signal.isPositive() || report.signal != signalUnreachable && report.status != 0 && !report.isLookup {
 		b.failureWeight, b.unreachableWeight = b.failureWeight-b.unreachableWeight, 0
 	} else if report.signal == signalUnreachable && !b.isOpen() {
 		b.unreachableWeight += fullFailureWeight
+	}
+	if report.isRefusal {
+		if b.refusalWeight < breakerThreshold {
+			b.refusalWeight += b.weighFailure(report)
+		}
+		b.recordSignal(signalNeutral, 0, now)
+		return
 	}
 	b.recordSignal(report.signal, b.weighFailure(report), now)
 }

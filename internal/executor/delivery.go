@@ -141,6 +141,7 @@ func (a *attempt) classifyReply(reply *Reply) verdict {
 func (a *attempt) finishCall(result *verdict) {
 	result.startTime, result.endTime = a.report.startTime, a.window.limiter.loop.GetElapsed()
 	a.report.signal, a.report.failure, a.report.status = result.signal, result.failure, result.status
+	a.report.isRefusal = result.signal == signalFailure && result.outcome == wire.EffectOutcome_EFFECT_OUTCOME_NEEDS_REVIEW
 	a.window.limiter.releasePermit(&a.report)
 	a.window.executor.postCompletion(completion{a.window, a.delivery, *result})
 }
@@ -174,7 +175,7 @@ func (w *window) handleVerdict(d *delivery, result *verdict) {
 		w.lastError = CallError{UnixNanos: w.executor.now.unixNanos, Text: result.failure}
 	}
 	switch {
-	case result.signal == signalFailure && w.limiter.isBreakerOpen():
+	case result.signal == signalFailure && w.limiter.isOutageLikely():
 		// A gateway that refuses every body has an outage.
 		w.retryDelivery(d, result)
 	case result.outcome != wire.EffectOutcome_EFFECT_OUTCOME_UNSPECIFIED:
@@ -199,7 +200,7 @@ func (w *window) retryDelivery(d *delivery, result *verdict) {
 	}
 	evidence := w.limiter.getEvidence()
 	symptom := entitySymptom{d.entity, result.status}
-	d.failures.recordFailure(result, &evidence, w.limiter.isBreakerOpen(), w.ownSymptom != nil && *w.ownSymptom == symptom)
+	d.failures.recordFailure(result, &evidence, w.limiter.isOutageLikely(), w.ownSymptom != nil && *w.ownSymptom == symptom)
 	if d.failures.isOwn {
 		w.ownSymptom = &symptom
 	}

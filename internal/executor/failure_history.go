@@ -43,12 +43,12 @@ type entitySymptom struct {
 
 // recordFailure accepts an overlapping success as evidence if isEntityFailing: if
 // another intent of the same entity has failed by itself with the same status.
-func (h *failureHistory) recordFailure(result *verdict, evidence *gatewayEvidence, isBreakerOpen, isEntityFailing bool) {
+func (h *failureHistory) recordFailure(result *verdict, evidence *gatewayEvidence, isOutageLikely, isEntityFailing bool) {
 	lastSuccess := evidence.selectComparableSuccess(result)
 	isAmongSuccesses, isSameStatus := h.isGatewayWorking(lastSuccess), h.count > 0 && h.status == result.status
 	isAmongSuccesses = isAmongSuccesses || isEntityFailing && isSameStatus && lastSuccess.count > 0 && lastSuccess.startTime >= h.startTime
 	// A status that an outage gives too needs a new success each time. Any other needs one in all, until new intents fail too.
-	staysOwn := h.isOwn && isSameStatus && !isBreakerOpen && !isOutageStatus(result.status) &&
+	staysOwn := h.isOwn && isSameStatus && !isOutageLikely && !isOutageStatus(result.status) &&
 		evidence.firstFailureStartTime <= lastSuccess.startTime
 	h.isOwn = result.isAboutKey || staysOwn || isAmongSuccesses && isSameStatus
 	switch {

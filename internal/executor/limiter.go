@@ -167,6 +167,12 @@ func (l *limiter) isBreakerOpen() bool {
 	return l.breaker.isOpen()
 }
 
+func (l *limiter) isOutageLikely() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.breaker.isOutageLikely()
+}
+
 // permitsDelegation is false for the trial calls of an open breaker, and while concurrency
 // is scarce: a delegated call holds its permit for up to two batchIntervals longer.
 func (l *limiter) permitsDelegation() bool {

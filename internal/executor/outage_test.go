@@ -71,7 +71,7 @@ func TestAnswerThatNamesNoKeyCountsOnlyAmongSuccesses(t *testing.T) {
 	}
 }
 
-func TestRefusalOfEveryBodyOpensTheBreaker(t *testing.T) {
+func TestRefusalOfEveryBodyCountsAsAnOutage(t *testing.T) {
 	c, p := newLedPartition(t, nil)
 	c.answerSends(5000, executor.Reply{Status: http.StatusBadRequest})
 	p.addIntents(5000)
@@ -159,4 +159,17 @@ func TestLargeFailingIntentsKeepNoOtherOut(t *testing.T) {
 	}
 	c.RunFor(time.Minute)
 	require.Equal(t, 220, p.countOutcomes(applied))
+}
+
+func TestBatchOfRefusedBodiesDelaysNoOtherIntent(t *testing.T) {
+	c, p := newLedPartition(t, nil)
+	c.answerSends(5000, executor.Reply{Status: http.StatusUnprocessableEntity})
+	p.addIntents(5100)
+	c.RunFor(30 * time.Second)
+	require.Equal(t, 100, p.countOutcomes(applied))
+	for range 30 {
+		p.addIntents(1)
+		c.RunFor(30 * time.Second)
+	}
+	require.Equal(t, []int{130, 5000}, []int{p.countOutcomes(applied), p.countOutcomes(needsReview)})
 }

@@ -6,8 +6,8 @@
 
 **Cause.** A refusal never counted toward the breaker, and a successful send counted as evidence that look-ups work.
 
-**Fix.** Refusals count toward the breaker, and are retried once it is open. A look-up's failure with a status below 500 counts only if other look-ups work. The same runs now have 383 reviews, about the breaker's 128 entities on each of 3 nodes, and 0.
+**Fix.** After refusals of 128 entities in a row, further ones are retried. A look-up's failure with a status below 500 counts only if other look-ups work. The same runs now have 383 reviews, about the breaker's 128 entities on each of 3 nodes, and 0.
 
-**Cost.** Refused payouts of 128 entities in a row now delay others, as other failures do.
+**Cost.** Those reach review only after other sends succeed. At first they also opened the breaker, [which stopped valid payouts](refused_batch_stops_payouts.md).
 
-**Test.** `TestRefusalOfEveryBodyOpensTheBreaker` and `TestWrongLookupURLMovesNothingToReview` fail without the fix.
+**Test.** `TestRefusalOfEveryBodyCountsAsAnOutage` and `TestWrongLookupURLMovesNothingToReview` fail without the fix.
