@@ -14,8 +14,8 @@ import (
 // Under constant load there is always another.
 const sendGenerationCount = 4
 
-// waitForOverdueSends waits for the sends and timers that repeat lost history. A partition reconciles the
-// intents of a send that was due at the end of a reconciliation, but not those of the sends that it makes in turn.
+// waitForOverdueSends waits for the sends and timers that repeat lost history. Below protocol 3,
+// a partition does not reconcile the intents that they emit after the end of a reconciliation.
 func waitForOverdueSends(ctx context.Context, getStatus func(context.Context) (*client.Status, error)) error {
 	deadline := time.Now().Add(holdWaitTimeout)
 	// generationEnd is the log time by which the awaited sends were due.

@@ -194,7 +194,7 @@ func (m *Machine) finishCall(
 	}
 	return m.committer.commitRequest(identity, &leafInput{
 		kind: audit.KindCommand, codeHash: c.version.codeHash[:], seed: seed, unixNanos: outcome.UnixNanos,
-		outcome: outcome, handler: c.handler.Name, home: c.command.Home,
+		outcome: outcome, handler: c.handler.Name, home: c.command.Home, send: c.send,
 	})
 }
 

@@ -37,12 +37,11 @@ func (c *committer) applyChanges(outcome *corepb.Outcome, codeHash []byte, leafI
 		if len(intent.CodeHash) == 0 { // Only the intent of a callee names its version.
 			intent.CodeHash = codeHash
 		}
-		outbox := c.outboxes.findOutbox(intent.Gateway)
-		intent.ReconcileSinceUnixNanos = outbox.FindEndedReconciliationStart(c.entry.lastLeafCauseUnixNanos)
+		c.outboxes.recordCause(intent, &c.entry.lastLeafCause)
 		c.outboxes.addIntent(intent, intent.CodeHash, leafIndex)
 	}
 	for _, send := range outcome.GetSends() {
-		c.sends.queueSend(send)
+		c.sends.queueNewSend(send)
 	}
 }
 

@@ -4,8 +4,8 @@ import "github.com/nivara-health/quorate/internal/audit"
 
 // entryState describes the entry that is being applied, and after Apply the last one.
 type entryState struct {
-	// lastLeafCauseUnixNanos is the result of getCauseUnixNanos for the newest leaf.
-	lastLeafCauseUnixNanos int64
+	// lastLeafCause is that of the newest leaf.
+	lastLeafCause leafCause
 
 	index   uint64
 	applied Applied

@@ -18,6 +18,8 @@ type leafInput struct {
 	unixNanos   int64
 	// outcome holds the result and the changes; nil if there are none.
 	outcome *corepb.Outcome
+	// send is set for a sent command. The leaf does not record it.
+	send *corepb.Send
 
 	// Only the change feed records these. intent is set for the result of an effect.
 	handler, home string
@@ -67,7 +69,7 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 	if l.changes.isRecording {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
-	l.entry.lastLeafCauseUnixNanos = input.getCauseUnixNanos()
+	l.entry.lastLeafCause = input.getCause()
 	return l.tree.Append(&leaf)
 }
 

@@ -228,7 +228,7 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_SignedNote:
 		m.notes.storeSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
-		return m.operations.applyEffectOperation(operation.EffectOperation)
+		return m.operations.applyEffectOperation(operation.EffectOperation, item.KnownGateways)
 	case *corepb.Item_StageModule:
 		return m.modules.stageModule(operation.StageModule)
 	case *corepb.Item_ActivateModule:

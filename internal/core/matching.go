@@ -37,9 +37,6 @@ type PossibleLoss struct {
 // FindPossibleLoss reports whether a cold start has happened since the payments of gateway were last matched.
 func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
 	since, state := o.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
-	if since == 0 {
-		return loss, false
-	}
 	for _, outbox := range o.states {
 		if outbox.Gateway == gateway {
 			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching

@@ -25,7 +25,7 @@ type operationRunner struct {
 }
 
 // applyEffectOperation performs an operator's action once, and audits it.
-func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation) Result {
+func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation, knownGateways []string) Result {
 	identity := requestIdentity{
 		id:       operation.OperationId,
 		dedupKey: makeDedupKey(operation.OperationId, ""),
@@ -50,6 +50,7 @@ func (o *operationRunner) applyEffectOperation(operation *wire.EffectOperation) 
 		outbox.Paused, outbox.FirstPausedSequence = false, 0
 	case wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION:
 		o.outboxes.endReconciliation(operation.Gateway)
+		o.outboxes.limitReconciliation(knownGateways)
 	case wire.EffectAction_EFFECT_ACTION_RECORD:
 	case wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS:
 		if refusal := o.sends.discardSends(operation.Key); refusal.Code != wire.Code_CODE_OK {

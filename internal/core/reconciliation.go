@@ -1,8 +1,8 @@
 package core
 
 // An outbox is under reconciliation from a cold start until an operator ends it. From protocol 3 the end applies only
-// to later work. Intents that were emitted before it stay under reconciliation, and so do those that an overdue send
-// or timer, an undecided transaction or the callback of such an intent emits after it.
+// to later work. Intents that were emitted before it stay under reconciliation, and so do those that follow
+// from work that was due or ran during the reconciliation (cause_period.go).
 
 import (
 	"slices"
@@ -29,15 +29,13 @@ func (o *OutboxTable) endReconciliation(gateway string) {
 	}
 }
 
-// getCauseUnixNanos returns the time since which the work of the leaf has been due.
-func (input *leafInput) getCauseUnixNanos() int64 {
-	switch {
-	case input.intent.GetReconcileSinceUnixNanos() != 0:
-		return input.intent.ReconcileSinceUnixNanos
-	case input.intent != nil:
-		return input.intent.CreatedUnixNanos
-	case isSent(input.commandID):
-		return getIDMillis(input.commandID) * nanosPerMillisecond
+// limitReconciliation lets the outboxes of gateways other than knownGateways start without one. Empty means unknown.
+func (o *OutboxTable) limitReconciliation(knownGateways []string) {
+	if len(knownGateways) == 0 || o.metadata.ReconcileSinceUnixNanos == 0 {
+		return
 	}
-	return input.unixNanos
+	for _, gateway := range knownGateways {
+		o.changeOutbox(gateway) // Its first intent may have been lost.
+	}
+	o.metadata.ReconcileSinceUnixNanos = 0
 }

@@ -173,6 +173,7 @@ func (q *SendQueue) fireTimer(reference *corepb.Send) *corepb.Send {
 	}
 	stepFireTimer.Record()
 	q.store.Delete(reference.TimerRowKey)
+	send.CausePeriods = reference.CausePeriods
 	return send
 }
 

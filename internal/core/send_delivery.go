@@ -148,7 +148,7 @@ func (m *Machine) runSend(send *corepb.Send, resolved *call) Result {
 	}
 	resolved.send = &corepb.Send{
 		SenderModule: send.SenderModule, Failure: send.Failure, RejectionNotice: send.RejectionNotice,
-		ActiveCodeHash: m.modules.joinActiveCodeHashes(send.Command.Module),
+		ActiveCodeHash: m.modules.joinActiveCodeHashes(send.Command.Module), CausePeriods: send.CausePeriods,
 	}
 	if m.metadata.Version >= version.Third {
 		resolved.send.AcceptingCodeHash = send.AcceptingCodeHash

@@ -113,7 +113,7 @@ func (q *SendQueue) notifySender(send *corepb.Send, rejection *wire.Rejection) {
 	}
 	notice.DueUnixNanos, notice.SenderModule = q.metadata.LogUnixNanos, send.SenderModule
 	notice.Command.Id = makeSentID(q.entry.deriveSeed(), notice.DueUnixNanos)
-	q.queueSend(notice)
+	q.queueNewSend(notice)
 }
 
 // ListFailedSends returns a page, from cursor on, of the sends that are blocked or have failed. Check Err afterwards.

@@ -193,6 +193,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 	leafIndex, leafHash := m.ledger.appendLeaf(&leafInput{
 		kind: audit.KindDecision, commandID: identity.id, codeHash: attempt.CodeHash, requestHash: identity.requestHash,
 		seed: seed, unixNanos: outcome.UnixNanos, outcome: outcome, handler: c.handler.Name, home: c.command.Home,
+		send: attempt.Send,
 	})
 	outcome.Decider = uint32(m.partition)
 	outcome.DeciderLeafIndex, outcome.DeciderLeafHash = leafIndex, leafHash[:]
@@ -287,7 +288,7 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 		m.committer.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
 			requestHash: held.identity.requestHash, seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos,
-			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home,
+			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home, send: attempt.Send,
 		})
 	}
 	for _, entity := range held.LockedEntities {
@@ -308,6 +309,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		m.store.recordFault(fmt.Errorf("attempt %d no longer resolves: %s", attempt.Number, refusal.Message))
 		return refusal
 	}
+	resolved.send = attempt.Send
 	switch {
 	case !needsRestart:
 	case !resolved.isQuery() && m.dedup.isBeforeFence(attempt.Command.Id):
@@ -316,7 +318,6 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
 	default:
 		stepRestartAttempt.Record()
-		resolved.send = attempt.Send
 		return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
 			Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
 			RestartCount: attempt.RestartCount + 1, Priority: attempt.Priority, DeciderChange: outcome.DeciderChange,

@@ -209,6 +209,9 @@ func (l *leader) proposeEntry() bool {
 		r.inLog = true
 		item := makeItem(r.Request)
 		item.SessionToken = l.getItemSessionToken(r)
+		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && entry.Version >= version.Third {
+			item.KnownGateways = listKnownGateways(l.config.Cluster)
+		}
 		if query := r.GetQuery(); query != nil && entry.Version >= version.Third {
 			item.Discovered = l.queryReads.findReads(query, now)
 		}

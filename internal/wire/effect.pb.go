@@ -247,6 +247,8 @@ type Intent struct {
 	ResendLeafIndex uint64 `protobuf:"varint,22,opt,name=resend_leaf_index,json=resendLeafIndex,proto3" json:"resend_leaf_index,omitempty"`
 	// Lost history may have declined the intent and paid under another key. Set only for the executor.
 	MayBeReplaced bool `protobuf:"varint,23,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
+	// From protocol 3. Empty if a client's command emitted the intent outside an ended reconciliation.
+	CausePeriods  []*CausePeriod `protobuf:"bytes,24,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,66 @@ func (x *Intent) GetMayBeReplaced() bool {
 	return false
 }
 
+func (x *Intent) GetCausePeriods() []*CausePeriod {
+	if x != nil {
+		return x.CausePeriods
+	}
+	return nil
+}
+
+// CausePeriod is the log time in which consecutive steps that led to a send or an intent were due or ran.
+type CausePeriod struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixNanos int64                  `protobuf:"varint,1,opt,name=start_unix_nanos,json=startUnixNanos,proto3" json:"start_unix_nanos,omitempty"`
+	DurationNanos  int64                  `protobuf:"varint,2,opt,name=duration_nanos,json=durationNanos,proto3" json:"duration_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CausePeriod) Reset() {
+	*x = CausePeriod{}
+	mi := &file_internal_wire_effect_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CausePeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CausePeriod) ProtoMessage() {}
+
+func (x *CausePeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_effect_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CausePeriod.ProtoReflect.Descriptor instead.
+func (*CausePeriod) Descriptor() ([]byte, []int) {
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CausePeriod) GetStartUnixNanos() int64 {
+	if x != nil {
+		return x.StartUnixNanos
+	}
+	return 0
+}
+
+func (x *CausePeriod) GetDurationNanos() int64 {
+	if x != nil {
+		return x.DurationNanos
+	}
+	return 0
+}
+
 // EffectResult is the executor's report on a pending intent. Repeats change nothing.
 type EffectResult struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -417,7 +479,7 @@ type EffectResult struct {
 
 func (x *EffectResult) Reset() {
 	*x = EffectResult{}
-	mi := &file_internal_wire_effect_proto_msgTypes[1]
+	mi := &file_internal_wire_effect_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +491,7 @@ func (x *EffectResult) String() string {
 func (*EffectResult) ProtoMessage() {}
 
 func (x *EffectResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[1]
+	mi := &file_internal_wire_effect_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +504,7 @@ func (x *EffectResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectResult.ProtoReflect.Descriptor instead.
 func (*EffectResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EffectResult) GetGateway() string {
@@ -525,7 +587,7 @@ type OutboxState struct {
 
 func (x *OutboxState) Reset() {
 	*x = OutboxState{}
-	mi := &file_internal_wire_effect_proto_msgTypes[2]
+	mi := &file_internal_wire_effect_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +599,7 @@ func (x *OutboxState) String() string {
 func (*OutboxState) ProtoMessage() {}
 
 func (x *OutboxState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[2]
+	mi := &file_internal_wire_effect_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +612,7 @@ func (x *OutboxState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxState.ProtoReflect.Descriptor instead.
 func (*OutboxState) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *OutboxState) GetGateway() string {
@@ -693,7 +755,7 @@ type EndedReconciliation struct {
 
 func (x *EndedReconciliation) Reset() {
 	*x = EndedReconciliation{}
-	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_wire_effect_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +767,7 @@ func (x *EndedReconciliation) String() string {
 func (*EndedReconciliation) ProtoMessage() {}
 
 func (x *EndedReconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[3]
+	mi := &file_internal_wire_effect_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +780,7 @@ func (x *EndedReconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedReconciliation.ProtoReflect.Descriptor instead.
 func (*EndedReconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EndedReconciliation) GetSinceUnixNanos() int64 {
@@ -754,7 +816,7 @@ type ScopeChange struct {
 
 func (x *ScopeChange) Reset() {
 	*x = ScopeChange{}
-	mi := &file_internal_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_wire_effect_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +828,7 @@ func (x *ScopeChange) String() string {
 func (*ScopeChange) ProtoMessage() {}
 
 func (x *ScopeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[4]
+	mi := &file_internal_wire_effect_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +841,7 @@ func (x *ScopeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScopeChange.ProtoReflect.Descriptor instead.
 func (*ScopeChange) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ScopeChange) GetGateway() string {
@@ -820,7 +882,7 @@ type EffectOperation struct {
 
 func (x *EffectOperation) Reset() {
 	*x = EffectOperation{}
-	mi := &file_internal_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_wire_effect_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +894,7 @@ func (x *EffectOperation) String() string {
 func (*EffectOperation) ProtoMessage() {}
 
 func (x *EffectOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[5]
+	mi := &file_internal_wire_effect_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +907,7 @@ func (x *EffectOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectOperation.ProtoReflect.Descriptor instead.
 func (*EffectOperation) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EffectOperation) GetOperationId() []byte {
@@ -913,7 +975,7 @@ type ListEffectsRequest struct {
 
 func (x *ListEffectsRequest) Reset() {
 	*x = ListEffectsRequest{}
-	mi := &file_internal_wire_effect_proto_msgTypes[6]
+	mi := &file_internal_wire_effect_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +987,7 @@ func (x *ListEffectsRequest) String() string {
 func (*ListEffectsRequest) ProtoMessage() {}
 
 func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[6]
+	mi := &file_internal_wire_effect_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1000,7 @@ func (x *ListEffectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEffectsRequest.ProtoReflect.Descriptor instead.
 func (*ListEffectsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListEffectsRequest) GetGateway() string {
@@ -986,7 +1048,7 @@ type EffectList struct {
 
 func (x *EffectList) Reset() {
 	*x = EffectList{}
-	mi := &file_internal_wire_effect_proto_msgTypes[7]
+	mi := &file_internal_wire_effect_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1060,7 @@ func (x *EffectList) String() string {
 func (*EffectList) ProtoMessage() {}
 
 func (x *EffectList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_effect_proto_msgTypes[7]
+	mi := &file_internal_wire_effect_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1073,7 @@ func (x *EffectList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EffectList.ProtoReflect.Descriptor instead.
 func (*EffectList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_effect_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_effect_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EffectList) GetIntents() []*Intent {
@@ -1033,7 +1095,7 @@ var File_internal_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xdd\x04\n" +
+	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\x9b\x05\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1053,7 +1115,11 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\rresponse_body\x18\x14 \x01(\fR\fresponseBody\x12;\n" +
 	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
 	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12&\n" +
-	"\x0fmay_be_replaced\x18\x17 \x01(\bR\rmayBeReplaced\"\xc8\x01\n" +
+	"\x0fmay_be_replaced\x18\x17 \x01(\bR\rmayBeReplaced\x12<\n" +
+	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"^\n" +
+	"\vCausePeriod\x12(\n" +
+	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
+	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\xc8\x01\n" +
 	"\fEffectResult\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1145,42 +1211,44 @@ func file_internal_wire_effect_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_effect_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_wire_effect_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_wire_effect_proto_goTypes = []any{
 	(IntentState)(0),            // 0: quorate.v1.IntentState
 	(EffectOutcome)(0),          // 1: quorate.v1.EffectOutcome
 	(EffectAction)(0),           // 2: quorate.v1.EffectAction
 	(*Intent)(nil),              // 3: quorate.v1.Intent
-	(*EffectResult)(nil),        // 4: quorate.v1.EffectResult
-	(*OutboxState)(nil),         // 5: quorate.v1.OutboxState
-	(*EndedReconciliation)(nil), // 6: quorate.v1.EndedReconciliation
-	(*ScopeChange)(nil),         // 7: quorate.v1.ScopeChange
-	(*EffectOperation)(nil),     // 8: quorate.v1.EffectOperation
-	(*ListEffectsRequest)(nil),  // 9: quorate.v1.ListEffectsRequest
-	(*EffectList)(nil),          // 10: quorate.v1.EffectList
-	(*MatchingState)(nil),       // 11: quorate.v1.MatchingState
-	(*PaymentHold)(nil),         // 12: quorate.v1.PaymentHold
-	(*MatchingStep)(nil),        // 13: quorate.v1.MatchingStep
-	(*MatchingScan)(nil),        // 14: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),        // 15: quorate.v1.MatchingPage
+	(*CausePeriod)(nil),         // 4: quorate.v1.CausePeriod
+	(*EffectResult)(nil),        // 5: quorate.v1.EffectResult
+	(*OutboxState)(nil),         // 6: quorate.v1.OutboxState
+	(*EndedReconciliation)(nil), // 7: quorate.v1.EndedReconciliation
+	(*ScopeChange)(nil),         // 8: quorate.v1.ScopeChange
+	(*EffectOperation)(nil),     // 9: quorate.v1.EffectOperation
+	(*ListEffectsRequest)(nil),  // 10: quorate.v1.ListEffectsRequest
+	(*EffectList)(nil),          // 11: quorate.v1.EffectList
+	(*MatchingState)(nil),       // 12: quorate.v1.MatchingState
+	(*PaymentHold)(nil),         // 13: quorate.v1.PaymentHold
+	(*MatchingStep)(nil),        // 14: quorate.v1.MatchingStep
+	(*MatchingScan)(nil),        // 15: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),        // 16: quorate.v1.MatchingPage
 }
 var file_internal_wire_effect_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.Intent.state:type_name -> quorate.v1.IntentState
 	1,  // 1: quorate.v1.Intent.outcome:type_name -> quorate.v1.EffectOutcome
-	1,  // 2: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
-	11, // 3: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
-	12, // 4: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
-	6,  // 5: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
-	2,  // 6: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
-	13, // 7: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
-	14, // 8: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
-	3,  // 9: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
-	15, // 10: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 2: quorate.v1.Intent.cause_periods:type_name -> quorate.v1.CausePeriod
+	1,  // 3: quorate.v1.EffectResult.outcome:type_name -> quorate.v1.EffectOutcome
+	12, // 4: quorate.v1.OutboxState.matching:type_name -> quorate.v1.MatchingState
+	13, // 5: quorate.v1.OutboxState.hold:type_name -> quorate.v1.PaymentHold
+	7,  // 6: quorate.v1.OutboxState.ended_reconciliations:type_name -> quorate.v1.EndedReconciliation
+	2,  // 7: quorate.v1.EffectOperation.action:type_name -> quorate.v1.EffectAction
+	14, // 8: quorate.v1.EffectOperation.matching:type_name -> quorate.v1.MatchingStep
+	15, // 9: quorate.v1.ListEffectsRequest.scan:type_name -> quorate.v1.MatchingScan
+	3,  // 10: quorate.v1.EffectList.intents:type_name -> quorate.v1.Intent
+	16, // 11: quorate.v1.EffectList.page:type_name -> quorate.v1.MatchingPage
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_effect_proto_init() }
@@ -1195,7 +1263,7 @@ func file_internal_wire_effect_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_effect_proto_rawDesc), len(file_internal_wire_effect_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,11 +12,13 @@ func (s *OutboxState) FindReconciliationStart(sequence uint64, intentSinceUnixNa
 	return since
 }
 
-// FindEndedReconciliationStart returns the earliest start of a reconciliation that ended after causeUnixNanos, or 0.
-func (s *OutboxState) FindEndedReconciliationStart(causeUnixNanos int64) (since int64) {
+// FindEndedReconciliationStart returns the earliest start of an ended reconciliation that overlaps any of causes, or 0.
+func (s *OutboxState) FindEndedReconciliationStart(causes []*CausePeriod) (since int64) {
 	for _, ended := range s.GetEndedReconciliations() {
-		if causeUnixNanos < ended.EndUnixNanos {
-			since = selectEarlierStart(since, ended.SinceUnixNanos)
+		for _, cause := range causes {
+			if cause.StartUnixNanos < ended.EndUnixNanos && cause.StartUnixNanos+cause.DurationNanos > ended.SinceUnixNanos {
+				since = selectEarlierStart(since, ended.SinceUnixNanos)
+			}
 		}
 	}
 	return since

@@ -362,6 +362,8 @@ type Item struct {
 	//	*Item_FullScrubStep
 	//	*Item_ScrubStep
 	Operation isItem_Operation `protobuf_oneof:"operation"`
+	// From protocol 3, with the end of a reconciliation: every gateway that lost history may have called, if that is known.
+	KnownGateways []string `protobuf:"bytes,210,rep,name=known_gateways,json=knownGateways,proto3" json:"known_gateways,omitempty"`
 	// From protocol 3: the session token of a query.
 	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// From protocol 3: the reads that an earlier try of a query has discovered.
@@ -520,6 +522,13 @@ func (x *Item) GetScrubStep() *ScrubStep {
 		if x, ok := x.Operation.(*Item_ScrubStep); ok {
 			return x.ScrubStep
 		}
+	}
+	return nil
+}
+
+func (x *Item) GetKnownGateways() []string {
+	if x != nil {
+		return x.KnownGateways
 	}
 	return nil
 }
@@ -1290,8 +1299,10 @@ type Send struct {
 	ThrottledAttempt *Attempt `protobuf:"bytes,12,opt,name=throttled_attempt,json=throttledAttempt,proto3" json:"throttled_attempt,omitempty"`
 	// The active versions of the receiver and its callees, concatenated, when the current try began.
 	ActiveCodeHash []byte `protobuf:"bytes,13,opt,name=active_code_hash,json=activeCodeHash,proto3" json:"active_code_hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From protocol 3, oldest first. A timer has them in its reference.
+	CausePeriods  []*wire.CausePeriod `protobuf:"bytes,14,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Send) Reset() {
@@ -1411,6 +1422,13 @@ func (x *Send) GetThrottledAttempt() *Attempt {
 func (x *Send) GetActiveCodeHash() []byte {
 	if x != nil {
 		return x.ActiveCodeHash
+	}
+	return nil
+}
+
+func (x *Send) GetCausePeriods() []*wire.CausePeriod {
+	if x != nil {
+		return x.CausePeriods
 	}
 	return nil
 }
@@ -3557,7 +3575,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
-	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\"\xad\a\n" +
+	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\"\xd5\a\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -3573,7 +3591,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\farchive_mark\x18( \x01(\v2\x1c.quorate.core.v1.ArchiveMarkH\x00R\varchiveMark\x12H\n" +
 	"\x0ffull_scrub_step\x18) \x01(\v2\x1e.quorate.core.v1.FullScrubStepH\x00R\rfullScrubStep\x12;\n" +
 	"\n" +
-	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12$\n" +
+	"scrub_step\x18* \x01(\v2\x1a.quorate.core.v1.ScrubStepH\x00R\tscrubStep\x12&\n" +
+	"\x0eknown_gateways\x18\xd2\x01 \x03(\tR\rknownGateways\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
 	"\n" +
 	"discovered\x18\xc8\x01 \x03(\v2\x15.quorate.core.v1.ReadR\n" +
@@ -3633,7 +3652,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"unix_nanos\x18\x06 \x01(\x03R\tunixNanos\x12,\n" +
 	"\x12decider_leaf_index\x18\a \x01(\x04R\x10deciderLeafIndex\x12*\n" +
-	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\xb4\x04\n" +
+	"\x11decider_leaf_hash\x18\b \x01(\fR\x0fdeciderLeafHash\"\xf2\x04\n" +
 	"\x04Send\x12$\n" +
 	"\x0edue_unix_nanos\x18\x01 \x01(\x03R\fdueUnixNanos\x12-\n" +
 	"\acommand\x18\x02 \x01(\v2\x13.quorate.v1.CommandR\acommand\x12.\n" +
@@ -3649,7 +3668,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
-	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\"\xf5\x04\n" +
+	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
+	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xf5\x04\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -3922,11 +3942,12 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*wire.ActivateModule)(nil),  // 44: quorate.v1.ActivateModule
 	(*wire.ScopeChange)(nil),     // 45: quorate.v1.ScopeChange
 	(*wire.SendFailure)(nil),     // 46: quorate.v1.SendFailure
-	(*wire.Rejection)(nil),       // 47: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 48: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 49: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 50: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 51: quorate.v1.Receipt
+	(*wire.CausePeriod)(nil),     // 47: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 48: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 49: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 50: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 51: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 52: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
@@ -3956,44 +3977,45 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	46, // 24: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 25: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 26: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	39, // 27: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 28: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 29: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 30: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 31: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 32: quorate.core.v1.Attempt.decider_change:type_name -> quorate.core.v1.DeciderChange
-	17, // 33: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 34: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 35: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	47, // 36: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 37: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	48, // 38: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 39: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 40: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	14, // 41: quorate.core.v1.Outcome.decider_change:type_name -> quorate.core.v1.DeciderChange
-	49, // 42: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	50, // 43: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	22, // 44: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	23, // 45: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	21, // 46: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	20, // 47: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	51, // 48: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	47, // 49: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 50: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 51: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 52: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 53: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 54: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 55: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 56: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	38, // 57: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	36, // 58: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	37, // 59: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	47, // 27: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	39, // 28: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 29: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 30: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 31: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 32: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 33: quorate.core.v1.Attempt.decider_change:type_name -> quorate.core.v1.DeciderChange
+	17, // 34: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 35: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 36: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	48, // 37: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 38: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	49, // 39: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 40: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 41: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	14, // 42: quorate.core.v1.Outcome.decider_change:type_name -> quorate.core.v1.DeciderChange
+	50, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	51, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	22, // 45: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	23, // 46: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	21, // 47: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	20, // 48: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	52, // 49: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	48, // 50: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 51: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 52: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 53: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 54: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 55: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 56: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 57: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	38, // 58: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	36, // 59: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	37, // 60: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
