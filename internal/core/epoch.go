@@ -33,11 +33,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 		m.lineage.markEpochForced(epoch.ID)
 	}
 	if !epoch.Genesis {
-		metadata := m.metadata
-		fenceUnixNanos := max(epoch.UnixNanos, metadata.LogUnixNanos) + fenceMarginNanos
-		metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, fenceUnixNanos)
-		// The outcome of a lost attempt may still arrive, so its number must not be used again.
-		metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
+		m.raiseFence(max(epoch.UnixNanos, m.metadata.LogUnixNanos))
 		m.outboxes.beginReconciliation()
 		m.channels.summarizeComparisons()
 	}

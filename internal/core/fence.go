@@ -3,8 +3,42 @@ package core
 import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+// raiseFence excludes every command that lost history may have run until baseUnixNanos.
+func (m *Machine) raiseFence(baseUnixNanos int64) {
+	metadata := m.metadata
+	metadata.FenceUnixNanos = max(metadata.FenceUnixNanos, baseUnixNanos+fenceMarginNanos)
+	// The outcome of a lost attempt may still arrive, so its number must not be used again.
+	metadata.LastAttemptNumber = max(metadata.LastAttemptNumber, uint64(metadata.FenceUnixNanos))
+}
+
+// getFenceBase returns the greatest argument of raiseFence, or a negative time before the first cold start.
+func getFenceBase(metadata *corepb.Metadata) int64 { return metadata.FenceUnixNanos - fenceMarginNanos }
+
+// HasProvisionalFence reports whether the last cold start's time precedes the kept history's, and no entry has passed
+// the latter since. One of the two times is wrong, so the end of the lost history is unknown.
+func (m *Machine) HasProvisionalFence() bool {
+	baseUnixNanos, epochs := getFenceBase(m.metadata), m.lineage.epochs
+	return m.metadata.Version >= version.Third && m.metadata.LogUnixNanos <= baseUnixNanos &&
+		epochs[len(epochs)-1].UnixNanos < baseUnixNanos
+}
+
+// CanFinalizeFence reports whether an entry stamped unixNanos would replace a provisional fence.
+func (m *Machine) CanFinalizeFence(unixNanos int64) bool {
+	return m.HasProvisionalFence() && unixNanos > getFenceBase(m.metadata)
+}
+
+// finalizeFence precedes the advance of the log time to unixNanos.
+func (m *Machine) finalizeFence(unixNanos int64) {
+	if m.CanFinalizeFence(unixNanos) {
+		// A base before the new log time makes the fence final.
+		m.raiseFence(unixNanos - 1)
+		m.outboxes.isChanged = true // PossibleLoss.UntilUnixNanos has changed.
+	}
+}
 
 // IsIDBefore reports whether id has the length of a command ID, and is stamped before unixNanos.
 func IsIDBefore(id []byte, unixNanos int64) bool {

@@ -164,6 +164,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.lineage.recordTerm(entry.Term)
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.boundFirstReconciliation(entry)
+	m.finalizeFence(entry.UnixNanos)
 	m.renewCommandSeed(entry)
 	m.entry.budget = newEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)

@@ -50,6 +50,9 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 	}
 	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
 	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
+	if baseUnixNanos := getFenceBase(o.metadata); baseUnixNanos < o.metadata.LogUnixNanos {
+		loss.UntilUnixNanos = max(loss.UntilUnixNanos, baseUnixNanos) // The epoch's clock may have been slow.
+	}
 	loss.ReleasedClusterID, loss.ReleasedEpoch = state.GetReleasedClusterId(), state.GetReleasedEpoch()
 	return loss, true
 }

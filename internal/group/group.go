@@ -111,12 +111,6 @@ type VoterGate interface {
 	MayChangeVoters(nextVoters []NodeID) bool
 }
 
-// LogClock is an Application whose entries have timestamps.
-type LogClock interface {
-	// GetLogUnixNanos returns a log time that the state has reached, or 0. It is safe for concurrent use.
-	GetLogUnixNanos() int64
-}
-
 // DivergenceHandler is an Application that takes over the response to a failed comparison of its state.
 type DivergenceHandler interface {
 	// HandleDivergence must call Replica.Rebuild: agreeingNodes, a majority, had

@@ -66,7 +66,11 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, seed uint64) *testCluster {
-	return startConfiguredCluster(t, seed, &config.Cluster{
+	return startConfiguredCluster(t, seed, newClusterConfig())
+}
+
+func newClusterConfig() *config.Cluster {
+	return &config.Cluster{
 		Nodes:             []config.Peer{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}},
 		ID:                "test",
 		Placement:         placement.Table{PartitionCount: 2, NamedGroups: map[string]group.ID{"home": 0}},
@@ -74,7 +78,7 @@ func startCluster(t *testing.T, seed uint64) *testCluster {
 		DisableBalancing:  true,
 		ControlReplicas:   []group.NodeID{5, 1, 2},
 		DedupRetention:    config.Duration(time.Hour),
-	})
+	}
 }
 
 // startConfiguredCluster requires node IDs from 1 without gaps.
@@ -164,6 +168,9 @@ func (c *testCluster) newDeployment(requestFields ...*wire.Field) *wire.Request 
 		Handlers: []*wire.Handler{{
 			Name: "run", Kind: wire.HandlerKind_HANDLER_KIND_COMMAND, Request: requestFields,
 			Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "home"}},
+		}, {
+			Name: "read", Kind: wire.HandlerKind_HANDLER_KIND_QUERY,
+			Entities: []*wire.EntityDeclaration{{EntityType: "account", IdTemplate: "home"}},
 		}},
 	})})
 	return &wire.Request{Operation: &wire.Request_Deploy{Deploy: &wire.DeployRequest{OperationId: c.generateID(), CompressedArtifact: artifact}}}
@@ -176,7 +183,10 @@ func (c *testCluster) newCommand() *wire.Request {
 }
 
 func startDeployedCluster(t *testing.T, seed uint64) *testCluster {
-	c := startCluster(t, seed)
+	return startCluster(t, seed).deployModule()
+}
+
+func (c *testCluster) deployModule() *testCluster {
 	c.machines[3].requireSuccess(c.newDeployment())
 	c.scheduler.RunFor(5 * time.Second)
 	return c

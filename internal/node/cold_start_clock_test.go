@@ -9,8 +9,15 @@ import (
 
 	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+func startThirdProtocolCluster(t *testing.T) *testCluster {
+	cluster := newClusterConfig()
+	cluster.ProtocolVersion = version.Third
+	return startConfiguredCluster(t, 1, cluster).deployModule()
+}
 
 // rebootAll runs the cluster for 10 s after a power loss, with every clock wrong by clockError.
 func (c *testCluster) rebootAll(clockError time.Duration) {
@@ -25,7 +32,7 @@ func (c *testCluster) rebootAll(clockError time.Duration) {
 // retryLostCommand restores all disks to a minute before an acknowledged command. It boots
 // them with clockError, corrects and confirms the clocks, and returns the code of a retry.
 func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
-	c := startDeployedCluster(t, 1)
+	c := startThirdProtocolCluster(t)
 	c.machines[1].requireSuccess(c.newCommand())
 	c.scheduler.RunFor(time.Minute)
 	oldDisks := map[*machine]*simdisk.Disk{}
@@ -47,8 +54,25 @@ func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
 	return c.machines[1].sendRequest(lost).Code
 }
 
-func TestColdStartRefusesATimeBeforeTheLogTime(t *testing.T) {
+func TestColdStartBeforeTheLogTimeRefusesALostCommand(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_TOO_OLD, retryLostCommand(t, -8*time.Hour))
+}
+
+func TestFutureLogTimeOfOnePartitionDoesNotBlockAColdStart(t *testing.T) {
+	c := startThirdProtocolCluster(t)
+	leader := c.machines[1]
+	leader.process.WallOffset = time.Hour
+	require.NoError(t, leader.ConfirmClock())
+	leader.requireSuccess(c.newCommand())
+	leader.process.WallOffset = 0
+	require.NoError(t, leader.ConfirmClock())
+	c.scheduler.RunFor(time.Minute)
+	require.Greater(t, int64(leader.getLogTime()), c.scheduler.GetUnixNanos())
+
+	c.rebootAll(0)
+	query := &wire.Query{Module: "empty", Handler: "read", Home: "account:home"}
+	leader.requireSuccess(&wire.Request{Operation: &wire.Request_Query{Query: query}})
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, leader.sendRequest(c.newCommand()).Code)
 }
 
 func TestKnownBugCommonClockErrorWithinLostHistoryAdmitsASecondRun(t *testing.T) {
@@ -62,7 +86,7 @@ func TestKnownBugCommonClockErrorWithinLostHistoryAdmitsASecondRun(t *testing.T)
 }
 
 func TestKnownBugCommonFastClockStaysInTheFence(t *testing.T) {
-	c := startDeployedCluster(t, 1)
+	c := startThirdProtocolCluster(t)
 	c.rebootAll(8 * time.Hour)
 	c.rebootAll(0)
 	knownbug.ExpectFailure(t, "K4", func() error {

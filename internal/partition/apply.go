@@ -22,7 +22,7 @@ func (p *Partition) Restore(appliedIndex uint64) error {
 	if err := p.reopenMachine(appliedIndex); p.machine == nil {
 		return err
 	}
-	p.publishTimes()
+	p.publishFence()
 	p.outputs.committed = p.machine.Summarize()
 	p.digests.tracker = confirm.NewTracker(p.config.NodeID, p.status.Voters, appliedIndex, p.machine.GetOutputDigest())
 	return nil
@@ -142,6 +142,9 @@ func (p *Partition) Execute(entry group.Entry) (digest uint64, err error) {
 	}
 	if p.leader != nil && (entry.Term > p.leader.term || entry.Epoch != nil) {
 		p.stopLeading() // Its further proposals would be dropped, and no entry might follow to show that.
+	}
+	if p.machine.GetDedup().GetFenceUnixNanos() != p.GetFenceUnixNanos() {
+		p.publishFence()
 	}
 	p.recordExecution(entry, applied)
 	p.wakeLockWaiters()

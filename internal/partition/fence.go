@@ -5,12 +5,18 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-// publishFence follows each change of status. A fence changes only with the epoch, and so never within a term.
+// GetFenceUnixNanos returns the deduplication fence. It is safe for concurrent use.
+func (p *Partition) GetFenceUnixNanos() int64 { return p.fenceUnixNanos.Load() }
+
+// publishFence follows each change of the status or the fence.
 func (p *Partition) publishFence() {
+	if p.machine != nil {
+		p.fenceUnixNanos.Store(p.machine.GetDedup().GetFenceUnixNanos())
+	}
 	if p.leader == nil {
 		p.leaderFence.Store(nil)
 	} else {
-		p.leaderFence.Store(new(p.machine.GetDedup().GetFenceUnixNanos()))
+		p.leaderFence.Store(new(p.GetFenceUnixNanos()))
 	}
 }
 

@@ -265,7 +265,9 @@ func (l *leader) proposeHousekeeping() {
 		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
 	// The partition's protocol version rises only with an entry.
 	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
-	if len(l.proposals) == 0 && (isUpgradeDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
+	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
+	isFenceDue := l.machine.CanFinalizeFence(unixNanos)
+	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}
 }

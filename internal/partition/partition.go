@@ -78,7 +78,7 @@ type Partition struct {
 	// Any goroutine may use these.
 	paymentHolds    paymentHolds
 	ready           atomic.Bool
-	times           publishedTimes
+	fenceUnixNanos  atomic.Int64
 	queuedPeerBytes atomic.Int64
 	leaderFence     atomic.Pointer[int64]
 	divergence      atomic.Pointer[Divergence]
@@ -151,7 +151,6 @@ func (p *Partition) UpdateStatus(status group.Status) {
 		p.digests.triggerReport()
 	}
 	p.status = status
-	p.publishTimes()
 	if !status.CaughtUp {
 		p.ready.Store(false)
 	}
@@ -250,7 +249,7 @@ func (p *Partition) getUnreadyReason() string {
 		return reason
 	case !trusted:
 		return "the leader's clock is not trusted"
-	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos():
+	case unixNanos <= p.machine.GetDedup().GetFenceUnixNanos() || p.machine.HasProvisionalFence():
 		return "the partition has had a cold start and waits for its fence to pass"
 	}
 	return ""

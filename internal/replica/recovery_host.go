@@ -81,13 +81,6 @@ func (h recoveryHost) EndMembership() {
 	r.publishStatus()
 }
 
-func (r *Replica) getLogUnixNanos() int64 {
-	if r.logClock == nil {
-		return 0
-	}
-	return r.logClock.GetLogUnixNanos()
-}
-
 // requestReadIndex reports whether it has queued a resumed follower's request for the commit index.
 func (m *member) requestReadIndex(tick int) bool {
 	return m.leaderID != 0 && m.leadership == nil && m.catchUp.RequestReadIndex(m.node, tick)

@@ -125,10 +125,9 @@ type Replica struct {
 	applier applier
 	commits commitMonitor
 	details atomic.Pointer[Details]
-	// voterGate, speculator and logClock are nil unless the application is one.
+	// voterGate and speculator are nil unless the application is one.
 	voterGate  group.VoterGate
 	speculator group.Speculator
-	logClock   group.LogClock
 
 	// The remaining fields belong to the raft loop.
 	recovery *recovery.Recovery
@@ -172,7 +171,7 @@ func New(config Config) *Replica {
 	r.recovery = recovery.New(recovery.Config{
 		NodeID: config.NodeID, Founders: config.Nodes, Target: config.Target, MayResume: config.MayResume,
 		Loop: config.RaftLoop, Log: config.Log, Logger: r.logger,
-		ReadTrustedClock: config.ReadTrustedClock, GetLogUnixNanos: r.getLogUnixNanos,
+		ReadTrustedClock: config.ReadTrustedClock,
 	}, recoveryHost{r})
 	r.details.Store(&Details{Phase: PhaseRecovering, Required: true})
 	r.queueReady = loop.NewTrigger(config.RaftLoop, func() { r.tasks.runGuarded(r.processReady) })
@@ -184,7 +183,6 @@ func (r *Replica) Start(application group.Application) {
 	position := r.config.State.GetApplied()
 	r.voterGate, _ = application.(group.VoterGate)
 	r.speculator, _ = application.(group.Speculator)
-	r.logClock, _ = application.(group.LogClock)
 	r.config.ApplyLoop.Post(func() { r.applier.application, r.applier.speculator = application, r.speculator })
 	r.tasks.post(func() { r.open(position) })
 }

@@ -16,12 +16,9 @@ The fence comes from the cold start's time, and the nodes can compare their cloc
 
 ## Fix
 
-Each reporter states its log time, and a cold start waits for a trusted time after all of them. That catches a clock that was reset, or is slower than the disks are old.
-`TestColdStartRefusesATimeBeforeTheLogTime` fails without it.
-
-## Cost
-
-A partition whose log time is already in the future has no leader after a cold start until then. It used to refuse commands, but serve reads.
+Under protocol 3, a cold start whose time precedes the log time sets a provisional fence, and the first entry stamped past the log time sets the final one. That catches a clock
+that was reset, or is slower than the disks are old. `TestColdStartBeforeTheLogTimeRefusesALostCommand` fails without it. The table's last column is from a first fix, which
+delayed the cold start itself and [caused a regression](future_log_time_blocks_cluster.md).
 
 ## What remains
 
@@ -29,5 +26,6 @@ A partition whose log time is already in the future has no leader after a cold s
   `TestKnownBugCommonClockErrorWithinLostHistoryAdmitsASecondRun` shows it.
 - A common fast time equals a long outage in the same way. Requiring an operator after every outage would end unattended recovery, and lowering a fence later would admit the
   commands that it has refused. `TestKnownBugCommonFastClockStaysInTheFence` shows it.
+- While the fence is provisional, a payment hold still asks for a statement that ends at the slow time.
 
 Starting the nodes only after the machine has synchronized its clock avoids both.

@@ -44,7 +44,6 @@ func (r *Recovery) buildInventory() *replicapb.Inventory {
 	if r.host.GetStatus().DispatchedIndex > 0 && !r.metadata.DiscardPending {
 		last := r.config.Log.GetLastPosition()
 		inventory.LastIndex, inventory.LastTerm = last.Index, last.Term
-		inventory.LogUnixNanos = r.config.GetLogUnixNanos()
 	}
 	if unixNanos, trusted := r.config.ReadTrustedClock(); trusted {
 		inventory.UnixNanos = unixNanos

@@ -82,8 +82,7 @@ func (r *Recovery) tickPoll() {
 	}
 	if r.leaderlessTicks%warningTicks == 0 && !slices.ContainsFunc(p.replies, hasLeader) {
 		r.config.Logger.Warn(
-			"group has no leader; it needs more machines, a trusted clock that is not behind its log time, "+
-				"or an operator's forced recovery",
+			"group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
 			"machine_count", len(r.nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
 	}
 }
@@ -221,13 +220,8 @@ func getLatestClock(inventories []*replicapb.Inventory) (unixNanos int64) {
 }
 
 // hasClock reports whether the epoch's time is known. A genesis epoch sets no fence and needs none.
-// A time before a replica's log time is wrong, however many nodes trust it, and its fence would admit lost commands.
 func hasClock(inventories []*replicapb.Inventory) bool {
-	unixNanos := getLatestClock(inventories)
-	isBeforeLogTime := slices.ContainsFunc(inventories, func(inventory *replicapb.Inventory) bool {
-		return unixNanos < inventory.GetLogUnixNanos()
-	})
-	return unixNanos > 0 && !isBeforeLogTime || isGenesis(inventories)
+	return getLatestClock(inventories) > 0 || isGenesis(inventories)
 }
 
 // isElectionPossible reports whether the live voters of the latest configuration form a quorum.

@@ -68,8 +68,6 @@ type Config struct {
 	Log              *storage.Log
 	Logger           *slog.Logger
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
-	// GetLogUnixNanos returns Inventory.LogUnixNanos.
-	GetLogUnixNanos func() int64
 }
 
 // Recovery is one replica's side of the protocol.

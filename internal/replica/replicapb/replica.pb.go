@@ -1584,8 +1584,6 @@ type Inventory struct {
 	UnixNanos int64 `protobuf:"varint,5,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
 	// Metadata.genesis_ballot.
 	GenesisBallot uint64 `protobuf:"fixed64,6,opt,name=genesis_ballot,json=genesisBallot,proto3" json:"genesis_ballot,omitempty"`
-	// A log time that the replica's state has reached, or 0.
-	LogUnixNanos  int64 `protobuf:"varint,7,opt,name=log_unix_nanos,json=logUnixNanos,proto3" json:"log_unix_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1658,13 +1656,6 @@ func (x *Inventory) GetUnixNanos() int64 {
 func (x *Inventory) GetGenesisBallot() uint64 {
 	if x != nil {
 		return x.GenesisBallot
-	}
-	return 0
-}
-
-func (x *Inventory) GetLogUnixNanos() int64 {
-	if x != nil {
-		return x.LogUnixNanos
 	}
 	return 0
 }
@@ -2141,7 +2132,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05known\x18\t \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\x12G\n" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12!\n" +
 	"\fcan_campaign\x18\a \x01(\bR\vcanCampaign\x12)\n" +
-	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\xeb\x01\n" +
+	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\xc5\x01\n" +
 	"\tInventory\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
@@ -2151,8 +2142,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06is_new\x18\x04 \x01(\bR\x05isNew\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x05 \x01(\x03R\tunixNanos\x12%\n" +
-	"\x0egenesis_ballot\x18\x06 \x01(\x06R\rgenesisBallot\x12$\n" +
-	"\x0elog_unix_nanos\x18\a \x01(\x03R\flogUnixNanos\"Z\n" +
+	"\x0egenesis_ballot\x18\x06 \x01(\x06R\rgenesisBallot\"Z\n" +
 	"\aPrepare\x12\x16\n" +
 	"\x06ballot\x18\x01 \x01(\x06R\x06ballot\x127\n" +
 	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x96\x01\n" +

@@ -438,7 +438,6 @@ func (m *Inventory) CloneVT() *Inventory {
 	r.IsNew = m.IsNew
 	r.UnixNanos = m.UnixNanos
 	r.GenesisBallot = m.GenesisBallot
-	r.LogUnixNanos = m.LogUnixNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1948,11 +1947,6 @@ func (m *Inventory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LogUnixNanos != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogUnixNanos))
-		i--
-		dAtA[i] = 0x38
-	}
 	if m.GenesisBallot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GenesisBallot))
@@ -2835,9 +2829,6 @@ func (m *Inventory) SizeVT() (n int) {
 	}
 	if m.GenesisBallot != 0 {
 		n += 9
-	}
-	if m.LogUnixNanos != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6325,25 +6316,6 @@ func (m *Inventory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GenesisBallot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogUnixNanos", wireType)
-			}
-			m.LogUnixNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogUnixNanos |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10301,25 +10273,6 @@ func (m *Inventory) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.GenesisBallot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogUnixNanos", wireType)
-			}
-			m.LogUnixNanos = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LogUnixNanos |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
