@@ -17,6 +17,7 @@ import (
 	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/localcluster"
@@ -193,4 +194,20 @@ func TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart(t *testing.T
 	n.addClaim("C", 500)
 	n.runTransfer("2027-01-02")
 	n.requirePaid(8500)
+}
+
+func TestNewArchiveRefusesAnotherClustersWithoutAnIdentity(t *testing.T) {
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	l.waitUntilArchived()
+	require.NoError(t, l.store.Write(t.Context(), "ledger/identity", nil))
+	other := startLocalCluster(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
+	manifest, err := backup.ReadManifest(t.Context(), l.store, l.createBackup(other.GetClusterFilePath()))
+	require.NoError(t, err)
+	// The ID becomes that of a restored cluster.
+	id := manifest.Cluster.ID
+	manifest.ClusterConfig = bytes.Replace(manifest.ClusterConfig, []byte(id+`"`), []byte(id+`-1"`), 1)
+	require.NoError(t, l.store.Write(t.Context(), "backups/manifests/"+manifest.Name, wire.Marshal(manifest.Manifest)))
+	result := l.runRestore(1, filepath.Join(t.TempDir(), "restored"), "--no-roll-forward", "--new-archive",
+		"--node-url", "http://127.0.0.1:1", "--audit-authority-key", daemon.GetAuditAuthorityKeyPath(other.Directory))
+	require.Contains(t, result.stderr, "archive of another cluster")
 }

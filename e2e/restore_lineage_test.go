@@ -273,13 +273,21 @@ func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
 	firstBackup := l.createBackup(l.old.GetClusterFilePath())
-	l.registerAndArchive(l.old.Client, 0)
+	archived := l.registerAndArchive(l.old.Client, 0)
 	l.createBackup(l.old.GetClusterFilePath())
+	copyPath := l.copyArchive()
 	l.old.Nodes[0].Kill()
 	first := l.restoreToNode("--name", firstBackup, "--no-roll-forward")
 	require.NoError(t, first.Start())
 	waitForLogLine(t, first.Process, "recorded the restore")
 	first.Kill()
+	l.requireKept(l.restoreToNode().report, archived) // A restore that has not served discards nothing.
+
+	require.NoError(t, first.Start())
+	l.registerAndArchive(first.client, 0)
+	first.Kill()
+	ledgerPath := l.location.URL + "/ledger"
+	require.NoError(t, errors.Join(os.RemoveAll(ledgerPath), os.Rename(copyPath+"/ledger", ledgerPath)))
 	require.Equal(t, first.report.Partitions[0].AuditRoot, l.restoreToNode("--name", firstBackup).report.Partitions[0].AuditRoot)
 	require.Contains(t, l.runRestore(1, filepath.Join(t.TempDir(), "second"), "--dry-run").stderr, "an earlier backup")
 }

@@ -31,6 +31,9 @@ func (p *partitionReplay) selectLineage(ctx context.Context, options *CutOptions
 		return fmt.Errorf("%w: %w", ErrArchive, err)
 	}
 	p.lineage = lineage
+	if epochs := p.machine.GetLineage().ListEpochs(); len(epochs) > 0 && epochs[0].Id != lineage.Epochs[0].Id {
+		return fmt.Errorf("%w: its first epoch is %d, expected %d", ledger.ErrForeign, lineage.Epochs[0].Id, epochs[0].Id)
+	}
 	epochID := p.machine.GetLineage().GetEpoch()
 	lastEpochID := epochID
 	for _, entry := range p.entries {

@@ -98,10 +98,30 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	if err := cmp.Or(err, json.Unmarshal(content, &restore)); err != nil {
 		return fmt.Errorf("read %s, which another node's copy can replace: %w", path, err)
 	}
+	err = w.retryRecord(ctx, func() error { return w.archive.RecordRestore(ctx, &w.node.Cluster, restore) })
+	if err != nil {
+		return err
+	}
+	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", predecessorStopTime)
+	if !delay.SleepFor(ctx, predecessorStopTime) {
+		return ctx.Err()
+	}
+	err = w.retryRecord(ctx, func() error { return w.archive.RecordFounded(ctx, &w.node.Cluster, w.node.ID) })
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return config.SyncDirectory(w.node.DataDirectory)
+}
+
+// retryRecord repeats record until it succeeds, or finds the cluster superseded.
+func (w *successorWatch) retryRecord(ctx context.Context, record func() error) error {
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		err := w.archive.RecordRestore(ctx, &w.node.Cluster, restore)
+		err := record()
 		if err == nil {
-			break
+			return nil
 		} else if errors.Is(err, ErrSuperseded) {
 			return w.storeVerdict(err)
 		}
@@ -113,14 +133,6 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", predecessorStopTime)
-	if !delay.SleepFor(ctx, predecessorStopTime) {
-		return ctx.Err()
-	}
-	if err := os.Remove(path); err != nil {
-		return err
-	}
-	return config.SyncDirectory(w.node.DataDirectory)
 }
 
 // permitStart returns nil once the node may start its replicas.
@@ -158,13 +170,16 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 	return stop, nil
 }
 
-// poll reports ErrSuperseded to onFault, unless ctx ends first. Its checks have only the
-// store's timeout, so that an archive that is slow, but takes segments, still stops the node.
+// poll reports ErrSuperseded to onFault until ctx ends. Its checks have only the store's timeout, so that
+// a slow archive still stops the node. They overlap, so that one without an answer does not delay the next.
 func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
+	var checks sync.WaitGroup
+	defer checks.Wait()
 	for delay.SleepFor(ctx, successorPollInterval) {
-		if err := w.check(ctx); err != nil {
-			onFault(err)
-			return
-		}
+		checks.Go(func() {
+			if err := w.check(ctx); err != nil {
+				onFault(err)
+			}
+		})
 	}
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core"
@@ -20,6 +22,12 @@ func (a *Archive) FindCommandHome(
 	for index >= max(match.FirstLogIndex, 1) {
 		location, err := finder.searchSegments(ctx, findEpochPrefix(partition, epochs, index), leafIndex,
 			func(r segmentRange) bool { return r.afterIndex < index && index <= r.lastIndex })
+		if errors.Is(err, ErrGap) {
+			// The command is lost for good if an operator has accepted the gap.
+			if gapEnds, _ := a.listNumbers(ctx, getGapPrefix(partition), ""); slices.Max(append(gapEnds, 0)) >= index {
+				return "", nil
+			}
+		}
 		if err != nil {
 			return "", err
 		}

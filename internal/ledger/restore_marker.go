@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
 )
 
 const restoreMarkerPrefix = "restores/"
@@ -63,11 +64,14 @@ type KeptEpoch struct {
 type Restore struct {
 	// KeptEpochs is indexed by partition, and begins with the oldest. It is empty if the cut is unknown.
 	KeptEpochs [][]KeptEpoch `json:"kept_epochs"`
+	// Replicas lists the restored nodes of each partition.
+	Replicas [][]group.NodeID `json:"replicas"`
 	// Time is in the marker's name.
 	Time int64 `json:"-"`
 }
 
-// ReadLastRestore returns the marker of ReadLastRestoreTime, or a zero Restore.
+// ReadLastRestore returns the marker of ReadLastRestoreTime, or a zero Restore. It omits KeptEpochs if that
+// cluster cannot have served: a restore that was abandoned has stopped its original, but has discarded nothing.
 func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, err error) {
 	if restore.Time, err = a.ReadLastRestoreTime(ctx, clusterID); restore.Time == 0 || err != nil {
 		return restore, err
@@ -79,11 +83,29 @@ func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restor
 	if err == nil && string(content) != restoredID {
 		err = json.Unmarshal(content, &restore)
 	}
+	if err != nil {
+		return restore, err
+	}
+	restored := &config.Cluster{ID: restoredID}
+	names, err := a.store.List(ctx, getVotePrefix(restored))
+	// No partition serves before each has had a cold start, which needs most of its replicas.
+	for _, nodes := range restore.Replicas {
+		startedCount := 0
+		for _, node := range nodes {
+			if slices.Contains(names, getFoundedName(restored, node)) {
+				startedCount++
+			}
+		}
+		if 2*startedCount <= len(nodes) {
+			restore.KeptEpochs = nil
+		}
+	}
 	return restore, err
 }
 
 // RecordRestore supersedes the predecessors of cluster. It writes nothing to a location that fails CheckOwner.
 func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster, restore Restore) error {
+	restore.Replicas = cluster.PartitionReplicas
 	content, err := json.Marshal(restore)
 	if err != nil {
 		return err

@@ -21,6 +21,7 @@ type archivedCluster struct {
 	*testCluster
 	group   *testGroup
 	archive *checkpoint.Archive
+	store   *blobstore.Store
 	latency time.Duration
 	// archiveErr, if set, fails each access of an object.
 	archiveErr error
@@ -28,9 +29,10 @@ type archivedCluster struct {
 
 func newArchivedCluster(t *testing.T) *archivedCluster {
 	c := &archivedCluster{testCluster: newTestCluster(t, 1, 1, 1), latency: time.Millisecond}
-	client := ledger.NewArchive(blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) {
+	c.store = blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) {
 		return []blobstore.Key{{}}, c.archiveErr
-	}))
+	})
+	client := ledger.NewArchive(c.store)
 	require.NoError(t, client.Initialize(t.Context(), c.config))
 	c.group, c.archive = c.groups[0], &checkpoint.Archive{
 		Client: client, LocalLeafCount: 1, MaxBacklogBytes: 1 << 30,
@@ -180,4 +182,22 @@ func TestColdStartLogsALostChangeOfScope(t *testing.T) {
 	require.False(t, c.isNextIntentPaid())
 	outbox := c.group.getLeader().machine.GetOutboxes().CopyOutboxes()[0]
 	require.GreaterOrEqual(t, outbox.ScopeChangedUnixNanos, outbox.ReconcileSinceUnixNanos)
+}
+
+func TestReceiptSearchCrossesAnAcceptedGap(t *testing.T) {
+	c := newArchivedCluster(t)
+	c.archive.LocalLeafCount = 100
+	command := c.newCommand("add:a/1:a", "a/1")
+	receipt := c.call(command).Receipt
+	c.waitForExpiry(command)
+	c.RunFor(5 * time.Second)
+	names, err := c.store.List(t.Context(), "ledger/00000/")
+	for _, name := range names {
+		err = errors.Join(err, c.store.Delete(t.Context(), name))
+	}
+	require.NoError(t, err)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.lookUpReceipt(command).Code)
+	archivedIndex := c.group.getLeader().machine.GetLedger().GetArchiveState().ArchivedIndex
+	require.NoError(t, ledger.NewArchive(c.store).AcceptGap(t.Context(), 0, archivedIndex))
+	require.Equal(t, receipt.AuditRoot, c.lookUpReceipt(command).Receipt.GetAuditRoot())
 }

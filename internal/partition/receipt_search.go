@@ -57,6 +57,7 @@ func (a *auditReader) searchReceipt(r *request, key searchKey) {
 		}
 		a.findHome(r, search.GetMatch(), func(home string) {
 			// A sent command has no logged request. The runtime derives its ID, which is unique.
+			// A request in an accepted gap is unknown too. To deny its receipt would invite a second run.
 			if home == "" || home == key.home {
 				a.finishSearch(r, key, response)
 				return

@@ -13,5 +13,5 @@ rolled forward only to it, and a backup beyond it is refused. A replay still ver
 **Cost.** None.
 
 **Test.** `TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst` (e2e/restore_lineage_test.go) fails without the fix.
-The script's bucket never recovers, so its second cluster now rightly waits to write its marker. With the bucket repaired
-after the first cluster's loss, the script passes.
+The script's bucket fails every write after the marker, so its cluster now rightly waits. With the outage moved to after
+the nodes' start, and ended at their loss, the script passes. See also aborted_restore_discards_history.md.
