@@ -102,13 +102,15 @@ func (c *feedReadCommand) Run(ctx context.Context) error {
 }
 
 type feedExportCommand struct {
-	Tables     []string `arg:"" name:"type/table" help:"An entity type and one of its tables, such as member/claims."`
-	CursorFile string   `placeholder:"FILE" help:"Once all rows are printed, save the cursors for 'feed read' in this file."`
+	Tables         []string `arg:"" name:"type/table" help:"An entity type and one of its tables, such as member/claims."`
+	CursorFile     string   `placeholder:"FILE" help:"Once all rows are printed, save the cursors for 'feed read' in this file."`
+	ReplaceCursors bool     `help:"Also replace cursors that are not lost, and so skip their unread records."`
 	feedFlags
 }
 
 func (c *feedExportCommand) Run(ctx context.Context) error {
 	return c.useSource(ctx, c.Tables, func(source feedfile.Source) error {
+		source.ReplacesCursors = c.ReplaceCursors
 		return feedfile.ExportRows(ctx, source, c.CursorFile, os.Stdout)
 	})
 }

@@ -34,6 +34,8 @@ type Source struct {
 	Client     *client.Client
 	Partitions []int
 	Tables     []string
+	// ReplacesCursors lets an export skip the records that follow existing cursors.
+	ReplacesCursors bool
 }
 
 // ReadOptions is an argument of ReadChanges.
@@ -209,24 +211,24 @@ func (s Source) copyPartition(ctx context.Context, request client.ChangeRequest,
 func (s Source) checkCursorsAreLost(ctx context.Context, cursors *cursorFile) error {
 	var validPartitions []int
 	for _, partition := range s.Partitions {
-		if cursor := cursors.Cursors[partition]; cursor != "" {
+		if cursor := cursors.Cursors[partition]; cursor != "" && !s.ReplacesCursors {
 			_, err := s.Client.ReadChanges(ctx, client.ChangeRequest{Partition: partition, Cursor: cursor, Limit: 1})
 			if err == nil {
 				validPartitions = append(validPartitions, partition)
 			} else if client.GetCode(err) != client.CodeCursorLost {
-				return fmt.Errorf("check the cursor of partition %d in %s: %w", partition, cursors.path, err)
+				return fmt.Errorf("check the cursor of partition %d in %s (--replace-cursors skips its records): %w", partition, cursors.path, err)
 			}
 		}
 	}
 	if len(validPartitions) > 0 {
 		return fmt.Errorf("%s has valid cursors for partitions %v, and replacing them would skip their unread records; "+
-			"name a new cursor file, or select the other partitions with --partition", cursors.path, validPartitions)
+			"name a new cursor file, select other partitions with --partition, or add --replace-cursors", cursors.path, validPartitions)
 	}
 	return nil
 }
 
 // ExportRows writes the rows of source.Tables. Only once it has all does it save the partitions' cursors
-// in the file cursorPath, unless that is empty. It replaces only cursors that are lost.
+// in the file cursorPath, unless that is empty. By default it replaces only cursors that are lost.
 func ExportRows(ctx context.Context, source Source, cursorPath string, output io.Writer) error {
 	cursors, err := openCursorFile(cursorPath)
 	if err != nil {

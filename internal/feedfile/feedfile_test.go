@@ -64,7 +64,7 @@ func (f *consumerFixture) servePage(w http.ResponseWriter, r *http.Request) {
 }
 
 func (f *consumerFixture) readChanges(cursorFileName, output string, partition int, tables ...string) error {
-	return ReadChanges(f.t.Context(), Source{f.client, []int{partition}, tables}, ReadOptions{
+	return ReadChanges(f.t.Context(), Source{Client: f.client, Partitions: []int{partition}, Tables: tables}, ReadOptions{
 		CursorPath: filepath.Join(f.directory, cursorFileName), OutputPath: filepath.Join(f.directory, output),
 	})
 }
@@ -132,13 +132,15 @@ func TestRotationInAMovedDirectoryRepeatsNoRecord(t *testing.T) {
 func TestExportReplacesOnlyLostCursors(t *testing.T) {
 	f := newConsumerFixture(t, 2)
 	savedOutput := f.appendUnsavedRecords()
-	exportRows := func() error {
-		source := Source{f.client, []int{0}, []string{"account/items"}}
+	exportRows := func(replacesCursors bool) error {
+		source := Source{f.client, []int{0}, []string{"account/items"}, replacesCursors}
 		return ExportRows(t.Context(), source, filepath.Join(f.directory, cursorName), io.Discard)
 	}
-	require.ErrorContains(t, exportRows(), "has valid cursors for partitions [0]")
+	require.ErrorContains(t, exportRows(false), "has valid cursors for partitions [0]")
 	f.epoch.Add(1)
-	require.NoError(t, exportRows())
+	require.NoError(t, exportRows(false))
+	f.treeSize.Add(1)
+	require.NoError(t, exportRows(true))
 	require.NoError(t, f.readChanges(cursorName, outputName, 0))
 	require.Equal(t, savedOutput, f.readFile(outputName))
 }

@@ -8,6 +8,6 @@
 
 **Fix:** The export first reads from each existing cursor, and refuses unless all are lost. It also truncates the unsaved records of a killed run
 before it replaces their cursors. Keeping valid cursors was rejected: a consumer that adds results to exported totals would count some twice. A job
-that repeats a whole export must now delete its cursor file first.
+that repeats a whole export must now add `--replace-cursors`.
 
 **Test:** `TestExportReplacesOnlyLostCursors` in `internal/feedfile`.
