@@ -27,6 +27,7 @@ const (
 type testNode struct {
 	*Transport
 	server      *http.Server
+	listener    net.Listener
 	address     string
 	messages    chan network.Message
 	disconnects chan group.NodeID
@@ -49,6 +50,7 @@ func (n *testNode) NotifyDisconnect(peer group.NodeID) { n.disconnects <- peer }
 
 func (n *testNode) stop() {
 	_ = n.server.Close()
+	_ = n.listener.Close() // Serve may not have begun yet.
 	n.Close()
 }
 
@@ -68,7 +70,7 @@ func openListener(t testing.TB, address string) net.Listener {
 
 func startNode(t testing.TB, listener net.Listener, config Config) *testNode {
 	node := &testNode{
-		Transport: New(config), address: listener.Addr().String(),
+		Transport: New(config), listener: listener, address: listener.Addr().String(),
 		messages: make(chan network.Message, 1<<16), disconnects: make(chan group.NodeID, 16),
 	}
 	node.SetReceiver(node)
