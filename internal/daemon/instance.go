@@ -134,6 +134,7 @@ func (i *instance) createTransport() *transport.Transport {
 		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
 	transportConfig.OnFault, transportConfig.Runtime = i.reportFault, i.runtime
+	transportConfig.AreAddressesCurrent = func() bool { return i.node.ArePeersCurrent() }
 	transportConfig.GetProtocolVersion = func() uint32 { return i.node.GetProtocolVersion() }
 	if i.certificates != nil {
 		transportConfig.Certificates = i.certificates

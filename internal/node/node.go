@@ -102,8 +102,8 @@ type Node struct {
 	exportLoop  loop.Loop
 	uploadLimit snapshot.UploadLimit
 	// throttle is nil without Config.ReadIdleShare.
-	throttle         *replica.Throttle
-	isRemovalBlocked atomic.Bool
+	throttle                          *replica.Throttle
+	isRemovalBlocked, arePeersCurrent atomic.Bool
 	// topology is the catalog's, or else that of the config.
 	topology atomic.Pointer[wire.Topology]
 

@@ -43,6 +43,11 @@ func (n *Node) searchConfiguredPeers() {
 	const intervalBeats = uint64(peerSourceInterval / gossipInterval)
 	usedConfig := n.usesConfiguredPeers
 	n.usesConfiguredPeers = !n.HasTokenLease() && (n.gossiper.beat+intervalBeats/2)/intervalBeats%2 == 1
+	hasLease := n.HasTokenLease()
+	if !hasLease {
+		n.arePeersCurrent.Store(false)
+	}
+	defer n.arePeersCurrent.Store(hasLease)
 	if !usedConfig && !n.usesConfiguredPeers {
 		return
 	}
@@ -53,3 +58,7 @@ func (n *Node) searchConfiguredPeers() {
 		}
 	}
 }
+
+// ArePeersCurrent reports whether the last Config.SetPeers had the URLs of a topology that
+// the token lease confirms. It is safe for concurrent use.
+func (n *Node) ArePeersCurrent() bool { return n.arePeersCurrent.Load() }

@@ -101,6 +101,7 @@ func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID
 	if !source.inbound.isOtherProcess(processID) {
 		return false
 	}
+	isAddressCurrent := t.config.AreAddressesCurrent == nil || t.config.AreAddressesCurrent()
 	registeredID, err := t.probeProcess(source)
 	if err == nil && cmp.Or(registeredID, processID) == processID ||
 		err != nil && (!source.inbound.isHeard() || !source.inbound.isOtherProcess(processID)) {
@@ -111,8 +112,8 @@ func (t *Transport) refuseDuplicate(source *peer, connection net.Conn, processID
 		t.config.Logger.Error("refusing a second process with a peer's identity",
 			"peer", source.id.String(), "address", source.address, "refused_address", connection.RemoteAddr().String())
 	}
-	// Without an answer, either process may be the clone, so neither is told to exit.
-	if err == nil {
+	// Without an answer from the registered address, either process may be the clone, so neither is told to exit.
+	if err == nil && isAddressCurrent {
 		_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 		_, _ = connection.Write([]byte{duplicateByte})
 		_, _ = io.Copy(io.Discard, connection) // Closing first would reset the connection and lose duplicateByte.

@@ -57,6 +57,8 @@ type Config struct {
 	// OnFault, if set, receives ErrDuplicateNode. It must not block.
 	OnFault func(err error)
 	Logger  *slog.Logger
+	// AreAddressesCurrent, unless it is nil, reports whether the addresses are known to be the registered ones.
+	AreAddressesCurrent func() bool
 }
 
 // Statistics counts a Transport's traffic since its creation.

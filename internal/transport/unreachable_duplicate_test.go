@@ -39,3 +39,17 @@ func TestCloneIsRefusedWhileItsUnreachableOriginalIsHeard(t *testing.T) {
 func TestKnownBugCloneOfACutOffNodeIsAccepted(t *testing.T) {
 	knownbug.ExpectFailure(t, "K17", func() error { return checkCloneIsRefused(t, false) })
 }
+
+func TestProcessAtAnUnconfirmedAddressMakesNoOtherExit(t *testing.T) {
+	acceptor, former := startPair(t, func(config *Config) { config.AreAddressesCurrent = func() bool { return false } })
+	require.True(t, former.Send(1, network.LaneUrgent, newMessage("from the former URL")))
+	receiveValue(t, acceptor.messages)
+
+	registeredConfig := newConfig(2, acceptor.address)
+	registeredConfig.OnFault = func(err error) { t.Errorf("the registered process was told to exit: %v", err) }
+	registered := startNode(t, openListener(t, "127.0.0.1:0"), registeredConfig)
+	require.Eventually(t, func() bool {
+		registered.Send(1, network.LaneUrgent, newMessage("from the registered URL"))
+		return t.Failed() || acceptor.GetStatistics().DuplicateCount > 2
+	}, time.Minute, time.Millisecond)
+}
