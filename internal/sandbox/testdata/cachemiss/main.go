@@ -1,0 +1,32 @@
+// Command cachemiss is a test module whose handler loops over dependent loads from 16 MiB of memory.
+package main
+
+import "github.com/nivara-health/quorate/sdk"
+
+// Request is the request and the result of the handler.
+type Request struct {
+	ID string `quorate:"1,id"`
+}
+
+func followIndexes(_ *sdk.Context, request Request) (Request, error) {
+	const indexCount = 1 << 22
+	next := make([]uint32, indexCount)
+	for index := range next {
+		next[index] = (uint32(index)*1664525 + 1013904223) % indexCount
+	}
+	for index := uint32(0); index < indexCount; {
+		index = next[next[next[next[index]]]]
+	}
+	return request, nil
+}
+
+var subject = sdk.NewEntityType("subject")
+
+func init() {
+	sdk.Register(&sdk.Module{
+		Name: "cachemiss", EntityTypes: []*sdk.EntityType{subject},
+		Handlers: []sdk.Handler{sdk.Command("follow_indexes", followIndexes, subject.Declare("{id}"))},
+	})
+}
+
+func main() {}

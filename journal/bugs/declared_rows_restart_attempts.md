@@ -1,0 +1,11 @@
+# storage/declared_rows_restart_attempts
+
+**Found by** an independent model tester. A query of 3.6 MB of declared rows restarted for 50 s, and added 809 MiB to the archive.
+
+**Cause.** Past 1 MiB, an attempt left out large declared rows, and each restart added only one.
+
+**Fix** (protocol 3). Once a run has missed such a row, the attempt brings the declared rows nearest to it, up to 5 MiB. It cannot bring all, since a handler may declare far more than an attempt holds.
+
+**Cost.** Such a restart may carry 4 MiB that nobody reads. A handler that declares much more than 5 MiB and reads it at random can still need a restart for many of its rows.
+
+**Test.** `TestLargeDeclaredRowsCostFewRestarts` in `internal/core` failed before the fix, with 47 attempts. The script passes in 0.12 s, with 4 MiB archived.
