@@ -26,6 +26,22 @@ func TestNetworkOutageEndsInAnElection(t *testing.T) {
 	}
 }
 
+func TestIntermittentOutageEndsInAnElection(t *testing.T) {
+	for _, machineCount := range []int{3, 5} {
+		c := startCluster(t, machineCount)
+		for uptime := 30 * time.Millisecond; uptime < 400*time.Millisecond; uptime += 40 * time.Millisecond {
+			// No campaign falls into the periods in which the links work.
+			c.dropMessage = func(from, to group.NodeID, envelope *replicapb.Envelope) bool {
+				return from != to && (envelope.Raft != nil || c.GetElapsed()%(time.Second+uptime) >= uptime)
+			}
+			c.RunFor(time.Minute)
+			c.dropMessage = nil
+			c.waitUntilHealthy()
+			require.Len(t, c.history.epochs, 1, "%d machines, links work for %s at a time", machineCount, uptime)
+		}
+	}
+}
+
 func TestLostPollRepliesDoNotPostponeANecessaryColdStart(t *testing.T) {
 	c := startCluster(t, 3)
 	firstEpoch := c.history.epochs[0].ID

@@ -71,6 +71,12 @@ func (h recoveryHost) CampaignAsWinner() {
 	}
 }
 
+func (h recoveryHost) ResetCampaignBackoff() {
+	if m := h.replica.member; m != nil {
+		m.election.ResetBackoff()
+	}
+}
+
 func (h recoveryHost) EndMembership() {
 	r := h.replica
 	if m := r.member; m != nil {

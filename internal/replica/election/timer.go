@@ -98,6 +98,9 @@ func (t *Timer) Reset() {
 	t.generation++
 }
 
+// ResetBackoff discards the delay that failed campaigns have added to the next one.
+func (t *Timer) ResetBackoff() { t.campaignCount, t.retryTicks = 0, min(t.retryTicks, candidateTicks) }
+
 // SkipLease campaigns without waiting for a leader's silence.
 func (t *Timer) SkipLease() {
 	if t.silentTicks = health.LeaseTicks; t.host.IsWillingToLead() {

@@ -22,6 +22,8 @@ const (
 	// electionGraceTicks is how long voters that could elect a leader are left to do so,
 	// and how long the leader of an older epoch is left to step down.
 	electionGraceTicks = 40
+	// reconnectionGraceTicks is the least time for an election after each interruption of the replies.
+	reconnectionGraceTicks = 10
 	// proposerStaggerTicks separates the attempts of consecutive machines.
 	proposerStaggerTicks = 2
 	// forceTicks is how long Force stays in effect.
@@ -41,6 +43,8 @@ type poll struct {
 	// electionTicks counts the ticks since the last leader at which both a cold start and an election were possible.
 	// An outage therefore uses up none of electionGraceTicks, and a lost reply does not restart them.
 	electionTicks int
+	// connectedTicks counts the latest consecutive ones of those ticks.
+	connectedTicks int
 	// peerLeaderTicks counts the ticks at which only a peer had a leader.
 	peerLeaderTicks  int
 	backoffUntilTick int
@@ -58,7 +62,8 @@ func (r *Recovery) IsForced() bool { return r.host.GetStatus().TickCount < r.pol
 
 func (r *Recovery) resetPoll() {
 	p := &r.poll
-	p.nonce, p.readyTicks, p.electionTicks, p.peerLeaderTicks = r.config.Loop.GetRandom().Uint64(), 0, 0, 0
+	p.nonce = r.config.Loop.GetRandom().Uint64()
+	p.readyTicks, p.electionTicks, p.connectedTicks, p.peerLeaderTicks = 0, 0, 0, 0
 	p.replies, p.replyTicks = make([]*replicapb.Envelope, len(r.nodes)), make([]int, len(r.nodes))
 }
 
@@ -72,10 +77,10 @@ func (r *Recovery) tickPoll() {
 	r.sendPolls()
 	r.contact = 0
 	if slices.ContainsFunc(p.replies, hasLeader) {
-		p.electionTicks = 0
+		p.electionTicks, p.connectedTicks = 0, 0
 		p.peerLeaderTicks++
-	} else if r.isColdStartPossible() && isElectionPossible(p.replies) {
-		p.electionTicks++
+	} else {
+		r.countElectionTick()
 	}
 	if p.readyTicks++; !r.isColdStartDue() {
 		p.readyTicks = 0
@@ -85,6 +90,21 @@ func (r *Recovery) tickPoll() {
 			"group has no leader; it needs more machines, a trusted clock, or an operator's forced recovery",
 			"machine_count", len(r.nodes), "complete_replica_count", countComplete(getPolledInventories(p.replies)))
 	}
+}
+
+func (r *Recovery) countElectionTick() {
+	p := &r.poll
+	if !r.isColdStartPossible() || !isElectionPossible(p.replies) {
+		// The last replies were believed for longer than their senders were reachable.
+		p.electionTicks -= min(p.connectedTicks, replyLifetimeTicks+1)
+		p.connectedTicks = 0
+		return
+	}
+	if p.connectedTicks == 0 && p.electionTicks > 0 {
+		r.host.ResetCampaignBackoff()
+	}
+	p.electionTicks++
+	p.connectedTicks++
 }
 
 func (r *Recovery) sendPolls() {
@@ -149,7 +169,8 @@ func (r *Recovery) isObsolete(reply *replicapb.Envelope) bool {
 }
 
 func (r *Recovery) isColdStartDue() bool {
-	return r.isColdStartPossible() && (r.poll.electionTicks >= electionGraceTicks || !isElectionPossible(r.poll.replies))
+	isGraceOver := r.poll.electionTicks >= electionGraceTicks && r.poll.connectedTicks >= reconnectionGraceTicks
+	return r.isColdStartPossible() && (isGraceOver || !isElectionPossible(r.poll.replies))
 }
 
 func (r *Recovery) isColdStartPossible() bool {

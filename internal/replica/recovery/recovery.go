@@ -50,6 +50,8 @@ type Host interface {
 	ResumeMembership(record *replicapb.RestartRecord, catchUp *CatchUp)
 	// CampaignAsWinner follows BeginMembership on the replica whose log a cold start has chosen.
 	CampaignAsWinner()
+	// ResetCampaignBackoff makes a member campaign again within a few ticks.
+	ResetCampaignBackoff()
 	// EndMembership stops Raft, if it runs.
 	EndMembership()
 	// Fail stops the replica for good.
