@@ -19,8 +19,8 @@ const (
 	membershipHeader = "quorate membership v1"
 	// maxMemberCount is below the note package's limit of 100 signatures.
 	maxMemberCount = 64
-	// MaxChainLength bounds the memberships in a proof.
-	MaxChainLength = 4096
+	// MaxChainLength bounds the memberships in a proof. No more fit into a message between nodes.
+	MaxChainLength = 1 << 17
 )
 
 // Member is a node and its public key.

@@ -109,6 +109,15 @@ test("a checkpoint needs distinct signatures of a majority of the last membershi
   checkRefused({ checkpoint: signNote(text.replace(/\S+=\n/, `${Buffer.alloc(32).toString("base64")}\n`), 2, 3) }, /consistency_path/);
 });
 
+test("a proof verifies after thousands of memberships", () => {
+  const chain = [...proof.membership_chain];
+  while (chain.length <= 4096) {
+    const parent = getNoteText(chain.at(-1)!);
+    chain.push(signNote(parent.replace(/^[0-9a-f]{64}$/m, createHash("sha256").update(parent).digest("hex")), 2, 3));
+  }
+  assert.equal(trustRoot.verifyProof({ ...proof, membership_chain: chain }).leafIndex, proof.leaf_index);
+});
+
 test("a membership needs the trust root, or a majority of its parent", async () => {
   const [first, second] = proof.membership_chain as [string, string];
   const text = getNoteText(second);

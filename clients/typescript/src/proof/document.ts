@@ -2,7 +2,7 @@ import type { Proof } from "../documents.js";
 import { ProofError } from "../errors.js";
 import { isObject, parseJSON } from "../json.js";
 
-const maxChainLength = 4096;
+const maxChainLength = 131_072;
 /** Above the length of any path in a tree of 2^64 leaves. */
 const maxPathLength = 128;
 
