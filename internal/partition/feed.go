@@ -1,7 +1,7 @@
 package partition
 
 // The leader serves the change feed, because only it knows which entries are released. It copies stored blocks,
-// and the node that the consumer has called converts them. It keeps nothing for a consumer between two requests.
+// and the node that the consumer has called converts them. It keeps no position for a consumer.
 
 import (
 	"bytes"
@@ -24,6 +24,10 @@ const (
 	maxFeedWaiterCount = 256
 	// maxFeedFetchCount bounds a replica's pages that are being read from the archive.
 	maxFeedFetchCount = 4
+	// feedFetchTimeout exceeds requestTimeout, so that the retries of a request can read from a slow archive.
+	feedFetchTimeout = 10 * time.Second
+	// latePageLifetime is how long a page that arrived after its request's timeout waits for a retry.
+	latePageLifetime = time.Minute
 )
 
 var (
@@ -38,7 +42,18 @@ type feedReader struct {
 	waiters    []*request
 	barriers   []*feedBarrier
 	fetchCount int
+	// latePages has at most maxFeedFetchCount elements, oldest first.
+	latePages []latePage
 }
+
+// latePage holds archived blocks that arrived after their request had timed out.
+type latePage struct {
+	pageKey
+	blocks [][]byte
+}
+
+// pageKey determines a page's first block.
+type pageKey struct{ epoch, leafIndex uint64 }
 
 func (p *Partition) serveFeedRequest(r *request, message *wire.FeedRequest) {
 	if p.refuseFeedUnderFirstProtocol(r) {
@@ -260,12 +275,22 @@ func (f *feedReader) readPage(r *request, read *wire.ReadFeedRequest) {
 	}
 }
 
-// fetchPage calls addBlock off the apply loop, and then answers r with page.
+// fetchPage calls addBlock, off the apply loop unless it has a late page, and then answers r with page.
 func (f *feedReader) fetchPage(
 	r *request, leafIndex uint64, page *wire.FeedResponse, addBlock func(feed.BlockHeader, []byte) bool,
 ) {
 	p, archive := f.partition, f.partition.config.Archive
-	switch {
+	addBlocks := func(blocks [][]byte) {
+		for len(blocks) > 0 && addBlock(feed.GetHeader(blocks[0]), blocks[0]) {
+			blocks = blocks[1:]
+		}
+	}
+	key := pageKey{p.machine.GetLineage().GetEpoch(), leafIndex}
+	switch lateBlocks := f.takeLatePage(key); {
+	case lateBlocks != nil:
+		addBlocks(lateBlocks)
+		p.requests.answer(r, newFeedResponse(page))
+		return
 	case archive == nil:
 		p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE,
 			"the changes have moved to the archive, and node %s has none configured", p.config.NodeID)
@@ -278,14 +303,16 @@ func (f *feedReader) fetchPage(
 	stepReadArchivedChanges.Record()
 	f.fetchCount++
 	epochs := p.machine.GetLineage().ListEpochs()
-	archive.RunTask(requestTimeout, func(ctx context.Context) {
+	archive.RunTask(feedFetchTimeout, func(ctx context.Context) {
 		blocks, err := archive.Client.FetchChanges(ctx, p.config.ID, epochs, leafIndex)
-		for len(blocks) > 0 && addBlock(feed.GetHeader(blocks[0]), blocks[0]) {
-			blocks = blocks[1:]
-		}
+		addBlocks(blocks)
 		p.loop.Post(func() {
 			if f.fetchCount--; err == nil {
-				p.requests.answer(r, newFeedResponse(page))
+				if r.IsAnswered() {
+					f.storeLatePage(key, page.Blocks)
+				} else {
+					p.requests.answer(r, newFeedResponse(page))
+				}
 				return
 			}
 			p.config.Logger.Error("cannot read the archive", "partition", p.config.ID, "error", err)
@@ -294,6 +321,23 @@ func (f *feedReader) fetchPage(
 				leafIndex, p.config.NodeID)
 		})
 	})
+}
+
+func (f *feedReader) storeLatePage(key pageKey, blocks [][]byte) {
+	if f.takeLatePage(key); len(f.latePages) == maxFeedFetchCount {
+		f.takeLatePage(f.latePages[0].pageKey)
+	}
+	f.latePages = append(f.latePages, latePage{key, blocks})
+	f.partition.loop.PostAfter(latePageLifetime, func() { f.takeLatePage(key) })
+}
+
+// takeLatePage removes the page with key and returns its blocks, or nil.
+func (f *feedReader) takeLatePage(key pageKey) (blocks [][]byte) {
+	if index := slices.IndexFunc(f.latePages, func(page latePage) bool { return page.pageKey == key }); index >= 0 {
+		blocks = f.latePages[index].blocks
+		f.latePages = slices.Delete(f.latePages, index, index+1)
+	}
+	return blocks
 }
 
 func (f *feedReader) serveManifest(r *request, codeHash []byte) {

@@ -1,0 +1,24 @@
+# K28: timeouts of archive reads, and a Pebble that does not close (partly open)
+
+**Found by:** Developers' runs ([promise-check.md](../promise-check.md)), listed by an independent model tester. Neither had been traced.
+
+## The archived feed (fixed)
+
+**How it showed:** `contracts/slow_archive_stops_feed` gives a real node an S3 stub that takes 0.8 s for each read. On `fc25118`, all 14 requests in 20 s got 503.
+
+**Cause:** A page needs a listing and up to four reads in sequence. They ended with the request, after 1.4 s, and each retry began again.
+
+**Fix:** The fetch continues for 10 s, and a late page waits for a retry. The script now gets it with its third request.
+`TestRetryGetsAFeedPageThatASlowArchiveReturnedLate` fails without the fix.
+
+**Cost:** A partition keeps up to four pages for a minute. An archive that hangs occupies its four fetches for 10 s, during which others are `overloaded`.
+
+The rate on S3 is unchanged. A proof of an archived leaf must still be read within 1.4 s, and is `unavailable` otherwise.
+
+## Pebble (open)
+
+**Cause:** After a checksum mismatch, Pebble 2.1 looks for a flipped bit, for its error message, by computing the block's checksum up to 327,680 times. `Close` waits
+for a compaction that is doing so, and the engine is abandoned after 2 s. That reproduces the symptom with a block of 1 MiB; the original runs left no stack trace to compare.
+
+**Why it stays open:** The search has no option and no cancellation, so a fix needs a change to Pebble. The node rebuilds regardless. It keeps the abandoned engine's memory until a restart.
+`TestKnownBugEngineIsAbandonedWhileACompactionDiagnosesALargeBlock` is an expected failure, on real files.
