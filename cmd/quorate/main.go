@@ -45,7 +45,7 @@ type commandLine struct {
 	Audit       auditCommand       `cmd:"" help:"Get and verify proofs, and replay history."`
 	Archive     archiveCommand     `cmd:"" help:"Rotate the encryption keys of the audit archive."`
 	Bench       benchCommand       `cmd:"" help:"Measure a cluster under an open-loop workload, and check every answer."`
-	Check       checkCommand       `cmd:"" help:"Load a temporary cluster under faults, and check its history against every guarantee."`
+	Check       checkCommand       `cmd:"" help:"Load a temporary cluster under faults, and check its history against the guarantees. docs/internals/testing.md lists what it does not cover."`
 	GatewayStub gatewayStubCommand `cmd:"" help:"Run the stand-in bank."`
 	Version     versionCommand     `cmd:"" help:"Print the build and the protocol versions that it implements."`
 }

@@ -16,7 +16,7 @@ type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Create a token, and print it."`
 	List   tokenListCommand   `cmd:"" help:"List the tokens."`
 	Rotate tokenRotateCommand `cmd:"" help:"Replace a token with a new one, and print that."`
-	Revoke tokenRevokeCommand `cmd:"" help:"Refuse a token from now on."`
+	Revoke tokenRevokeCommand `cmd:"" help:"Refuse a token from now on. A node that is cut off learns of it later; see docs/operating/security.md."`
 }
 
 type newTokenFlags struct {
