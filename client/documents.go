@@ -196,6 +196,8 @@ type ModuleVersion struct {
 	DeployedAt time.Time `json:"deployed_at"`
 	Commands   []string  `json:"commands"`
 	Queries    []string  `json:"queries"`
+	// Gateways are those of its effects.
+	Gateways []string `json:"gateways,omitempty"`
 }
 
 // Intent is one row of a partition's outbox, without its payload.

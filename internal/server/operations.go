@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +43,11 @@ func convertVersion(source *wire.ModuleVersion) client.ModuleVersion {
 	version := client.ModuleVersion{
 		CodeHash: convertHash(source.CodeHash), DeployedAt: convertTime(source.DeployedUnixNanos),
 		Commands: []string{}, Queries: []string{},
+	}
+	for _, effect := range source.Manifest.Effects {
+		if !slices.Contains(version.Gateways, effect.Gateway) {
+			version.Gateways = append(version.Gateways, effect.Gateway)
+		}
 	}
 	for _, handler := range source.Manifest.Handlers {
 		switch handler.Kind {

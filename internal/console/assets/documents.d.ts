@@ -88,7 +88,7 @@ export interface EffectTrace { intents: Intent[]; results: EffectResult[]; next_
 
 export interface Module { name: string; active_code_hash?: string; versions: ModuleVersion[] }
 
-export interface ModuleVersion { code_hash: string; deployed_at: string; commands: string[]; queries: string[] }
+export interface ModuleVersion { code_hash: string; deployed_at: string; commands: string[]; queries: string[]; gateways?: string[] }
 
 export interface Receipt {
   command_id: string;

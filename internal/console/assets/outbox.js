@@ -5,6 +5,7 @@
 /** @import {Page} from "./main.js" */
 import { buildPath } from "./api.js";
 import { confirmAction } from "./confirm.js";
+import { fetchModules } from "./deployments.js";
 import {
   createAlert, createBadge, createButton, createCode, createElement, createFieldList, createGroup, createLink, createNote,
   createRoleNote, createSection, createTable, formatNumber, formatTime,
@@ -38,6 +39,9 @@ const ACTIONS_BY_STATE = {
 
 /** With arguments, the page shows one outbox. @type {Page} */
 export function openOutbox(container, api, [partition, gateway, firstSequence = "0"]) {
+  /** Includes those without an intent. The list needs the control group, so the page does not wait for it. @type {string[]} */
+  let declaredGateways = [];
+  fetchModules(api).then((modules) => (declaredGateways = modules.flatMap((module) => module.versions).flatMap((version) => version.gateways ?? [])), () => {});
   return async ({ status }) => {
     const isPartial = countUnanswered(status.partitions) > 0;
     const outboxes = listAnswered(status.partitions).flatMap(({ id, outboxes }) => outboxes.map((outbox) => ({ ...outbox, partition: id })));
@@ -55,7 +59,7 @@ export function openOutbox(container, api, [partition, gateway, firstSequence = 
       await createIntentSection("Review queue", () => createOutboxPage(api, selected, firstSequence)),
       await createIntentSection("Oldest pending intents", async () => [createIntentTable(api, await fetchIntents(api, selected, true), "No intent is pending.")]),
     ] : [
-      createSection("Gateways", createGatewayTable(api, status, outboxes)),
+      createSection("Gateways", createGatewayTable(api, status, outboxes, declaredGateways)),
       await createIntentSection("Review queue", () => createReviewQueue(api, outboxes, isPartial)),
       outboxes.length > 0 && createSection("Outboxes", createOutboxTable(outboxes)),
     ]));
@@ -157,10 +161,10 @@ function createOutboxTable(outboxes) {
   ]));
 }
 
-/** @param {Api} api @param {Status} status @param {PartitionOutbox[]} allOutboxes */
-function createGatewayTable(api, status, allOutboxes) {
+/** @param {Api} api @param {Status} status @param {PartitionOutbox[]} allOutboxes @param {string[]} declaredGateways */
+function createGatewayTable(api, status, allOutboxes, declaredGateways) {
   const isPartial = countUnanswered(status.partitions) > 0;
-  const gateways = [...new Set(allOutboxes.map((outbox) => outbox.gateway))].sort();
+  const gateways = [...new Set([...declaredGateways, ...allOutboxes.map((outbox) => outbox.gateway)])].sort();
   return createTable(["Gateway", "Delivery", ...COUNT_HEADINGS, ""], gateways.map((gateway) => {
     const outboxes = allOutboxes.filter((outbox) => outbox.gateway === gateway);
     /** @param {string} action @param {string} text @param {string} description */
@@ -179,7 +183,7 @@ function createGatewayTable(api, status, allOutboxes) {
         outboxes.some((outbox) => outbox.reconcile_since) && createActionButton("end_reconciliation", "End reconciliation",
           "Intents are then sent without a look-up first. Confirm only once every command that may have been lost has been submitted again.")),
     ];
-  }), describeEmptyList("No command has emitted an intent yet. Until then, only 'quorate effects pause' can pause a gateway.", isPartial));
+  }), describeEmptyList("No command has emitted an intent yet.", isPartial));
 }
 
 /**

@@ -36,6 +36,14 @@ test("signing in and out", async (t) => {
   assert.equal(await page.evaluate(() => sessionStorage.length + localStorage.length + document.cookie.length), 0);
 });
 
+test("a gateway is paused before its first intent", async (t) => {
+  const page = await openConsole(t);
+  await openPage(page, "Outbox");
+  await performAction(page, "Pause bank");
+  assert.deepEqual(listAnswered((await fetchStatus()).partitions).map((partition) => partition.outboxes[0]?.paused), [true, true, true]);
+  runQuorate("effects", "resume");
+});
+
 test("the overview shows leaders, and the commands of another node's partition", async (t) => {
   const page = await openConsole(t);
   await waitForText(page, "Partitions", "serving");
