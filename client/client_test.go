@@ -273,7 +273,7 @@ func TestOperations(t *testing.T) {
 	modules, err := connection.ListModules(ctx)
 	require.NoError(t, err)
 	require.Equal(t, []client.Module{{Name: "claims", ActiveCodeHash: receipt.CodeHash, Versions: []client.ModuleVersion{
-		{CodeHash: receipt.CodeHash, Commands: []string{"submit"}, Queries: []string{"get"}},
+		{CodeHash: receipt.CodeHash, Commands: []string{"submit"}, Queries: []string{"get"}, Gateways: []string{"bank"}},
 	}}}, modules)
 
 	intents, err := connection.ListEffects(ctx, client.EffectFilter{Partition: 2, Gateway: "a&b", FirstSequence: 7})

@@ -113,6 +113,11 @@ func ReadChanges(ctx context.Context, source Source, options ReadOptions) error 
 		return err
 	}
 	defer cursors.closeFiles()
+	for _, partition := range source.Partitions {
+		if _, isListed := cursors.Cursors[partition]; !isListed && options.From != client.FeedEnd {
+			cursors.Cursors[partition] = ""
+		}
+	}
 	writer := &pageWriter{output: options.Output, cursors: cursors}
 	if options.OutputPath != "" {
 		if err := cursors.openOutput(options.OutputPath); err != nil {
@@ -121,11 +126,6 @@ func ReadChanges(ctx context.Context, source Source, options ReadOptions) error 
 		writer.output, cursors.Tables = cursors.output, source.Tables
 	} else if err := cursors.finishOutput(); err != nil {
 		return err
-	}
-	for _, partition := range source.Partitions {
-		if _, isListed := cursors.Cursors[partition]; !isListed {
-			cursors.Cursors[partition] = ""
-		}
 	}
 	if options.From == client.FeedEnd {
 		// These cursors are saved before any record is written, or a resumed run would begin at a later end.

@@ -144,3 +144,12 @@ func TestExportReplacesOnlyLostCursors(t *testing.T) {
 	require.NoError(t, f.readChanges(cursorName, outputName, 0))
 	require.Equal(t, savedOutput, f.readFile(outputName))
 }
+
+func TestReleasedConsumerThatWasKilledBeforeItsFirstCursorResumes(t *testing.T) {
+	f := newConsumerFixture(t, 2)
+	require.NoError(t, f.readChanges(cursorName, outputName, 0))
+	expected := f.readFile(outputName)
+	f.writeFile(cursorName, `{"format_version": 1, "cursors": {}, "output_path": "`+outputName+`"}`)
+	require.NoError(t, f.readChanges(cursorName, outputName, 0))
+	require.Equal(t, expected, f.readFile(outputName))
+}

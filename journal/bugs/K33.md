@@ -10,8 +10,11 @@ showed a command ID. "Send again" seemed to change an intent's creation time, an
 **Fix:** Partial samples have a dashed line. Overview names paused and held gateways and failed sends. An outbox with pending intents and a recent
 error is "retrying". A result has no command ID. The column is "Last queued", and buttons wrap. K18.md has the other items.
 
-Not done: the status names no gateway before its first intent, so the page then points to `quorate effects pause`. The untraced stalls on 300 machines
-and the agreement of amd64 with arm64 need machines that were not available. The locks of failed sends' retries and the cost of explaining an unknown
-field were not examined. The payout trace still covers only the home and the decider, as the page says.
+The list of modules names each version's gateways, so Pause exists before the first intent.
+
+Still open: naming an unknown field loads every staged manifest, as `TestKnownBugNamingAnUnknownFieldLoadsEveryManifest` in `internal/core` shows. They are cached afterwards,
+and no fix was tried. The payout trace covers only the home and the decider, as the page says. The untraced stalls on 300 machines and the agreement of amd64 with arm64
+need machines that were not available. The locks of failed sends' retries, which 60 seeds did not reproduce, were not tried again.
 
 **Test:** Two tests in `internal/console/browsertest/console.test.js`, from "a paused or failing gateway" on, and a check of the review queue's width.
+"a gateway is paused before its first intent" covers Pause.

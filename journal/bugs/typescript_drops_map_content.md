@@ -21,3 +21,5 @@ None.
 ## Tests
 
 "a Map or an unsafe number is not changed, however it is wrapped".
+
+A list of types still missed `Blob`, `URLSearchParams`, `Error` and array iterators, so the check now goes by the value's tag.

@@ -23,11 +23,11 @@ export function parseJSONWith(text: string, convertNumber: (text: string) => unk
   return parse(text.replace(/^\uFEFF/, ""), null, convertNumber);
 }
 
-/** JSON would write these as {}, without their content. Unlike instanceof, the tests hold for values of any realm. */
-const opaqueTypeTests = [
-  types.isMap, types.isSet, types.isWeakMap, types.isWeakSet, types.isMapIterator, types.isSetIterator, types.isGeneratorObject,
-  types.isAnyArrayBuffer, types.isDataView, types.isPromise, types.isRegExp,
-];
+/** JSON would write such a built-in as {}, without its content. Unlike instanceof, the tag holds for values of any realm. */
+function isOpaque(value: object): boolean {
+  const isPlain = Array.isArray(value) || Object.prototype.toString.call(value) === "[object Object]";
+  return types.isNativeError(value) || (!isPlain && (Symbol.iterator in value || Object.keys(value).length === 0));
+}
 
 function convertValue(key: string, value: unknown): unknown {
   if (typeof value !== "object" || value === null) return value;
@@ -35,7 +35,7 @@ function convertValue(key: string, value: unknown): unknown {
   // The library would convert these two itself, without a check of the result.
   if ("toJSON" in value && typeof value.toJSON === "function") return convertValue(key, value.toJSON());
   if (types.isBoxedPrimitive(value)) return value.valueOf();
-  if (opaqueTypeTests.some((isOpaque) => isOpaque(value))) {
+  if (isOpaque(value)) {
     throw new TypeError(`field ${key} is a ${value.constructor.name}, expected an object, an array or a Uint8Array`);
   }
   return value;

@@ -234,6 +234,9 @@ test("a Map or an unsafe number is not changed, however it is wrapped", () => {
   for (const inner of [{ toJSON: () => new Map() }, runInNewContext("new Map()"), Promise.resolve({})]) {
     assert.throws(() => stringifyJSON({ inner }), /field inner is a (Map|Promise)/);
   }
+  for (const inner of [new Blob(["a"]), new URLSearchParams("a=b"), new Error("a"), [1].values()]) {
+    assert.throws(() => stringifyJSON({ inner }), /field inner is a /);
+  }
   assert.equal(stringifyJSON([new Number(2 ** 53), { toJSON: () => 2 ** 53 }]), stringifyJSON([2 ** 53, 2 ** 53]));
   assert.equal(stringifyJSON([new Date(0), Buffer.from("a")]), '["1970-01-01T00:00:00.000Z","YQ=="]');
 });

@@ -1,0 +1,38 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/schema/schematest"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestKnownBugNamingAnUnknownFieldLoadsEveryManifest(t *testing.T) {
+	const versionCount = 20
+	c := newTestCluster(t, 0)
+	staleCatalog := c.deployChanged("v2", 2, func(manifest *wire.Manifest) {
+		for _, handler := range manifest.Handlers {
+			if handler.Name == "run1" {
+				handler.Request = append(handler.Request, schematest.NewInt(9, "limit"))
+			}
+		}
+	})
+	for index := uint64(3); index <= versionCount; index++ {
+		c.deploy(fmt.Sprint("v", index), index)
+	}
+	c.reopen(0)
+	command, err := staleCatalog.BuildCommand(c.makeID(), "script", "run1", []byte(`{"script":"add:a/1:a","id0":"a/1","limit":0}`))
+	require.NoError(t, err)
+	require.Less(t, len(c.partitions[0].modules.versions), versionCount)
+	require.Equal(t, "field limit: is unknown", c.submit(command).Message)
+	knownbug.ExpectFailure(t, "K33", func() error {
+		if loadedCount := len(c.partitions[0].modules.versions); loadedCount == versionCount {
+			return fmt.Errorf("one refusal has loaded all %d manifests", loadedCount)
+		}
+		return nil
+	})
+}
