@@ -242,10 +242,16 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	case <-handedOver:
 	case <-time.After(handOverTimeout):
 	}
+	callsDrained := make(chan struct{})
+	i.node.DrainGatewayCalls(func() { close(callsDrained) })
 	clientServer.Close()
 	drainContext, cancel := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancel()
 	_ = httpServer.Shutdown(drainContext) // On a timeout, Close ends the remaining requests.
+	select {
+	case <-callsDrained:
+	case <-drainContext.Done():
+	}
 	return err
 }
 

@@ -70,3 +70,20 @@ func TestCallsOfAnIsolatedNodeCountUntilTheyEnd(t *testing.T) {
 		require.Equal(t, []int{50, 50}, []int{c.peakInFlightCount, c.inFlightCount}, "node %s", isolated)
 	}
 }
+
+func TestDrainedNodeKeepsNoConcurrencyAfterItsStop(t *testing.T) {
+	for _, stoppedIndex := range []int{0, 2} {
+		c := newTestCluster(t, 1, 3, limitConcurrency)
+		c.settings.LatencyMilliseconds = 200
+		p, stopped, isDrained := c.addPartition(20_000), c.nodes[stoppedIndex], false
+		p.electLeader(stopped)
+		c.RunFor(3 * time.Second)
+		stopped.dispatcher.DrainCalls(func() { isDrained = true })
+		require.True(t, c.RunUntil(time.Second, func() bool { return isDrained }))
+		stopped.killProcess()
+		p.deposeLeader()
+		p.electLeader(c.nodes[1])
+		require.Greater(t, c.measureCallRate(3*time.Second), 100.0, "node index %d", stoppedIndex)
+		require.Equal(t, 50, c.peakInFlightCount)
+	}
+}

@@ -63,6 +63,7 @@ type Dispatcher struct {
 	reportTime       time.Duration
 	awaitingGrant    bool
 	relay            relaySelection
+	drain            drainState
 	// delegates is keyed by the node whose sends each makes.
 	delegates map[group.NodeID]*delegate
 }
@@ -166,7 +167,7 @@ func (d *Dispatcher) runTick() {
 	}
 	d.delegator.runTick()
 	d.coordinator.updateTargets()
-	if !d.awaitingGrant && !d.isReportDue() {
+	if !d.awaitingGrant && !d.isReportDue() && d.drain.remainingReportCount == 0 {
 		return
 	}
 	for _, peer := range d.coordinators[:d.coordinatorIndex] {
@@ -187,9 +188,12 @@ func (d *Dispatcher) sendReport() {
 	report := &budgetpb.BudgetMessage{
 		Type: budgetpb.MessageType_MESSAGE_TYPE_REPORT, Incarnation: d.incarnation, Sequence: d.reportSequence,
 	}
+	hasCalls := false
 	for _, target := range d.limiters {
-		report.Usages = append(report.Usages, target.collectUsage())
+		usage := target.collectUsage()
+		report.Usages, hasCalls = append(report.Usages, usage), hasCalls || usage.InFlightCount > 0
 	}
+	d.drain.recordReport(hasCalls)
 	for range d.coordinators {
 		if d.sendMessage(d.coordinators[d.coordinatorIndex], report) {
 			break

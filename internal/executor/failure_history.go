@@ -20,7 +20,8 @@ const (
 // failureHistory separates the failures that an intent causes from those of an
 // outage or a misconfiguration, which fail every intent and must move none to review.
 type failureHistory struct {
-	count int
+	// throttledCount of the count failures were 429s.
+	count, throttledCount int
 	// status, startTime and endTime describe the latest failed call.
 	status             int
 	startTime, endTime time.Duration
@@ -59,6 +60,9 @@ func (h *failureHistory) recordFailure(result *verdict, evidence *gatewayEvidenc
 	default:
 		h.ownWeight += errorWeight
 	}
+	if result.status == http.StatusTooManyRequests {
+		h.throttledCount++
+	}
 	h.count, h.status, h.startTime, h.endTime = h.count+1, result.status, result.startTime, result.endTime
 }
 
@@ -77,8 +81,12 @@ func (h *failureHistory) isSuspect() bool { return h.isOwn || h.count >= 2 }
 
 func (h *failureHistory) needsReview() bool { return h.ownWeight >= reviewThreshold }
 
-// drawBackoff requires a recorded failure.
+// drawBackoff requires a recorded failure. 429s back off separately, since a backlog collects many of them by chance.
 func (h *failureHistory) drawBackoff(random *rand.Rand) time.Duration {
-	backoff := min(minBackoff<<min(h.count-1, 16), maxBackoff)
+	count := h.count - h.throttledCount
+	if h.status == http.StatusTooManyRequests {
+		count = h.throttledCount
+	}
+	backoff := min(minBackoff<<min(count-1, 16), maxBackoff)
 	return backoff/2 + time.Duration(random.Int64N(int64(backoff/2)))
 }

@@ -58,6 +58,8 @@ type limiter struct {
 	outcome  config.GatewayOutcome
 	// bulkSender is nil if the gateway has no bulk URL. Its mutex is taken before the limiter's.
 	bulkSender *bulkSender
+	// isDraining ends the granting of permits for good.
+	isDraining atomic.Bool
 
 	mutex           sync.Mutex
 	lease           share
@@ -258,7 +260,7 @@ func (l *limiter) setRequestedCount(c *consumer, count int) {
 // distributePermits serves urgent requests, then all others by weighted round
 // robin. It notifies every served consumer except caller.
 func (l *limiter) distributePermits(caller *consumer) {
-	if len(l.waiting) == 0 {
+	if len(l.waiting) == 0 || l.isDraining.Load() {
 		return
 	}
 	now := l.loop.GetElapsed()

@@ -173,3 +173,15 @@ func TestBatchOfRefusedBodiesDelaysNoOtherIntent(t *testing.T) {
 	}
 	require.Equal(t, []int{130, 5000}, []int{p.countOutcomes(applied), p.countOutcomes(needsReview)})
 }
+
+func TestRateLimitDoesNotLengthenTheBackoffAfterALostReply(t *testing.T) {
+	c, p := newLedPartition(t, nil)
+	c.answerSends(1, executor.Reply{Status: http.StatusTooManyRequests})
+	p.addIntents(1)
+	c.RunFor(time.Minute)
+	c.answerSends(1, executor.Reply{})
+	callCount := c.callCount
+	require.True(t, c.RunUntil(time.Minute, func() bool { return c.callCount > callCount }))
+	c.interceptCall = nil
+	c.drainAndVerify(5 * time.Second)
+}

@@ -260,6 +260,9 @@ func (n *Node) NotifyDisconnect(peer group.NodeID) {
 	n.dispatcher.NotifyDisconnect(peer)
 }
 
+// DrainGatewayCalls follows HandOver. See executor.Dispatcher.DrainCalls.
+func (n *Node) DrainGatewayCalls(done func()) { n.dispatcher.DrainCalls(done) }
+
 // HandOver prepares a shutdown. The node is no longer ready, but goes on routing
 // requests. It calls done, on any loop, once each group has another leader or can have none.
 func (n *Node) HandOver(done func()) {
