@@ -12,3 +12,6 @@ func (s *Server) ListRoutePatterns() (patterns []string) {
 
 // GuardRouteWithoutRole registers nothing; it must panic.
 func (s *Server) GuardRouteWithoutRole() { s.guardRoute(route{pattern: "GET /v1/x"}, false) }
+
+// GetStreamBytes returns the sum of the streams' charges.
+func (s *Server) GetStreamBytes() int64 { return s.streamBytes.Load() }

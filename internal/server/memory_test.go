@@ -104,3 +104,16 @@ func TestStreamsShareOneMemoryLimit(t *testing.T) {
 	handlers.Wait()
 	require.Equal(t, wire.Code_CODE_OK, receiveResponses(t, openStream(t, node, servertest.Token, newCommand(result)), 1)[0].Code)
 }
+
+func TestEndedStreamKeepsNoCharge(t *testing.T) {
+	node := servertest.StartCluster(t, 1).Nodes[0]
+	responders := make(chan func(*wire.Response), 1)
+	node.Intercept(func(_ *wire.Request, respond func(*wire.Response)) { responders <- respond })
+	for range 5 {
+		stream := openStream(t, node, servertest.Token, newCommand(nil))
+		require.NoError(t, stream.CloseRequest())
+		(<-responders)(&wire.Response{Result: make([]byte, 1<<20)})
+		require.ErrorIs(t, receiveEnd(stream), io.EOF)
+		require.Zero(t, node.Server.GetStreamBytes())
+	}
+}

@@ -206,6 +206,7 @@ func (s *stream) discardResponses() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed, s.queue = true, nil
+	s.updateCharge()
 	s.drained.Broadcast()
 }
 
