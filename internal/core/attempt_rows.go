@@ -11,9 +11,10 @@ import (
 // maxHintBytes of rows, those above maxSmallRowBytes are left to discovery. From protocol 3,
 // the discovery of one brings the declared rows nearest to it, until the attempt has maxExtendedHintBytes.
 const (
-	maxHintBytes         = 1 << 20
-	maxSmallRowBytes     = 2 << 10
-	maxExtendedHintBytes = maxHintBytes + maxReadBytes
+	maxHintBytes     = 1 << 20
+	maxSmallRowBytes = 2 << 10
+	// A handler may read onward from the missed row in either direction.
+	maxExtendedHintBytes = 2 * maxReadBytes
 )
 
 // localReads are the reads of one attempt on one partition. The next attempt reuses their memory.

@@ -31,6 +31,8 @@ type call struct {
 	sessionToken []byte
 	// handlerSeed is empty unless the attempt has changed its decider.
 	handlerSeed []byte
+	// mayChangeDecider makes a run record its local reads.
+	mayChangeDecider bool
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -79,6 +81,7 @@ func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.
 	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
 	resolved, refusal := resolveCall(resolver, attempt.Command, version, linked)
 	resolved.sessionToken, resolved.handlerSeed = attempt.SessionToken, attempt.DeciderChange.GetHandlerSeed()
+	resolved.mayChangeDecider = len(attempt.Discovered) >= minObsoleteReadCount
 	return resolved, refusal
 }
 

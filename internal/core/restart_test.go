@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,12 +16,21 @@ import (
 
 // runBesideCounter runs script while the rows "first" and "second" of b/1 name other entities after each message.
 func (c *testCluster) runBesideCounter(script string, entityIDs ...string) Result {
+	result, _ := c.runRoundsBesideCounter(40, script, entityIDs...)
+	return result
+}
+
+// runRoundsBesideCounter also counts how often b/1 was locked. A round takes 50 ms.
+func (c *testCluster) runRoundsBesideCounter(roundCount int, script string, entityIDs ...string) (result Result, conflictCount int) {
 	advanceCounter := func() {
-		c.submit(c.newCommand(fmt.Sprintf("put:b/1:first:a/n%d put:b/1:second:c/n%[1]d", c.lastSerial), "b/1"))
+		if c.submit(c.newCommand(fmt.Sprintf("put:b/1:first:a/n%d put:b/1:second:c/n%[1]d", c.lastSerial), "b/1")).Conflict {
+			conflictCount++
+		}
 	}
 	advanceCounter()
 	getResult := c.startCommand(c.newCommand(script, entityIDs...))
-	for range 30 {
+	for range roundCount {
+		c.advanceTime(50 * time.Millisecond)
 		for sender := range group.ID(len(c.partitions)) {
 			for receiver := range group.ID(len(c.partitions)) {
 				if sender != receiver {
@@ -30,7 +40,22 @@ func (c *testCluster) runBesideCounter(script string, entityIDs ...string) Resul
 			}
 		}
 	}
-	return getResult()
+	return getResult(), conflictCount
+}
+
+func TestBusyLastEntityIsNotLockedBeforeARequestStarves(t *testing.T) {
+	_, conflictCount := newTestCluster(t, 0, 1).runRoundsBesideCounter(19, "follow:b/1:first", "a/1", "b/1")
+	require.Zero(t, conflictCount)
+}
+
+func TestChangeOfTheDeciderBringsTheReadsOfTheLastEntity(t *testing.T) {
+	script := "scan:b/1:x:y:9 follow:b/1:first"
+	for index := range 200 {
+		script = fmt.Sprint("get:b/1:", index, " ", script)
+	}
+	result, conflictCount := newTestCluster(t, 0, 1).runRoundsBesideCounter(40, script, "a/1", "b/1")
+	require.NotNil(t, result.Record)
+	require.LessOrEqual(t, conflictCount, 2)
 }
 
 func TestRemoteKeyMayDependOnABusyRow(t *testing.T) {

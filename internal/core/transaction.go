@@ -183,7 +183,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 		return m.runner.runAttempt(attempt, c, &seed)
 	})
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		outcome.DeciderChange = m.runner.planDeciderChange(attempt, c, seed)
+		m.runner.planRestart(attempt, c, seed, outcome)
 	}
 	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
@@ -241,7 +241,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
-			share.DeciderChange = outcome.DeciderChange
+			share.DeciderChange, share.DeciderReads = outcome.DeciderChange, outcome.DeciderReads
 		}
 		if group.ID(holder) == m.partition {
 			m.applyOutcome(share, nil)
@@ -319,7 +319,7 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 	default:
 		stepRestartAttempt.Record()
 		return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
-			Discovered: append(attempt.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
+			Discovered: append(append(attempt.Discovered, outcome.DeciderReads...), outcome.MissingRead), FirstRun: outcome.MissingReadRun,
 			RestartCount: attempt.RestartCount + 1, Priority: attempt.Priority, DeciderChange: outcome.DeciderChange,
 		})
 	}

@@ -4,8 +4,8 @@
 
 **Cause.** Past 1 MiB, an attempt left out large declared rows, and each restart added only one.
 
-**Fix** (protocol 3). Once a run has missed such a row, the attempt brings the declared rows nearest to it, up to 5 MiB. It cannot bring all, since a handler may declare far more than an attempt holds.
+**Fix** (protocol 3). Once a run has missed such a row, the attempt brings the declared rows nearest to it, up to 8 MiB. It cannot bring all, since a handler may declare far more than an attempt holds.
 
-**Cost.** Such a restart may carry 4 MiB that nobody reads. A handler that declares much more than 5 MiB and reads it at random can still need a restart for many of its rows.
+**Cost.** Such a restart may carry 7 MiB that nobody reads. A handler that declares much more than 8 MiB and reads it at random can still need a restart for many of its rows.
 
 **Test.** `TestLargeDeclaredRowsCostFewRestarts` in `internal/core` failed before the fix, with 47 attempts. The script passes in 0.12 s, with 4 MiB archived.

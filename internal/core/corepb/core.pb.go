@@ -1869,6 +1869,8 @@ type Outcome struct {
 	ReferenceVersion uint64 `protobuf:"varint,80,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// With missing_read: that of the next attempt.
 	DeciderChange *DeciderChange `protobuf:"bytes,200,opt,name=decider_change,json=deciderChange,proto3" json:"decider_change,omitempty"`
+	// With a new decider_change: the undeclared reads of the run on the old decider. They precede missing_read in Attempt.discovered.
+	DeciderReads  []*Read `protobuf:"bytes,201,rep,name=decider_reads,json=deciderReads,proto3" json:"decider_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,6 +2027,13 @@ func (x *Outcome) GetReferenceVersion() uint64 {
 func (x *Outcome) GetDeciderChange() *DeciderChange {
 	if x != nil {
 		return x.DeciderChange
+	}
+	return nil
+}
+
+func (x *Outcome) GetDeciderReads() []*Read {
+	if x != nil {
+		return x.DeciderReads
 	}
 	return nil
 }
@@ -3706,7 +3715,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa0\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xdd\x06\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -3727,7 +3736,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12F\n" +
-	"\x0edecider_change\x18\xc8\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\"\xe2\b\n" +
+	"\x0edecider_change\x18\xc8\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\x12;\n" +
+	"\rdecider_reads\x18\xc9\x01 \x03(\v2\x15.quorate.core.v1.ReadR\fdeciderReads\"\xe2\b\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3993,29 +4003,30 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	15, // 40: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 41: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
 	14, // 42: quorate.core.v1.Outcome.decider_change:type_name -> quorate.core.v1.DeciderChange
-	50, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	51, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	22, // 45: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	23, // 46: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	21, // 47: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	20, // 48: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	52, // 49: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	48, // 50: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 51: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 52: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 53: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 54: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 55: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 56: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 57: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	38, // 58: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	36, // 59: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	37, // 60: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	16, // 43: quorate.core.v1.Outcome.decider_reads:type_name -> quorate.core.v1.Read
+	50, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	51, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	22, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	23, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	21, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	20, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	52, // 50: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	48, // 51: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 52: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 53: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 54: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 55: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 56: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 57: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 58: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	38, // 59: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	36, // 60: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	37, // 61: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }

@@ -163,9 +163,7 @@ func (m *Item_EffectOperation) CloneVT() isItem_Operation {
 	}
 	r := new(Item_EffectOperation)
 	if rhs := m.EffectOperation; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *wirepb.EffectOperation
-		}); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.EffectOperation }); ok {
 			r.EffectOperation = vtpb.CloneVT()
 		} else {
 			r.EffectOperation = proto.Clone(rhs).(*wirepb.EffectOperation)
@@ -812,6 +810,13 @@ func (m *Outcome) CloneVT() *Outcome {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.CalleeCodeHashes = tmpBytes
+	}
+	if rhs := m.DeciderReads; rhs != nil {
+		tmpContainer := make([]*Read, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DeciderReads = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3077,6 +3082,20 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DeciderReads) > 0 {
+		for iNdEx := len(m.DeciderReads) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DeciderReads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xc
+			i--
+			dAtA[i] = 0xca
+		}
 	}
 	if m.DeciderChange != nil {
 		size, err := m.DeciderChange.MarshalToSizedBufferVT(dAtA[:i])
@@ -5526,6 +5545,12 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.DeciderChange != nil {
 		l = m.DeciderChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DeciderReads) > 0 {
+		for _, e := range m.DeciderReads {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10843,6 +10868,40 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				m.DeciderChange = &DeciderChange{}
 			}
 			if err := m.DeciderChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeciderReads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeciderReads = append(m.DeciderReads, &Read{})
+			if err := m.DeciderReads[len(m.DeciderReads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19042,6 +19101,40 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.DeciderChange = &DeciderChange{}
 			}
 			if err := m.DeciderChange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeciderReads", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeciderReads = append(m.DeciderReads, &Read{})
+			if err := m.DeciderReads[len(m.DeciderReads)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
