@@ -8,7 +8,10 @@ import (
 	"github.com/nivara-health/quorate/sdk"
 )
 
-var claimTable = sdk.NewTable[adjudication.Claim](eligibility.MemberEntity, "claims")
+var (
+	claimTable = sdk.NewTable[adjudication.Claim](eligibility.MemberEntity, "claims")
+	lostClaims = adjudication.NewLostClaims(eligibility.MemberEntity)
+)
 
 // SubmitClaim adjudicates a claim, charges the member's share and pays the provider.
 func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (result adjudication.Result, err error) {
@@ -27,7 +30,8 @@ func SubmitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	if !member.IsCovered(request.ServiceDate) {
 		return result, eligibility.ErrNotCovered
 	}
-	if !adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &member.ClaimIDCases, request.ClaimID) {
+	if !adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &member.ClaimIDCases, request.ClaimID) ||
+		lostClaims.WasPaidToAnotherProvider(ctx, &request) {
 		return result, adjudication.ErrDuplicateClaim
 	}
 

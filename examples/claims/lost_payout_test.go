@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/examples/claims/adjudication"
 	"github.com/nivara-health/quorate/examples/claims/payout"
 	"github.com/nivara-health/quorate/sdk"
 	"github.com/nivara-health/quorate/sdk/sdktest"
@@ -81,4 +82,16 @@ func TestLostClaimResubmittedInAnotherLetterCaseIsNotPaidAgain(t *testing.T) {
 	f.submitClaim(newClaim("cLM-1a", 100))
 	require.Empty(t, f.GetPendingIntents())
 	require.Zero(t, f.getLedger().OverpaymentCents)
+}
+
+func TestLostClaimOfAnotherProviderIsADuplicate(t *testing.T) {
+	f := newFixture(t, newPlan(0, 0, 0))
+	f.reportLostPayout(payout.ClaimReference{ClaimID: "Clm-1", MemberID: memberID, ProviderID: "r09/P4"}, 100)
+	f.reportLostPayout(newReference("Clm-2"), 100)
+	f.DeliverSends()
+	_, err := sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim("cLM-1", 100))
+	require.ErrorContains(t, err, "duplicate_claim")
+	_, err = sdktest.Call[adjudication.Result](f.Harness, "submit_claim", newClaim("Clm-2", 100))
+	require.NoError(t, err)
+	require.Empty(t, f.GetPendingIntents())
 }

@@ -16,26 +16,32 @@ var (
 	member          = eligibility.MemberEntity.Declare("{member_id}", eligibility.Members.Declare())
 	memberWithClaim = eligibility.MemberEntity.Declare("{member_id}",
 		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"))
+	memberWithNewClaim = eligibility.MemberEntity.Declare("{member_id}",
+		eligibility.Members.Declare(), claimTable.Declare("{claim_id}"), lostClaims.Summary.Declare())
 	provider = payout.DeclareProvider()
 )
+
+var recordLostClaim = payout.NewLostClaimTarget("claims")
 
 var module = &sdk.Module{
 	Name:            "claims",
 	EntityTypes:     []*sdk.EntityType{eligibility.MemberEntity, payout.ProviderEntity},
 	ReferenceTables: []sdk.AnyReferenceTable{adjudication.Fees},
+	Targets:         []sdk.AnyTarget{recordLostClaim},
 	Handlers: append([]sdk.Handler{
 		sdk.Command("enroll_member", eligibility.EnrollMember, member),
 		sdk.Command("update_member", eligibility.UpdateMember, member),
 		sdk.Query("check_eligibility", eligibility.CheckEligibility, member),
 
 		// The provider is the contended entity, so it comes last and is never locked across a network hop.
-		sdk.Command("submit_claim", SubmitClaim, memberWithClaim, provider),
+		sdk.Command("submit_claim", SubmitClaim, memberWithNewClaim, provider),
 		sdk.Command("reverse_claim", ReverseClaim, memberWithClaim, provider),
 		sdk.Query("get_claim", GetClaim, memberWithClaim),
+		sdk.Command("record_lost_claim", lostClaims.RecordClaim, eligibility.MemberEntity.Declare("{member_id}")).HideFromClients(),
 
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
-	}, payout.ListHandlers()...),
+	}, payout.ListHandlers(recordLostClaim)...),
 	// A version without this field stores claims that the member's ClaimIDCases does not cover. It
 	// also assumes that spending never exceeds the plan's limits, which update_member can lower.
 	Required: []string{"field member/member/claim_id_cases_generation", payout.RequiredField},

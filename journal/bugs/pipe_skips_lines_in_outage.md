@@ -20,4 +20,4 @@ A pipe stops in an outage that outlasts `--timeout`.
 
 ## Tests
 
-`TestPipedCommandsWaitForOverloadAndStopInAnOutage`.
+`TestPipedCommandsWaitForOverloadAndStopInAnOutage`. It fails without the fix.

@@ -14,5 +14,8 @@ If the variant came first, the handler finds it among the provider's claims and 
 
 **Test.** `TestLostClaimResubmittedInAnotherLetterCaseIsNotPaidAgain` fails without the fix. The script now has 10,000 cents paid.
 
-**Open.** A claim with another provider is paid again. The ledger now shows the first payment as an overpayment.
-A lost-payment handler may access only the provider, so it cannot mark the member. `TestLostClaimResubmittedForAnotherProviderIsNotPaidAgain` is the expected failure.
+**Another provider.** A lost-payment handler may access only the provider, so it sends `record_lost_claim` to the member. `submit_claim` then rejects that claim with another provider as `duplicate_claim`.
+This costs every claim one more declared read. `TestLostClaimOfAnotherProviderIsADuplicate` fails without it, in the single module and in the three.
+
+**Open.** A claim with another provider that commits before that send is still paid again, and the ledger shows the first payment as an overpayment. Its intent belongs to another entity, and no handler can withdraw one.
+Declining all held intents would prevent it, but would turn every claim of the hold into a failed payout. `TestLostClaimResubmittedForAnotherProviderBeforeMatchingIsNotPaidAgain` is the expected failure.

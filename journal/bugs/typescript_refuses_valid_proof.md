@@ -20,4 +20,4 @@ None.
 
 ## Tests
 
-"every spelling of bytes and of a float32 that a node accepts is confirmed", on a real cluster.
+"every spelling of bytes and of a float32 that a node accepts is confirmed", on a real cluster. It fails without the fix.

@@ -20,4 +20,4 @@ Two syncs for each run.
 
 ## Tests
 
-`TestStoredIDsAreNotSentBeforeASync`.
+`TestStoredIDsAreNotSentBeforeASync`. It fails without the fix.

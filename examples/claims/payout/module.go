@@ -6,8 +6,19 @@ import "github.com/nivara-health/quorate/sdk"
 // recover a lost payout, and then books that payout again when its own claim is resubmitted.
 const RequiredField = "field provider/provider/reserved_cents"
 
+// NewLostClaimTarget declares the command by which claimsModule, which stores the claims, learns of a lost one.
+func NewLostClaimTarget(claimsModule string) *sdk.Target[ClaimReference] {
+	return sdk.NewTarget[ClaimReference](claimsModule, "record_lost_claim")
+}
+
 // ListHandlers returns the handlers that use only a provider.
-func ListHandlers() []sdk.Handler {
+func ListHandlers(recordLostClaim *sdk.Target[ClaimReference]) []sdk.Handler {
+	acceptAndReport := func(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostPaymentResult, error) {
+		if lost.Payload.MemberID != "" {
+			recordLostClaim.Send(ctx, lost.Payload.ClaimReference)
+		}
+		return AcceptLostPayout(ctx, lost)
+	}
 	provider := DeclareProvider()
 	return []sdk.Handler{
 		sdk.Command("register_provider", RegisterProvider,
@@ -17,7 +28,7 @@ func ListHandlers() []sdk.Handler {
 		sdk.Query("list_claims", ListClaims, provider),
 		sdk.Query("get_ledger", GetLedger, provider),
 		Payouts.Callback("record_payout_result", RecordPayoutResult),
-		Payouts.LostPaymentHandler("accept_lost_payout", AcceptLostPayout, ProviderEntity.Declare("{payload.provider_id}")),
+		Payouts.LostPaymentHandler("accept_lost_payout", acceptAndReport, ProviderEntity.Declare("{payload.provider_id}")),
 	}
 }
 
@@ -28,11 +39,13 @@ func DeclareProvider() sdk.EntityDeclaration {
 
 // NewModule returns this package as a module of its own, which the adjudication module calls.
 func NewModule() *sdk.Module {
+	recordLostClaim := NewLostClaimTarget("adjudication")
 	return &sdk.Module{
 		Name:        "payout",
 		EntityTypes: []*sdk.EntityType{ProviderEntity},
 		Required:    []string{RequiredField},
-		Handlers: append(ListHandlers(),
+		Targets:     []sdk.AnyTarget{recordLostClaim},
+		Handlers: append(ListHandlers(recordLostClaim),
 			sdk.Query("check_provider", checkProvider, DeclareProvider()).Export(),
 			sdk.Command("pay_claim", payClaim, DeclareProvider()).Export().HideFromClients(),
 			sdk.Command("reverse_payment", reversePayment, DeclareProvider()).Export().HideFromClients()),

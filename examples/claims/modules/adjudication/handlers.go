@@ -27,8 +27,8 @@ func submitClaim(ctx *sdk.Context, request adjudication.SubmitClaimRequest) (res
 	})
 	// Every claim of this module has passed through charge_member, so the masks of any generation are complete.
 	charge.Generation = eligibility.ClaimIDCasesGeneration
-	if err == nil &&
-		!adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &charge.ClaimIDCases, request.ClaimID) {
+	if err == nil && (lostClaims.WasPaidToAnotherProvider(ctx, &request) ||
+		!adjudication.ReserveClaimID(ctx, claimTable, request.MemberID, &charge.ClaimIDCases, request.ClaimID)) {
 		err = adjudication.ErrDuplicateClaim
 	}
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 var (
 	claimantEntity = sdk.NewEntityType("claimant")
 	claimTable     = sdk.NewTable[adjudication.Claim](claimantEntity, "claims")
+	lostClaims     = adjudication.NewLostClaims(claimantEntity)
 )
 
 var (
@@ -24,7 +25,7 @@ var (
 	reversePayment = sdk.NewImport[payout.ClaimReference, sdk.Empty]("payout", "reverse_payment")
 )
 
-var home = claimantEntity.Declare("{member_id}", claimTable.Declare("{claim_id}"))
+var home = claimantEntity.Declare("{member_id}", claimTable.Declare("{claim_id}"), lostClaims.Summary.Declare())
 
 var module = &sdk.Module{
 	Name:            "adjudication",
@@ -37,6 +38,7 @@ var module = &sdk.Module{
 		sdk.Command("reverse_claim", reverseClaim, home,
 			refundMember.Declare("member_id"), reversePayment.Declare("provider_id")),
 		sdk.Query("get_claim", getClaim, home, checkMember.Declare("member_id")),
+		sdk.Command("record_lost_claim", lostClaims.RecordClaim, claimantEntity.Declare("{member_id}")).HideFromClients(),
 		sdk.Command("set_fees", adjudication.SetFees, adjudication.Fees.Declare()),
 		sdk.Query("get_fee", adjudication.GetFee, adjudication.Fees.Declare()),
 	},

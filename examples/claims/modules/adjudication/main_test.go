@@ -93,3 +93,13 @@ func TestRejectionsHaveTheOrderOfTheLinkedModuleAndChangeNothing(t *testing.T) {
 		require.Equal(t, expectedState, dumpState())
 	}
 }
+
+func TestLostClaimOfAnotherProviderIsADuplicate(t *testing.T) {
+	m, lost := newModules(t), payout.Payout{ClaimReference: reference, AmountCents: 100}
+	lost.ProviderID = "r09/P2"
+	require.NoError(t, sdktest.ReportLostPayment(m.providers, "payout", sdk.LostPayment[payout.Payout]{Key: "K", Payload: lost}))
+	m.providers.DeliverSends(m.claims)
+	claim := newClaim(reference.ClaimID, reference.MemberID, reference.ProviderID, "2027-03-01")
+	_, err := sdktest.Call[adjudication.Result](m.claims, "submit_claim", claim)
+	require.ErrorContains(t, err, "duplicate_claim")
+}
