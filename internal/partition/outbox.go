@@ -10,7 +10,7 @@ func (l *leader) GetConfirmedTreeSize() uint64 { return l.released.TreeSize }
 
 // ListOutboxes implements executor.Outbox.
 func (l *leader) ListOutboxes() []*wire.OutboxState {
-	return l.paymentHolds.omitHeld(l.releasedOutboxes)
+	return l.appendHeldWithoutScope(l.paymentHolds.omitHeld(l.releasedOutboxes))
 }
 
 func (l *leader) findOutbox(gateway string) *wire.OutboxState {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -78,6 +79,21 @@ func (h *paymentHolds) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxStat
 		slices.Clone(outboxes),
 		func(outbox *wire.OutboxState) bool { return h.isHeld(outbox.Gateway) },
 	)
+}
+
+// appendHeldWithoutScope shows the executor each held outbox that has no key scope yet, empty and paused, so that it
+// logs one. The lost history may have paid in that scope, and a change during the hold would otherwise leave no record.
+// After a restore, the config lists the lost history's scopes instead.
+func (l *leader) appendHeldWithoutScope(outboxes []*wire.OutboxState) []*wire.OutboxState {
+	for _, hold := range l.paymentHolds.list {
+		hasLostScopes := slices.ContainsFunc(l.config.Cluster.Gateways, func(gateway config.Gateway) bool {
+			return gateway.Name == hold.Gateway && gateway.LostScopes.HasOtherScope(wire.ScopeUnused, hold.SinceUnixNanos)
+		})
+		if outbox := l.findOutbox(hold.Gateway); !hasLostScopes && (outbox == nil || outbox.KeyScope == wire.ScopeUnused) {
+			outboxes = append(outboxes, &wire.OutboxState{Gateway: hold.Gateway, KeyScope: wire.ScopeUnused, Paused: true})
+		}
+	}
+	return outboxes
 }
 
 // addToStatus also adds the held outboxes that have never had an intent.
