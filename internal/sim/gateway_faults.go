@@ -11,6 +11,7 @@ import (
 
 // changeCredential loses replies, and meanwhile gives the nodes a new credential, each at its own time.
 // The other modes can lose the record of a credential together with the commands that it paid.
+// The archive's record of it, which then applies, is written by the daemon.
 // Under protocol 1, a new credential stops all payments until the upgrade.
 func (n *nemesis) changeCredential(target *machine) bool {
 	if n.mode != ModeMinority || n.keepsOldestProtocol {

@@ -186,8 +186,9 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 	v.require(r.isAtMost(lowerBound, r.summary), "P5: the read of member %d at %s (session: %t) returned %+v, expected at least %+v",
 		r.member, r.startTime, r.isSessionRead, r.summary, lowerBound)
 	for _, earlier := range earlierReads {
-		// Across a rollback, only the partition that served a read can tell that the session has lost it.
-		isComparable := isBeforeRollback || earlier.endTime > restoreTime || r.isSessionRead && !r.isSummary && !earlier.isSummary
+		// Before protocol 3, only the home of a query can tell that a rollback has discarded the session's history.
+		detectsLoss := r.isSessionRead && (!v.keepsOldestProtocol || !r.isSummary && !earlier.isSummary)
+		isComparable := isBeforeRollback || earlier.endTime > restoreTime || detectsLoss
 		if isComparable && earlier.endTime < r.startTime && earlier.member.getFamily() == r.member.getFamily() &&
 			earlier.summary.Family.ClaimCount > r.summary.Family.ClaimCount {
 			v.require(false, "P5: the read of member %d at %s (session: %t) returned %d claims, and the one at %s returned %d",
