@@ -111,7 +111,8 @@ func (p *pass) selectComparison(done func(error)) {
 		done(errNothingToDo)
 		return
 	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
-		previous.period.sinceUnixNanos <= required.sinceUnixNanos:
+		previous.period.sinceUnixNanos <= required.sinceUnixNanos &&
+		(!p.hasOtherScope || p.supplied != nil || previous.candidates != nil):
 		p.comparison = previous
 	case p.supplied != nil:
 		if err := p.supplied.checkPeriod(required, p.Loop.GetUnixNanos()); err != nil {

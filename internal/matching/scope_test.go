@@ -2,6 +2,7 @@ package matching
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,5 +20,16 @@ func TestListingUnderAnotherCredentialKeepsTheHold(t *testing.T) {
 		p.hold.SinceUnixNanos = p.GetUnixNanos()
 		p.startMatcher(scriptedGateway{"": `{PERIOD,"payment_count":0}`})
 		require.Equal(t, isHeld, p.hold != nil)
+	}
+}
+
+func TestCredentialThatChangesBeforeTheListingKeepsTheHold(t *testing.T) {
+	for changeDelay, isHeld := range map[time.Duration]bool{testRequestTimeout: true, 50 * time.Second: false} {
+		p := newHeldPartition()
+		p.keyScope, p.hold.SinceUnixNanos = simgateway.DefaultScope, p.GetUnixNanos()
+		var credentialIndex uint64
+		p.Schedule(changeDelay, func() { credentialIndex++ })
+		p.startMatcher(simgateway.ScopedClient{Gateway: simgateway.New(p.Scheduler), CredentialIndex: &credentialIndex})
+		require.Equal(t, isHeld, p.hold != nil, "change after %s", changeDelay)
 	}
 }

@@ -7,9 +7,12 @@ resubmitted. The hold ended, and the bank paid 200,000 cents instead of 100,000.
 
 **Cause:** The kept history had no key scope for that outbox, and a held outbox was hidden from the executor, which logs it. The new scope thus became the
 first, and not a change, so its empty listing and look-ups were trusted. The archive's record of scopes is read only once in a term.
+The matcher also checked the scope only when it planned a listing, and not when it fetched it, seconds later. That released the hold of any partition without its lost payments.
 
 **Fix:** A held outbox without a scope logs the current one at once. A restored cluster needs none, since its config lists the lost scopes.
+The matcher checks the scope until the listing is complete.
 
 **Cost:** One log item for each such outbox. Correcting a wrong credential during that hold now needs a statement.
 
-**Test:** `TestHeldOutboxWhoseFirstPaymentWasLostRecordsItsScope` fails without the fix. The script now pays 100,000 cents.
+**Test:** `TestHeldOutboxWhoseFirstPaymentWasLostRecordsItsScope` and `TestCredentialThatChangesBeforeTheListingKeepsTheHold` fail without the fix.
+The script now pays 100,000 cents, and the hold waits for a statement.
