@@ -88,7 +88,7 @@ func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restor
 	}
 	restored := &config.Cluster{ID: restoredID}
 	names, err := a.store.List(ctx, getVotePrefix(restored))
-	// No partition serves before each has had a cold start, which needs most of its replicas.
+	// No partition serves before each has had a cold start, which needs all of its replicas or more than a majority.
 	for _, nodes := range restore.Replicas {
 		startedCount := 0
 		for _, node := range nodes {
@@ -96,7 +96,7 @@ func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restor
 				startedCount++
 			}
 		}
-		if 2*startedCount <= len(nodes) {
+		if majority := len(nodes)/2 + 1; startedCount < min(majority+1, len(nodes)) {
 			restore.KeptEpochs = nil
 		}
 	}
