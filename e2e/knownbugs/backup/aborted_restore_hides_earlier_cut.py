@@ -7,11 +7,9 @@ a second restore starts. A third restore then returns to the discarded history. 
 from __future__ import annotations
 
 import datetime
-import sys
 import time
 from typing import Any
 
-sys.dont_write_bytecode = True
 from restore_harness import IS_CONTROL, Cluster, Environment, run_scenario, wait_until
 
 

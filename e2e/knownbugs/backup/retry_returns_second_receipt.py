@@ -8,10 +8,8 @@ from __future__ import annotations
 
 import base64
 import os
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from restore_harness import IS_CONTROL, Environment, require, run_scenario
 
 CLAIM = {"claim_id": "C1", "member_id": "r00/M", "provider_id": "r01/P", "service_date": "2025-01-05",
