@@ -64,3 +64,9 @@ func (in Instance) EqualsImage() bool {
 	return slices.Equal(globals, in.module.image.globals) && bytes.Equal(in.memory.guest, in.module.image.memory) &&
 		in.CountMarkedCards() == 0 && bytes.Count(beyondGuest, []byte{0}) == len(beyondGuest)
 }
+
+// LimitToOneInstance makes every invocation of an unused program follow the previous one in its slot.
+func LimitToOneInstance(loaded execution.Program) {
+	pool := loaded.(*program).pool
+	pool.slots = pool.slots[:1]
+}

@@ -49,18 +49,16 @@ type instance struct {
 	callState
 	wasiState
 	structState
+	nativeStackState
 
 	module       *compiledModule
 	engineModule api.Module
 	memory       *linearMemory
 	globals      []api.MutableGlobal
 	fuel         api.MutableGlobal
-	invokeExport api.Function
 	arguments    [2]uint64
 	// pending is the last answer that did not fit the guest's buffer.
 	pending []byte
-	// hasOverflowedStack prevents reuse, since the engine keeps the stack.
-	hasOverflowedStack bool
 }
 
 // newInstance returns an instance with zeroed memory.
@@ -82,8 +80,8 @@ func newInstance(module *compiledModule) (*instance, error) {
 		engineModule: engineModule,
 		memory:       memory,
 		fuel:         engineModule.ExportedGlobal(rewrite.FuelExport).(api.MutableGlobal),
-		invokeExport: engineModule.ExportedFunction(exportInvoke),
 	}
+	in.resetNativeStack()
 	in.codec.MarkWritten, in.codec.MaxOutputBytes = memory.markWritten, len(memory.mapping)
 	for _, name := range module.globalExports {
 		in.globals = append(in.globals, engineModule.ExportedGlobal(name).(api.MutableGlobal))
@@ -115,7 +113,7 @@ func (in *instance) call(export api.Function, invocation *execution.Invocation, 
 		return execution.Outcome{Rejection: in.failure}, nil
 	case isStackOverflow(err):
 		// The fuel consumed until then depends on the CPU.
-		in.hasOverflowedStack, in.fuelReserve = true, 0
+		in.fuelReserve = 0
 		in.fuel.Set(0)
 		return execution.Outcome{Rejection: newCallDepthRejection()}, nil
 	case isTrap(err):
@@ -145,7 +143,7 @@ func newCallDepthRejection() *wire.Rejection {
 // reset returns the instance to the image, and reports whether it can be reused.
 func (in *instance) reset() bool {
 	image := &in.module.image
-	if in.hasOverflowedStack || len(in.memory.guest) > len(image.memory)+maxRetainedBytes ||
+	if len(in.memory.guest) > len(image.memory)+maxRetainedBytes ||
 		cap(in.pending)+cap(in.entity)+cap(in.encoded) > maxRetainedBytes {
 		return false
 	}
@@ -155,6 +153,7 @@ func (in *instance) reset() bool {
 		in.memory.restoreMarked(image.memory)
 	}
 	in.restoreGlobals()
+	in.resetNativeStack()
 	return in.memory.resize(in.engineModule.Memory(), len(image.memory))
 }
 

@@ -12,8 +12,12 @@ each unit of call depth, and functions of Go's standard library already reach 2,
 **Fix.** A deployment is refused if a function has over 64 locals; the Go toolchain emits at most 49. A native overflow that still occurs, in a version that is already logged or in one with
 fewer locals and more loops, is the call depth limit's rejection, and is charged the whole fuel limit, so that its result does not depend on where the stack ended.
 
-**Limit.** The engine's stack ends somewhere between 50 and 100 MB, depending on how it grew. Hand-assembled code whose frames total that much can give replicas different results. The
-comparison of output digests then releases only a majority's result, and rebuilds the other replicas.
+**The rest.** The engine's stack ends somewhere between 50 and 100 MB, depending on the steps in which it grew, and an instance kept its stack. A deployable module
+overflowed at depth 564 on a new instance and at 686 on a used one, so replicas could disagree. An instance now gets a new stack whenever its stack has grown. A new stack for
+every invocation was tried first, and allocated 12 KB each time; the claims module now allocates no more than before.
+
+Frame sizes belong to the engine's compiler, so such a module can still end at different depths on amd64 and arm64. That could not be tried. The comparison of
+output digests then releases only a majority's result.
 
 **Tests.** `TestDeploymentRefusesMoreLocalsThanTheGoToolchainEmits` and `TestNativeStackOverflowOfALoggedVersionIsARejection` in `internal/sandbox` failed before the fix. The script
-passes: the deployment is refused.
+passes: the deployment is refused. `TestNativeStackLimitDoesNotDependOnEarlierInvocations` failed before the second fix.
