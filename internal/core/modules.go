@@ -29,6 +29,8 @@ type ModuleTable struct {
 	lastActive *moduleVersion
 	// activeLinkages caches linkActiveVersions until the next activation.
 	activeLinkages map[*moduleVersion]*linkage
+	// unknownFields caches describeUnknownField until the next version is staged.
+	unknownFields map[unknownFieldKey]error
 
 	partition group.ID
 	loader    execution.Loader
@@ -38,7 +40,7 @@ type ModuleTable struct {
 
 func (t *ModuleTable) loadModules() {
 	t.active, t.versions = map[string]*wire.ActivateModule{}, map[execution.CodeHash]*moduleVersion{}
-	t.activeLinkages = map[*moduleVersion]*linkage{}
+	t.activeLinkages, t.unknownFields = map[*moduleVersion]*linkage{}, map[unknownFieldKey]error{}
 	for _, active := range readAll[wire.ActivateModule](t.store, activePrefix) {
 		version := t.getVersion(active.CodeHash)
 		if version == nil {
@@ -105,6 +107,7 @@ func (t *ModuleTable) stageModule(stage *wire.StageModule) Result {
 	t.store.Set(makeArtifactKey(codeHash[:]), stage.CompressedArtifact)
 	t.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
 	t.store.writeRecord(makeCodeDescriptionKey(codeHash[:]), decoded.Description)
+	clear(t.unknownFields)
 	t.loader.Preload(codeHash, artifact)
 	if version := t.getVersion(codeHash[:]); version != nil {
 		version.preloaded = true

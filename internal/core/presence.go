@@ -1,12 +1,17 @@
 package core
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/nivara-health/quorate/internal/schema"
 	"github.com/nivara-health/quorate/internal/wire"
 )
+
+const maxUnknownFieldCount = 256
+
+type unknownFieldKey struct{ module, handler, fieldNumbers string }
 
 // checkActiveHandler applies the rules that only the home's active version can:
 // the sender may have encoded command with a catalog of any age.
@@ -19,29 +24,37 @@ func (t *ModuleTable) checkActiveHandler(command *wire.Command, handler *schema.
 		return Result{}
 	}
 	if unknown, isUnknown := errors.AsType[*schema.UnknownFieldError](err); isUnknown {
-		for _, version := range t.listCompiledVersions() {
-			other := version.GetHandler(command.Handler)
-			if other == nil || version.Manifest.Module != command.Module {
-				continue
-			}
-			if described := unknown.Describe(other); described != nil {
-				return newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", described)
-			}
-		}
+		err = t.describeUnknownField(command, unknown)
 	}
 	return newRefusal(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 }
 
-func (t *ModuleTable) listCompiledVersions() (versions []*moduleVersion) {
-	var codeHashes [][]byte
-	t.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(key, _ []byte) bool {
-		codeHashes = append(codeHashes, bytes.Clone(key[1:]))
-		return true
-	})
-	for _, codeHash := range codeHashes {
-		if version := t.getVersion(codeHash); version != nil {
-			versions = append(versions, version)
-		}
+// describeUnknownField names the field as the first staged version does that has it. It compiles and retains no manifest.
+func (t *ModuleTable) describeUnknownField(command *wire.Command, unknown *schema.UnknownFieldError) error {
+	key := unknownFieldKey{strings.Clone(command.Module), strings.Clone(command.Handler), unknown.Error()}
+	described := t.unknownFields[key]
+	if described != nil {
+		return described
 	}
-	return versions
+	t.store.Scan([]byte{manifestPrefix}, []byte{manifestPrefix + 1}, func(storeKey, encoded []byte) bool {
+		manifest := &wire.Manifest{}
+		if err := manifest.UnmarshalVT(encoded); err != nil {
+			t.store.recordFault(fmt.Errorf("decode the stored manifest of version %x: %w", storeKey[1:], err))
+			return false
+		}
+		for _, handler := range manifest.Handlers {
+			if manifest.Module == key.module && handler.Name == key.handler {
+				described = unknown.Describe(handler)
+			}
+		}
+		return described == nil
+	})
+	if described == nil {
+		described = unknown
+	}
+	if len(t.unknownFields) == maxUnknownFieldCount {
+		clear(t.unknownFields)
+	}
+	t.unknownFields[key] = described
+	return described
 }

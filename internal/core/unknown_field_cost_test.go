@@ -6,12 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-func TestKnownBugNamingAnUnknownFieldLoadsEveryManifest(t *testing.T) {
+func TestNamingAnUnknownFieldLoadsNoVersion(t *testing.T) {
 	const versionCount = 20
 	c := newTestCluster(t, 0)
 	staleCatalog := c.deployChanged("v2", 2, func(manifest *wire.Manifest) {
@@ -27,12 +26,10 @@ func TestKnownBugNamingAnUnknownFieldLoadsEveryManifest(t *testing.T) {
 	c.reopen(0)
 	command, err := staleCatalog.BuildCommand(c.makeID(), "script", "run1", []byte(`{"script":"add:a/1:a","id0":"a/1","limit":0}`))
 	require.NoError(t, err)
-	require.Less(t, len(c.partitions[0].modules.versions), versionCount)
-	require.Equal(t, "field limit: is unknown", c.submit(command).Message)
-	knownbug.ExpectFailure(t, "K33", func() error {
-		if loadedCount := len(c.partitions[0].modules.versions); loadedCount == versionCount {
-			return fmt.Errorf("one refusal has loaded all %d manifests", loadedCount)
-		}
-		return nil
-	})
+	loadedCount := len(c.partitions[0].modules.versions)
+	require.Less(t, loadedCount, versionCount)
+	for range 2 {
+		require.Equal(t, "field limit: is unknown", c.submit(command).Message)
+	}
+	require.Len(t, c.partitions[0].modules.versions, loadedCount)
 }

@@ -103,14 +103,14 @@ func (e *UnknownFieldError) Error() string {
 }
 
 // Describe returns the error with the field's name in other, a version of the handler, or nil if other lacks the field too.
-func (e *UnknownFieldError) Describe(other *Handler) error {
-	fields, path := other.request, ""
+func (e *UnknownFieldError) Describe(other *wire.Handler) error {
+	fields, path := other.Request, ""
 	for _, number := range e.numbers {
-		index := findFieldNumber(fields, uint64(number), 0)
+		index := slices.IndexFunc(fields, func(field *wire.Field) bool { return field.Number == number })
 		if index < 0 {
 			return nil
 		}
-		fields, path = fields[index].children, path+"."+fields[index].Name
+		fields, path = fields[index].Fields, path+"."+fields[index].Name
 	}
 	return prefixPath(path[1:], errors.New("is unknown"))
 }

@@ -61,7 +61,7 @@ func TestPresenceErrorsNameTheField(t *testing.T) {
 	require.EqualError(t, withUnits.CheckPresence(EncodeDeclaredPresence(plain.Request)), "field lines.units: is required")
 	unknown, isUnknown := errors.AsType[*UnknownFieldError](plain.CheckPresence(EncodeDeclaredPresence(withUnits.Request)))
 	require.True(t, isUnknown)
-	require.NoError(t, unknown.Describe(plain))
-	require.EqualError(t, unknown.Describe(withUnits), "field lines.units: is unknown")
+	require.NoError(t, unknown.Describe(plain.Handler))
+	require.EqualError(t, unknown.Describe(withUnits.Handler), "field lines.units: is unknown")
 	require.ErrorIs(t, plain.CheckPresence([]byte{1<<presenceFlagBits | presenceInAllFlag}), errMalformedPresence)
 }
