@@ -3,10 +3,12 @@ package node_test
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/node"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -43,6 +45,22 @@ func TestKnownBugLargerSideOfASplitAcceptsARevokedToken(t *testing.T) {
 	knownbug.ExpectFailure(t, "contracts/revoked_token_after_split", func() error {
 		if m := c.machines[3]; m.HasTokenLease() && len(m.GetCatalog().GetCredentials()) == 0 {
 			return errors.New("node 3 has a token lease, but not the revocation")
+		}
+		return nil
+	})
+}
+
+func TestKnownBugPartitionWithAMajorityLosesItsTokenLease(t *testing.T) {
+	c := startCluster(t, 1)
+	for _, id := range []group.NodeID{1, 4, 5} {
+		c.machines[id].killProcess()
+	}
+	c.scheduler.RunFor(node.TokenLease + detectionTime)
+	isLeader := func(report node.ReplicaReport) bool { return report.Status.Leader == 2 || report.Status.Leader == 3 }
+	require.True(t, slices.ContainsFunc(c.machines[2].ListReplicas(), isLeader), "a partition must still have a majority")
+	knownbug.ExpectFailure(t, "token_lease_ends_with_majority", func() error {
+		if !c.machines[2].HasTokenLease() {
+			return errors.New("node 2 refuses every command")
 		}
 		return nil
 	})

@@ -1,11 +1,14 @@
 package partition
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/audit/audittest"
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 func TestPreviousKeysCertifyARotationOfAllNodesAtOnce(t *testing.T) {
@@ -22,4 +25,21 @@ func TestPreviousKeysCertifyARotationOfAllNodesAtOnce(t *testing.T) {
 			require.Equal(t, rotated.GetSigner(member.Node).GetVerifierKey(), member.VerifierKey)
 		}
 	}
+}
+
+func TestKnownBugGroupOfTwoHasNoProofsUntilAReplacedKeyReturns(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 2)
+	g := c.groups[0]
+	replica := g.replicas[1]
+	previous, rotated := replica.config.Signer, audittest.DeriveSigner("n2", "rotated")
+	replica.replaceSigner(rotated)
+	receipt := g.submitCommand()
+	knownbug.ExpectFailure(t, "rotation_in_upgrade_restart", func() error {
+		if response := g.getLeader().call(newProofRequest(receipt)); response.Code != wire.Code_CODE_OK {
+			return errors.New(response.Message)
+		}
+		return nil
+	})
+	replica.replaceSigner(rotated.WithPreviousKeys(previous))
+	g.getLeader().requireProof(receipt)
 }

@@ -1,0 +1,10 @@
+# Partitions with a majority stop when most of the cluster is dead (open)
+
+K31, contradiction C5. **Found by** an independent model tester, in the documents.
+
+**How it shows:** With more than half of the nodes and of the control replicas dead, the others lose their token lease after 30 s, and refuse every command.
+
+**Why it stays open:** The survivors receive the same messages as in a run in which they are cut off, and the rest has revoked a token and confirmed that to its operator.
+There they must refuse the token. They do not know which token it is, so they refuse all. Serving would trade a stall for commands from a revoked token.
+
+**Test:** `TestKnownBugPartitionWithAMajorityLosesItsTokenLease` in `internal/node` is the expected failure.
