@@ -23,11 +23,14 @@ const (
 // takes these faults ahead of the allocator, until ctx ends.
 func startHugeHeap(ctx context.Context) {
 	reserve := allocateUninitialized(hugeHeapBytes)
-	if unix.Madvise(reserve, unix.MADV_HUGEPAGE) != nil {
-		return // The kernel has no transparent huge pages.
-	}
+	err := unix.Madvise(reserve, unix.MADV_HUGEPAGE)
 	// Go never unmaps its heap, and populating changes no content, so the range may hold other objects.
 	address := uintptr(unsafe.Pointer(&reserve[0]))
+	// While reserve counts as live, the next collection waits for as much garbage or more.
+	runtime.GC()
+	if err != nil {
+		return // The kernel has no transparent huge pages.
+	}
 	populatePages := func(size uint64) {
 		// A call holds the lock of the address space, so each takes one page. It fails before Linux 5.14.
 		for offset := uintptr(0); offset < uintptr(min(size, hugeHeapBytes)); offset += hugePageBytes {
@@ -36,9 +39,6 @@ func startHugeHeap(ctx context.Context) {
 	}
 	go func() {
 		populatePages(initialHugeHeapBytes)
-		runtime.KeepAlive(reserve)
-		reserve = nil
-		runtime.GC()
 		watchLiveHeap(ctx, func(liveBytes uint64) { populatePages(liveBytes + garbageBytes*5/4) })
 	}()
 }

@@ -3,7 +3,9 @@ package daemon
 import (
 	"bytes"
 	"os"
+	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
 	"testing"
 	"unsafe"
 
@@ -24,5 +26,21 @@ func TestAllocateUninitializedLeavesReusedPagesUnmapped(t *testing.T) {
 		if residentCount := bytes.Count(pageFlags, []byte{1}); residentCount > len(pageFlags)/2 {
 			t.Fatalf("%d of %d pages are resident, expected at most half", residentCount, len(pageFlags))
 		}
+	}
+}
+
+func TestHugeHeapDoesNotPostponeCollections(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	getHeapGoal := func() uint64 {
+		samples := []runtimemetrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+		runtimemetrics.Read(samples)
+		return samples[0].Value.Uint64()
+	}
+	debug.FreeOSMemory()
+	previousGoal := getHeapGoal()
+	startHugeHeap(t.Context())
+	runtime.GC()
+	if goal := getHeapGoal(); goal > previousGoal+hugeHeapBytes {
+		t.Fatalf("the heap goal is %d bytes, expected about %d", goal, previousGoal)
 	}
 }

@@ -10,7 +10,8 @@
 and those of known clients have their own budgets. Closing the newest instead would let 16 idle connections lock out every peer with a long
 certificate chain.
 
-The script reads its baseline before the node has populated its huge pages, so it often counts about 320 MiB of those, and can still exceed its limit.
-With the baseline read 5 s later, the node grew by 909 MiB before the fix, by 7, 53 and 136 MiB after it, and by 175 MiB with 3,000 connections.
+The script then still failed now and then, with up to 1,561 MiB. A first guess, that its baseline preceded the huge pages, explained only 384 of those. The cause was a second
+bug: while a starting node populated its huge pages, their reserve of 1,280 MiB counted as live, so it collected no garbage. The reserve is now freed first.
+Six runs on a loaded machine then added 62 to 467 MiB, the huge pages included. In its first seconds a node can now take the page faults on any goroutine.
 
-**Test:** `TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind` in `internal/connlimit`.
+**Test:** `TestLargeUnfinishedHeadersCloseOnlyTheOldestOfTheirKind` in `internal/connlimit`, and `TestHugeHeapDoesNotPostponeCollections` in `internal/daemon`.
