@@ -13,9 +13,18 @@ import (
 	"github.com/nivara-health/quorate/internal/localcluster"
 )
 
-// The fault changes the leader's copy of the balance, and no later command reads it.
 func TestQueryOnProcessesReturnsNoCorruptRow(t *testing.T) {
 	t.Parallel()
+	checkQueryAfterRowFault(t, "", "core.read_corrupt_value")
+}
+
+func TestQueryOnProcessesMissesNoLostRow(t *testing.T) {
+	t.Parallel()
+	checkQueryAfterRowFault(t, daemon.RowDropSuffix, "partition.find_divergence")
+}
+
+// The fault changes the leader's copy of the balance, and no later command reads it.
+func checkQueryAfterRowFault(t *testing.T, faultSuffix, expectedStep string) {
 	faultDirectory := t.TempDir()
 	configureNode := func(node *config.Node) {
 		node.RowFaultDirectory = filepath.Join(faultDirectory, node.ID.String())
@@ -26,7 +35,7 @@ func TestQueryOnProcessesReturnsNoCorruptRow(t *testing.T) {
 	})
 	leader, err := cluster.GetLeader(t.Context(), 0)
 	require.NoError(t, err)
-	faultPath := daemon.GetRowFaultPath(filepath.Join(faultDirectory, leader.Name), 0)
+	faultPath := daemon.GetRowFaultPath(filepath.Join(faultDirectory, leader.Name), 0) + faultSuffix
 	require.NoError(t, os.WriteFile(faultPath, nil, 0o600))
 	waitUntil(t, func() error {
 		if _, err := os.Stat(faultPath); err == nil {
@@ -38,8 +47,8 @@ func TestQueryOnProcessesReturnsNoCorruptRow(t *testing.T) {
 	require.JSONEq(t, `{"balance_cents": 20}`, queryJSON(t, cluster, "starter", "get_account", `{"account_id": "A"}`))
 	waitUntil(t, func() error {
 		counts, err := cluster.ReadStepCounts(t.Context(), leader)
-		if err == nil && counts["core.read_corrupt_value"] == 0 {
-			err = fmt.Errorf("%s has read no corrupt value", leader.Name)
+		if err == nil && counts[expectedStep] == 0 {
+			err = fmt.Errorf("%s has not counted the step %s", leader.Name, expectedStep)
 		}
 		return err
 	})

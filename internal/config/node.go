@@ -57,7 +57,7 @@ type Node struct {
 	// DiskFaultFile names a file that selects a fault of package faultdisk. It is empty
 	// by default; set it only in fault tests (journal/fault-catalogue.md).
 	DiskFaultFile string `json:"disk_fault_file,omitempty"`
-	// RowFaultDirectory holds files that make a replica corrupt its rows. It is empty
+	// RowFaultDirectory holds files that make a replica corrupt or drop rows. It is empty
 	// by default; set it only in fault tests (journal/divergence.md).
 	RowFaultDirectory string `json:"row_fault_directory,omitempty"`
 	// CacheScale multiplies the read cache, the key filters and the block cache; 0 selects 1, which keeps a node within

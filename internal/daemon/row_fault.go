@@ -15,6 +15,9 @@ import (
 
 const rowFaultPollInterval = 20 * time.Millisecond
 
+// RowDropSuffix follows GetRowFaultPath in the name of a file whose creation drops the next write of a row.
+const RowDropSuffix = ".drop"
+
 // configureRowFaults makes a partition's replica corrupt its next rows each time
 // that a file with the partition's number appears in row_fault_directory.
 func (i *instance) configureRowFaults(nodeConfig *node.Config) {
@@ -28,6 +31,9 @@ func (i *instance) configureRowFaults(nodeConfig *node.Config) {
 		loop.PostEvery(pollLoop, rowFaultPollInterval, func() {
 			if os.Remove(path) == nil {
 				store.CorruptNextRows()
+			}
+			if os.Remove(path+RowDropSuffix) == nil {
+				store.DropNextRow()
 			}
 		})
 		return store

@@ -36,7 +36,7 @@ type testCluster struct {
 	// getDelays returns the delay of each copy of a channel message that is delivered.
 	getDelays func(from group.NodeID, to group.ID) []time.Duration
 	isLinkCut func(from, to group.NodeID) bool
-	// getReplicaDelays does the same for digests and signatures.
+	// getReplicaDelays does the same for digests, read checks and signatures.
 	getReplicaDelays func(from group.NodeID, to group.ID) []time.Duration
 	isClockUntrusted bool
 	faults           []error
@@ -95,7 +95,7 @@ func (n testNetwork) Send(to group.NodeID, lane network.Lane, message network.Me
 	getDelays := c.getDelays
 	peerMessage := &corepb.PeerMessage{}
 	require.NoError(c.t, peerMessage.UnmarshalVT(message.Payload))
-	if lane == network.LaneUrgent || peerMessage.DigestReport != nil {
+	if lane == network.LaneUrgent || peerMessage.DigestReport != nil || peerMessage.ReadCheckRequest != nil || peerMessage.ReadCheckReply != nil {
 		getDelays = c.getReplicaDelays
 	}
 	for _, delay := range getDelays(n.node, message.Group) {

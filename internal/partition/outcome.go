@@ -123,7 +123,7 @@ func (p *Partition) answerEntry(entry *executedEntry) {
 			p.leader.recordConfirmation(entry.Index, now-proposed.proposeTime)
 		}
 		for _, read := range proposed.reads {
-			p.requests.answer(read.request, read.response)
+			p.readChecker.releaseAnswer(read)
 		}
 		for index, result := range entry.results[len(entry.results)-len(proposed.requests):] {
 			p.handleResult(proposed.requests[index], result, &entry.summary)

@@ -108,6 +108,9 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
+	readChecker readChecker
+	readWitness readWitness
+
 	digests digestExchange
 	outputs outputQueue
 	// verifier is nil while machine is.
@@ -125,7 +128,8 @@ func New(configuration Config) *Partition {
 	configuration.Pacer = cmp.Or(configuration.Pacer, &flow.Pacer{})
 	p := &Partition{config: configuration, loop: configuration.Loop, attemptWaiters: map[uint64][]*request{}}
 	p.requests.partition, p.requests.clock, p.auditReader.partition, p.digests.partition = configuration.ID, p.loop, p, p
-	p.feedReader.partition, p.exports.partition = p, p
+	p.feedReader.partition, p.exports.partition, p.readWitness.partition = p, p, p
+	p.readChecker = readChecker{partition: p, byID: map[uint64]*readCheck{}}
 	p.digests.triggerReport = loop.NewTrigger(p.loop, p.digests.reportDigests)
 	p.router = channel.Router{
 		ID: configuration.ID, NodeID: configuration.NodeID, GetLeader: configuration.GetLeader,
@@ -203,6 +207,10 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
 			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
+		case message.ReadCheckRequest != nil:
+			p.readWitness.receiveRequest(from, message.ReadCheckRequest)
+		case message.ReadCheckReply != nil:
+			p.readChecker.receiveReply(from, message.ReadCheckReply)
 		case message.CommitRequested && p.leader != nil:
 			p.leader.updateFollowers()
 		case message.SignatureRequest != nil:

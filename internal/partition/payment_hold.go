@@ -134,9 +134,10 @@ func (p *Partition) listCurrentHolds() []*wire.PaymentHold {
 
 func (p *Partition) serveMatchingScan(r *request, operation *wire.ListEffectsRequest) {
 	p.runWhenCurrent(r, func() {
-		list := &wire.EffectList{Page: p.machine.GetOutboxes().ScanForMatching(operation.Gateway, operation.Scan)}
+		list := &wire.EffectList{}
+		reads := p.machine.RecordReads(func() { list.Page = p.machine.GetOutboxes().ScanForMatching(operation.Gateway, operation.Scan) })
 		if p.checkMachine() {
-			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
+			p.holdCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}
 	})
 }

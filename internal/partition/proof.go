@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -74,7 +75,8 @@ func (a *auditReader) readProof(leafIndex, treeSize uint64, signed checkpoint.Si
 func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 	p := a.partition
 	p.runWhenCurrent(r, func() {
-		result := p.machine.GetDedup().FindReceipt(operation.CommandId, operation.Home)
+		var result core.Result
+		reads := p.machine.RecordReads(func() { result = p.machine.GetDedup().FindReceipt(operation.CommandId, operation.Home) })
 		switch {
 		case !p.checkMachine():
 		case result.PendingAttempt != 0:
@@ -83,11 +85,11 @@ func (a *auditReader) serveReceipt(r *request, operation *wire.ReceiptRequest) {
 		case result.Code == wire.Code_CODE_TOO_OLD && p.machine.GetDedup().IsBelowFloor(operation.CommandId):
 			a.searchReceipt(r, searchKey{string(operation.CommandId), strings.Clone(operation.Home)})
 		case result.Code != wire.Code_CODE_OK:
-			p.holdAnswer(r, wire.NewErrorResponse(result.Code, "%s", result.Message))
+			p.holdCheckedAnswer(r, wire.NewErrorResponse(result.Code, "%s", result.Message), reads)
 		default:
 			receipt := result.Record.Receipt.CloneVT()
 			receipt.CommandId = operation.CommandId
-			p.holdAnswer(r, &wire.Response{Receipt: receipt})
+			p.holdCheckedAnswer(r, &wire.Response{Receipt: receipt}, reads)
 		}
 	})
 }

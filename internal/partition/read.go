@@ -128,7 +128,11 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		unixNanos = 0 // The machine then uses log time.
 	}
 	startTime := p.loop.GetElapsed()
-	result, isLocal := p.machine.RunQuery(r.GetQuery(), unixNanos, generateSeed(p.loop.GetRandom()))
+	var result core.Result
+	var isLocal bool
+	reads := p.machine.RecordReads(func() {
+		result, isLocal = p.machine.RunQuery(r.GetQuery(), unixNanos, generateSeed(p.loop.GetRandom()))
+	})
 	p.workers.work.addItems(1, p.loop.GetElapsed()-startTime)
 	switch {
 	case !p.checkMachine():
@@ -142,7 +146,9 @@ func (p *Partition) runQuery(r *request) *wire.Response {
 		p.retryAfterConflict(r, result.LockedEntity)
 	default:
 		summary := p.machine.Summarize()
-		return p.requests.makeResponse(r, result, &summary)
+		response := p.requests.makeResponse(r, result, &summary)
+		p.readChecker.beginCheck(r, response, reads)
+		return response
 	}
 	return nil
 }
@@ -167,13 +173,15 @@ func (p *Partition) serveEffectList(r *request, operation *wire.ListEffectsReque
 	p.runWhenCurrent(r, func() {
 		list, byteCount := &wire.EffectList{}, 0
 		outboxes, firstSequence := p.machine.GetOutboxes(), operation.FirstSequence
-		outboxes.ScanIntents(operation.Gateway, operation.Pending, firstSequence, func(intent *wire.Intent) bool {
-			list.Intents = append(list.Intents, intent)
-			byteCount += len(intent.Payload)
-			return len(list.Intents) < limit && byteCount < maxListedEffectBytes
+		reads := p.machine.RecordReads(func() {
+			outboxes.ScanIntents(operation.Gateway, operation.Pending, firstSequence, func(intent *wire.Intent) bool {
+				list.Intents = append(list.Intents, intent)
+				byteCount += len(intent.Payload)
+				return len(list.Intents) < limit && byteCount < maxListedEffectBytes
+			})
 		})
 		if p.checkMachine() {
-			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}})
+			p.holdCheckedAnswer(r, &wire.Response{Detail: &wire.Response_Effects{Effects: list}}, reads)
 		}
 	})
 }

@@ -9,19 +9,6 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-func TestKnownBugQueryMissesARowThatItsReplicaHasLost(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 3)
-	c.requireResult("1", c.call(c.newCommand("add:a/1:a", "a/1")))
-	c.groups[0].getLeader().store.Delete([]byte(rowKey))
-	knownbug.ExpectFailure(t, "K13", func() error {
-		response := c.call(newQuery("get:a/1:a", "a/1"))
-		if response.Code == wire.Code_CODE_OK && string(response.Result) != "1" {
-			return fmt.Errorf(`a strong read returned %q, expected "1"`, response.Result)
-		}
-		return nil
-	})
-}
-
 func TestKnownBugPartitionServesItsHalfOfALostTransaction(t *testing.T) {
 	c := newTestCluster(t, 1, 2, 3)
 	rolledBack := c.groups[1]

@@ -83,6 +83,7 @@ func (p *Partition) recordCommit() {
 		p.armBusyTick()
 	}
 	p.digests.tracker.RecordCommit()
+	p.readWitness.serveWaiting()
 	p.verifier.RecordCommit(entry.summary.TreeSize)
 	if p.machine != nil && len(q.unconfirmed)+len(q.answers) > 0 {
 		p.digests.compareDigests()
@@ -104,7 +105,7 @@ func (p *Partition) releaseOutputs(releasedIndex uint64) {
 	}
 	q.answers = slices.DeleteFunc(q.answers, func(held heldAnswer) bool {
 		if held.index <= releasedIndex {
-			p.requests.answer(held.request, held.response)
+			p.readChecker.releaseAnswer(held)
 		}
 		return held.request.IsAnswered()
 	})
@@ -131,7 +132,7 @@ func (p *Partition) holdAnswers(answers ...heldAnswer) {
 	q := &p.outputs
 	for _, held := range answers {
 		if p.leader == nil && held.index <= q.committed.Position.Index || p.leader != nil && held.index <= p.leader.released.Position.Index {
-			p.requests.answer(held.request, held.response)
+			p.readChecker.releaseAnswer(held)
 			continue
 		}
 		q.answers = append(q.answers, held)

@@ -37,6 +37,9 @@ type request struct {
 	// hasMetBarrier is true once a readBarrier has seen the request.
 	hasMetBarrier bool
 	conflictCount int
+	// needsCheck is true if a held answer may leave only through check, which is nil between runs.
+	needsCheck bool
+	check      *readCheck
 }
 
 // IsAnswered implements flow.Request.

@@ -26,8 +26,10 @@ func (l *leader) proposeDueSends() {
 
 func (p *Partition) serveFailedSendList(r *request, operation *wire.ListFailedSendsRequest) {
 	p.runWhenCurrent(r, func() {
-		if list := p.machine.GetSends().ListFailedSends(operation.Cursor); p.checkMachine() {
-			p.holdAnswer(r, &wire.Response{Detail: &wire.Response_FailedSends{FailedSends: list}})
+		detail := &wire.Response_FailedSends{}
+		reads := p.machine.RecordReads(func() { detail.FailedSends = p.machine.GetSends().ListFailedSends(operation.Cursor) })
+		if p.checkMachine() {
+			p.holdCheckedAnswer(r, &wire.Response{Detail: detail}, reads)
 		}
 	})
 }

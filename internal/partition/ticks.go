@@ -67,6 +67,7 @@ func (p *Partition) startIdleTicks() {
 
 func (p *Partition) runBusyTick() {
 	p.requests.expireRequests()
+	p.readChecker.tickChecks()
 	if p.machine == nil {
 		return
 	}
@@ -86,6 +87,7 @@ func (p *Partition) runBusyTick() {
 
 func (p *Partition) runIdleTick() {
 	p.updateSlotSharing()
+	p.readWitness.serveWaiting()
 	if p.machine == nil {
 		return
 	}

@@ -3281,9 +3281,11 @@ type PeerMessage struct {
 	// An epoch that a rollback has discarded. The leader asks its followers to leave any epoch with a smaller ID.
 	EndedEpoch uint64 `protobuf:"varint,34,opt,name=ended_epoch,json=endedEpoch,proto3" json:"ended_epoch,omitempty"`
 	// A follower waits for entries, or for their commit, which the leader may have delayed.
-	CommitRequested bool `protobuf:"varint,35,opt,name=commit_requested,json=commitRequested,proto3" json:"commit_requested,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CommitRequested  bool              `protobuf:"varint,35,opt,name=commit_requested,json=commitRequested,proto3" json:"commit_requested,omitempty"`
+	ReadCheckRequest *ReadCheckRequest `protobuf:"bytes,50,opt,name=read_check_request,json=readCheckRequest,proto3" json:"read_check_request,omitempty"`
+	ReadCheckReply   *ReadCheckReply   `protobuf:"bytes,51,opt,name=read_check_reply,json=readCheckReply,proto3" json:"read_check_reply,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -3400,6 +3402,203 @@ func (x *PeerMessage) GetCommitRequested() bool {
 	return false
 }
 
+func (x *PeerMessage) GetReadCheckRequest() *ReadCheckRequest {
+	if x != nil {
+		return x.ReadCheckRequest
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetReadCheckReply() *ReadCheckReply {
+	if x != nil {
+		return x.ReadCheckReply
+	}
+	return nil
+}
+
+// ReadSet lists reads of a partition's store, without their rows, and has a digest of what they returned.
+type ReadSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reads         []*Read                `protobuf:"bytes,1,rep,name=reads,proto3" json:"reads,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSet) Reset() {
+	*x = ReadSet{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSet) ProtoMessage() {}
+
+func (x *ReadSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
+func (*ReadSet) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ReadSet) GetReads() []*Read {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *ReadSet) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// ReadCheckRequest asks a replica to repeat read_set once it has committed the entry at index. Protocol 3.
+type ReadCheckRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	ReadSet       *ReadSet               `protobuf:"bytes,4,opt,name=read_set,json=readSet,proto3" json:"read_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCheckRequest) Reset() {
+	*x = ReadCheckRequest{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCheckRequest) ProtoMessage() {}
+
+func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
+func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ReadCheckRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReadCheckRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ReadCheckRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ReadCheckRequest) GetReadSet() *ReadSet {
+	if x != nil {
+		return x.ReadSet
+	}
+	return nil
+}
+
+type ReadCheckReply struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Digest uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The positions of the state that the replica has read, if that is after the request's index.
+	SessionToken  []byte `protobuf:"bytes,3,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadCheckReply) Reset() {
+	*x = ReadCheckReply{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadCheckReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadCheckReply) ProtoMessage() {}
+
+func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
+func (*ReadCheckReply) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ReadCheckReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReadCheckReply) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *ReadCheckReply) GetSessionToken() []byte {
+	if x != nil {
+		return x.SessionToken
+	}
+	return nil
+}
+
 // SignatureRequest asks a replica for its key and, if it agrees with text, for its signature.
 type SignatureRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3410,7 +3609,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3621,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3634,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3457,7 +3656,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3668,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3681,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3518,7 +3717,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3530,7 +3729,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3543,7 +3742,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -3841,7 +4040,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xea\x04\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\x86\x06\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -3856,7 +4055,21 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fsignature_reply\x18! \x01(\v2\x1f.quorate.core.v1.SignatureReplyR\x0esignatureReply\x12\x1f\n" +
 	"\vended_epoch\x18\" \x01(\x04R\n" +
 	"endedEpoch\x12)\n" +
-	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\"&\n" +
+	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\x12O\n" +
+	"\x12read_check_request\x182 \x01(\v2!.quorate.core.v1.ReadCheckRequestR\x10readCheckRequest\x12I\n" +
+	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\"N\n" +
+	"\aReadSet\x12+\n" +
+	"\x05reads\x18\x01 \x03(\v2\x15.quorate.core.v1.ReadR\x05reads\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x83\x01\n" +
+	"\x10ReadCheckRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x123\n" +
+	"\bread_set\x18\x04 \x01(\v2\x18.quorate.core.v1.ReadSetR\areadSet\"]\n" +
+	"\x0eReadCheckReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
+	"\rsession_token\x18\x03 \x01(\fR\fsessionToken\"&\n" +
 	"\x10SignatureRequest\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\"n\n" +
 	"\x0eSignatureReply\x12!\n" +
@@ -3903,7 +4116,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -3941,35 +4154,38 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Channel)(nil),              // 33: quorate.core.v1.Channel
 	(*StoredMessage)(nil),        // 34: quorate.core.v1.StoredMessage
 	(*PeerMessage)(nil),          // 35: quorate.core.v1.PeerMessage
-	(*SignatureRequest)(nil),     // 36: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 37: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 38: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 39: quorate.v1.Command
-	(*wire.Query)(nil),           // 40: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 41: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 42: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 43: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 44: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 45: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 46: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 47: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 48: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 49: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 50: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 51: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 52: quorate.v1.Receipt
+	(*ReadSet)(nil),              // 36: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 37: quorate.core.v1.ReadCheckRequest
+	(*ReadCheckReply)(nil),       // 38: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 39: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 40: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 41: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 42: quorate.v1.Command
+	(*wire.Query)(nil),           // 43: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 44: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 45: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 46: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 47: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 48: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 49: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 50: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 51: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 52: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 53: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 54: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 55: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	39, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	40, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	42, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	43, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	41, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	42, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	43, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	44, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	44, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	45, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	46, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	47, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	45, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	48, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
 	26, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
@@ -3983,12 +4199,12 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	11, // 20: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
 	17, // 22: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	39, // 23: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	46, // 24: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	42, // 23: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	49, // 24: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
 	12, // 25: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
 	13, // 26: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	47, // 27: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	39, // 28: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	50, // 27: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	42, // 28: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
 	16, // 29: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
 	16, // 30: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 31: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
@@ -3997,21 +4213,21 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	17, // 34: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 35: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 36: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	48, // 37: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	51, // 37: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
 	17, // 38: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	49, // 39: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	52, // 39: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 40: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 41: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
 	14, // 42: quorate.core.v1.Outcome.decider_change:type_name -> quorate.core.v1.DeciderChange
 	16, // 43: quorate.core.v1.Outcome.decider_reads:type_name -> quorate.core.v1.Read
-	50, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	51, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	53, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	54, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
 	22, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
 	23, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
 	21, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
 	20, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	52, // 50: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	48, // 51: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	55, // 50: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	51, // 51: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
 	13, // 52: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
 	10, // 53: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
 	8,  // 54: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
@@ -4019,14 +4235,18 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	8,  // 56: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
 	9,  // 57: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
 	2,  // 58: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	38, // 59: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	36, // 60: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	37, // 61: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	41, // 59: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	39, // 60: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	40, // 61: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	37, // 62: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	38, // 63: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	16, // 64: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	36, // 65: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4062,7 +4282,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -22,6 +22,7 @@ type Store struct {
 	kv.Store
 	isArmed       atomic.Bool
 	hasChangedRow bool
+	isDropping    atomic.Bool
 	// corruptRows holds the corrupt rows that have not been written since.
 	corruptRows map[string][]byte
 	isDiscarded atomic.Bool
@@ -32,6 +33,9 @@ func (s *Store) CorruptNextRows() {
 	s.isDiscarded.Store(false)
 	s.isArmed.Store(true)
 }
+
+// DropNextRow discards the next write of a row, which no checksum shows. It is safe for concurrent use.
+func (s *Store) DropNextRow() { s.isDropping.Store(true) }
 
 // CancelCorruption reverses a CorruptNextRows that has not changed a row yet. Call it between entries.
 func (s *Store) CancelCorruption() { s.isArmed.Store(false) }
@@ -46,6 +50,8 @@ func (s *Store) Set(key, value []byte) {
 	const flippedBit = 2
 	s.forgetCorruptRow(key)
 	switch {
+	case key[0] == rowPrefix && s.isDropping.Swap(false):
+		return
 	case s.isArmed.Load() && key[0] == rowPrefix && len(value) > 1:
 		value = bytes.Clone(value)
 		value[len(value)-1] ^= flippedBit
