@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/uuid"
 
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -51,13 +52,15 @@ type PartitionReport struct {
 	RolledForwardLeafCount uint64 `json:"rolled_forward_leaf_count"`
 	// PendingAttemptCount counts the transactions in flight whose home is this partition.
 	PendingAttemptCount uint64 `json:"pending_attempt_count"`
+	// DecidedCommandIDs are those of them that have committed. They are kept, and get a receipt of the new epoch.
+	DecidedCommandIDs []uuid.UUID `json:"decided_command_ids"`
 	// PendingIntentCount counts the intents that reconciliation will look up.
 	PendingIntentCount uint64 `json:"pending_intent_count"`
 
 	// DiscardedLeafCount counts the leaves after the cut that the backup or the archive holds.
 	DiscardedLeafCount uint64 `json:"discarded_leaf_count"`
-	// DiscardedCommandIDs were submitted in those entries, or are in flight at the cut.
-	// An ID may be a retry of a command that was kept.
+	// DiscardedCommandIDs were submitted in those entries, or are undecided at the cut.
+	// Only an ID that is older than the dedup retention may be a retry of a command that was kept.
 	DiscardedCommandIDs []uuid.UUID `json:"discarded_command_ids"`
 	// DiscardedIsIncomplete is true if there were too many IDs, or the rest of the archive could not be read.
 	DiscardedIsIncomplete bool `json:"discarded_is_incomplete"`
@@ -78,6 +81,10 @@ func ReadReport(directory string) (*Report, error) {
 
 func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
 	report := &Report{FormatVersion: reportFormatVersion, ClusterID: manifest.Cluster.ID, Backup: manifest.Name, BackupTime: manifest.GetCutTime()}
+	var machines []*core.Machine
+	for _, p := range partitions {
+		machines = append(machines, p.machine)
+	}
 	for _, p := range partitions {
 		added := describePartition(p.machine.GetStatus(), manifest.CutUnixNanos, p.manifest.End.TreeSize)
 		if added.newestEpoch = added.Epoch; p.lineage != nil {
@@ -85,7 +92,11 @@ func buildReport(manifest *Manifest, partitions []*partitionReplay) *Report {
 		}
 		added.DiscardedIsIncomplete = p.lineage == nil || p.isArchiveUnreadable
 		added.addKeptEpochs(p.machine.GetLineage().ListEpochs())
-		added.addDiscardedEntries(p)
+		decidedIDs, undecidedIDs := p.machine.ListPendingCommandIDs(machines)
+		for _, id := range decidedIDs {
+			added.DecidedCommandIDs = append(added.DecidedCommandIDs, uuid.UUID(id))
+		}
+		added.addDiscardedEntries(p, undecidedIDs)
 		if report.LostAfter.IsZero() || added.LostAfter.Before(report.LostAfter) {
 			report.LostAfter = added.LostAfter
 		}
@@ -100,7 +111,7 @@ func describePartition(status *wire.PartitionStatus, cutUnixNanos int64, backupT
 		TreeSize: status.TreeSize, AuditRoot: hex.EncodeToString(status.AuditRoot),
 		LostAfter:              convertTime(max(status.LogUnixNanos, cutUnixNanos)),
 		RolledForwardLeafCount: status.TreeSize - min(status.TreeSize, backupTreeSize),
-		PendingAttemptCount:    status.PendingAttemptCount, DiscardedCommandIDs: []uuid.UUID{},
+		PendingAttemptCount:    status.PendingAttemptCount, DecidedCommandIDs: []uuid.UUID{}, DiscardedCommandIDs: []uuid.UUID{},
 	}
 	for _, outbox := range status.Outboxes {
 		report.PendingIntentCount += outbox.PendingCount
@@ -119,8 +130,11 @@ func (r *PartitionReport) addKeptEpochs(epochs []*corepb.Epoch) {
 }
 
 // addDiscardedEntries reads the entries of p that were not applied.
-func (r *PartitionReport) addDiscardedEntries(p *partitionReplay) {
+func (r *PartitionReport) addDiscardedEntries(p *partitionReplay, undecidedIDs [][]byte) {
 	isListed := map[uuid.UUID]bool{}
+	for _, id := range r.DecidedCommandIDs {
+		isListed[id] = true
+	}
 	addCommandID := func(encoded []byte) {
 		switch id, err := uuid.FromBytes(encoded); {
 		case err != nil || isListed[id]:
@@ -131,14 +145,16 @@ func (r *PartitionReport) addDiscardedEntries(p *partitionReplay) {
 		}
 	}
 	// These were submitted before the cut, and any receipt of theirs is after it.
-	for _, id := range p.machine.GetHolds().ListPendingCommandIDs() {
+	for _, id := range undecidedIDs {
 		addCommandID(id)
 	}
 	var err error
 	for entry := p.next; entry != nil && err == nil; entry, err, _ = p.readEntry() {
 		r.DiscardedLeafCount = entry.getTreeSize() - min(entry.getTreeSize(), r.TreeSize)
 		for _, item := range entry.decoded.Items {
-			addCommandID(item.GetCommand().GetId())
+			if command := item.GetCommand(); command != nil && p.machine.GetDedup().FindReceipt(command.Id, command.Home).Record == nil {
+				addCommandID(command.Id)
+			}
 			if change := item.GetScopeChange(); change != nil {
 				p.discardedScopes = append(p.discardedScopes, ledger.KeyScopes{change.Gateway: change.KeyScope})
 			}

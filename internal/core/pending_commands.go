@@ -3,15 +3,38 @@ package core
 import (
 	"bytes"
 	"slices"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
 )
 
-// ListPendingCommandIDs returns the IDs of the clients' undecided commands whose home is this partition, in order.
-func (t *HoldTable) ListPendingCommandIDs() (ids [][]byte) {
-	for key, hold := range t.byDedupKey {
-		if hold.Attempt.Send == nil {
-			ids = append(ids, key.id[:])
+// ListPendingCommandIDs returns, in order, the IDs of the clients' commands whose outcome this home has not applied.
+// The decided ones have committed on one of machines, which are all partitions of a consistent cut.
+func (m *Machine) ListPendingCommandIDs(machines []*Machine) (decided, undecided [][]byte) {
+	isDecided := map[uint64]bool{}
+	for _, decider := range machines {
+		// The home has logged what it has acknowledged, so the channel has every outcome that is missing here.
+		channel := decider.channels.GetChannel(m.partition)
+		for sequence := channel.GetAcknowledged().GetSequence() + 1; sequence <= channel.GetSent().GetSequence(); sequence++ {
+			message := &corepb.ChannelMessage{}
+			if err := message.UnmarshalVT(decider.channels.readMessage(m.partition, sequence).Message); err != nil {
+				decider.store.recordFault(err)
+			}
+			if outcome := message.GetOutcome(); len(outcome.GetDeciderLeafHash()) > 0 && outcome.Home == uint32(m.partition) {
+				isDecided[outcome.Number] = true
+			}
 		}
 	}
-	slices.SortFunc(ids, bytes.Compare)
-	return ids
+	for key, held := range m.holds.byDedupKey {
+		switch {
+		case isSent(key.id[:]):
+		// A route without another partition is that of a decided change to the reference tables.
+		case isDecided[held.Attempt.Number] || len(held.Attempt.Route) == 1:
+			decided = append(decided, key.id[:])
+		default:
+			undecided = append(undecided, key.id[:])
+		}
+	}
+	slices.SortFunc(decided, bytes.Compare)
+	slices.SortFunc(undecided, bytes.Compare)
+	return decided, undecided
 }
