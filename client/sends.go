@@ -62,11 +62,12 @@ func (c *Client) ListFailedSends(ctx context.Context, partition int, cursor stri
 
 // DiscardBlockedSends makes partition drop the sends to a module's handler that are blocked or have failed.
 // Sends that fail later are kept. Retries run it once. It fails with CodeNotFound if the partition has no such send.
+// It waits for the sends that are being retried, which may commit, and fails with CodeOutcomeUnknown if they stay undecided.
 func (c *Client) DiscardBlockedSends(ctx context.Context, partition int, module, handler string) error {
 	return c.postSendDiscard(ctx, FailedSend{Partition: partition, Module: module, Handler: handler}, "")
 }
 
-// DiscardFailedSend drops one result of ListFailedSends, unless a retry commits it first.
+// DiscardFailedSend drops one result of ListFailedSends. It fails with CodeNotFound if a retry commits it first.
 func (c *Client) DiscardFailedSend(ctx context.Context, send FailedSend) error {
 	return c.postSendDiscard(ctx, send, "/"+send.CommandID.String())
 }

@@ -14,7 +14,7 @@ import (
 
 type sendsCommand struct {
 	List    sendsListCommand    `cmd:"" help:"List the sends that have failed or are blocked, and wait for a retry."`
-	Discard sendsDiscardCommand `cmd:"" help:"Drop the failed and blocked sends to one handler. The dropped sends never run; a retry that is in flight is not dropped."`
+	Discard sendsDiscardCommand `cmd:"" help:"Drop the failed and blocked sends to one handler. The dropped sends never run. It waits for the retries that are in flight, which may commit."`
 }
 
 // iterateFailedSends covers every partition, and ends after the first error.

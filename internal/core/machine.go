@@ -229,7 +229,11 @@ func (m *Machine) applyItem(item *corepb.Item, planned *plannedCommand, intent *
 	case *corepb.Item_SignedNote:
 		m.notes.storeSignedNote(operation.SignedNote)
 	case *corepb.Item_EffectOperation:
-		return m.operations.applyEffectOperation(operation.EffectOperation, item.KnownGateways)
+		result := m.operations.applyEffectOperation(operation.EffectOperation, item.KnownGateways)
+		if operation.EffectOperation.Action == wire.EffectAction_EFFECT_ACTION_DISCARD_SENDS {
+			return m.sends.confirmDiscard(operation.EffectOperation.Key, result)
+		}
+		return result
 	case *corepb.Item_StageModule:
 		return m.modules.stageModule(operation.StageModule)
 	case *corepb.Item_ActivateModule:

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"encoding/hex"
 	"testing"
 	"time"
 
@@ -22,5 +23,44 @@ func TestDiscardKeepsAnOverdueSendThatIsBlockedOnlyAfterwards(t *testing.T) {
 	c.deployReceiver("v3", 3)
 	c.runSendsFor(time.Second)
 	require.Equal(t, "- 1", c.run("get:a/2:discarded get:a/2:kept", "a/2"))
+	c.requireNoSends()
+}
+
+// startRetry leaves the retry of a failed send in an attempt of partition 0, under receiverVersion, and returns its target.
+func (c *testCluster) startRetry(receiverVersion string) string {
+	c.deployReceiver("faulty", 3)
+	c.run("send:a/1+b/1:receiver:add.a/1.a,panic.faulty", "a/1")
+	c.runSendsFor(0)
+	target := "receiver/run2/" + hex.EncodeToString(c.listFailedSends()[0].CommandId)
+	c.deployReceiver(receiverVersion, 4)
+	c.advanceTime(time.Minute)
+	c.applyItems(0)
+	require.Equal(c.t, uint64(1), c.partitions[0].GetStatus().PendingAttemptCount)
+	return target
+}
+
+func TestDiscardDoesNotSucceedForARetryThatCommits(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	target := c.startRetry("correct")
+	c.submit(c.newCommand("send:a/2:receiver:panic", "a/2"))
+	require.Len(t, c.listFailedSends(), 1)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.discardSends(target))
+	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.discardSends("receiver/run2"))
+	c.deliverAll()
+	require.Equal(t, "1", c.run("get:a/1:a", "a/1"))
+	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.discardSends(target))
+	require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run2"))
+	c.requireReplayMatches()
+}
+
+func TestDiscardDropsASendWhoseRetryInFlightFails(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	c.startRetry("faulty")
+	c.reopen(0)
+	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.discardSends("receiver/run2"))
+	c.deliverAll()
+	c.deployReceiver("correct", 5)
+	c.runSendsFor(time.Minute)
+	require.Equal(t, "-", c.run("get:a/1:a", "a/1"))
 	c.requireNoSends()
 }

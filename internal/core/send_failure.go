@@ -4,10 +4,7 @@ package core
 // run commits nothing, and the send is retried until it commits or an operator discards it.
 
 import (
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -67,35 +64,6 @@ func expediteRetries(metadata *corepb.Metadata, module string) {
 			setThrottleEnd(queue, budgetKey{module, true}, metadata.LogUnixNanos+1)
 		}
 	}
-}
-
-func makeDiscardKey(target string) []byte { return append([]byte{discardPrefix}, target...) }
-
-// discardSends marks the sends to target that are blocked or have failed by now. Each is dropped
-// when it is next due, so no entry has to scan the queue. The target is "module/handler", and
-// "module/handler/ID" with a hexadecimal command ID selects one send.
-func (q *SendQueue) discardSends(target string) Result {
-	queue := q.metadata.Sends
-	if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
-		return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
-	}
-	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(q.metadata.LogUnixNanos)))
-	module, _, _ := strings.Cut(target, "/")
-	expediteRetries(q.metadata, module)
-	return Result{}
-}
-
-// isDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
-func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
-	target := command.Module + "/" + command.Handler
-	targets := []string{target}
-	if hasSubqueues(q.metadata) {
-		targets = append(targets, target+"/"+hex.EncodeToString(command.Id))
-	}
-	return slices.ContainsFunc(targets, func(marked string) bool {
-		stored := q.store.Get(makeDiscardKey(marked))
-		return len(stored) == 8 && sinceUnixNanos <= int64(binary.BigEndian.Uint64(stored))
-	})
 }
 
 // notifySender queues the command, if the sender has declared one, that receives the rejection of send.

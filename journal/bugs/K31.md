@@ -11,7 +11,7 @@
 | C3 | A send after a restore | It runs once in the remaining history, with the same keys. |
 | C4 | What needs an operator | Four more rows |
 | C5 | Commands without the control group | **Gap:** they stop after 30 s if most nodes are dead too. |
-| C6 | `sends discard` | **Gap:** it misses a retry in flight. The help says so. |
+| C6 | `sends discard` | It [waits for a retry in flight](discard_misses_retry_in_flight.md). |
 | C7 | `token revoke` | It waits for a majority, and `cluster recover` needs the secret. **Gap:** nodes that are cut off. |
 | C8 | `check` | The help points to what it does not cover. |
 | C9 | A looping handler | One second is for the default fuel limit, a minute for the highest. |

@@ -17,7 +17,7 @@ just before that entry. Their archives are equal, so a restore must treat them a
 | Answer | Why not |
 |---|---|
 | The first receipt | Its root covers an entry that no longer exists. Even if `--until` has only excluded that entry, the receipt would have no proof. |
-| `too_old`, with the decision kept | It fits the promise's wording. But it is how a sender recognizes a lost command, and both releases' runbooks say to resubmit those. A changed receipt would become a second payment. |
+| `too_old`, with the decision kept | It fits the promise's wording. But it is how a sender recognizes a lost command, and the released runbook says to resubmit those. A changed receipt would become a second payment. |
 | `too_old`, with the decision cut off | The decider's entry and its successors also hold the receipts of transactions whose home it is. Their decisions must then go too, and so on, to a moment without any transaction in flight. Under load there is none after the backup, and each step discards acknowledged commands. |
 
 The last two were rejected by this reasoning, and not built.

@@ -1,0 +1,110 @@
+package core
+
+// A retry that is in an attempt cannot be stopped, since its decider may have committed.
+// From protocol 3, a discard therefore succeeds only once none of its sends is in one.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/version"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// listDiscardTargets returns the target of all sends to the handler of command, and that of command alone.
+func listDiscardTargets(command *wire.Command) []string {
+	target := command.GetModule() + "/" + command.GetHandler()
+	return []string{target, target + "/" + hex.EncodeToString(command.GetId())}
+}
+
+func makeDiscardKey(target string) []byte { return append([]byte{discardPrefix}, target...) }
+
+// discardSends marks the sends to target that are blocked or have failed by now. Each is dropped
+// when it is next due, so no entry has to scan the queue. The target is "module/handler", and
+// "module/handler/ID" with a hexadecimal command ID selects one send.
+func (q *SendQueue) discardSends(target string) Result {
+	if refusal := q.checkDiscard(target); refusal.Code != wire.Code_CODE_OK {
+		return refusal
+	}
+	q.store.Set(makeDiscardKey(target), binary.BigEndian.AppendUint64(nil, uint64(q.metadata.LogUnixNanos)))
+	module, _, _ := strings.Cut(target, "/")
+	expediteRetries(q.metadata, module)
+	return Result{}
+}
+
+// isDiscarded reports whether an operator has discarded the sends like command at or after sinceUnixNanos.
+func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) bool {
+	targets := listDiscardTargets(command)
+	if !hasSubqueues(q.metadata) {
+		targets = targets[:1]
+	}
+	return slices.ContainsFunc(targets, func(marked string) bool {
+		stored := q.store.Get(makeDiscardKey(marked))
+		return len(stored) == 8 && sinceUnixNanos <= int64(binary.BigEndian.Uint64(stored))
+	})
+}
+
+// checkDiscard returns the refusal of a discard of target, or the zero Result.
+func (q *SendQueue) checkDiscard(target string) Result {
+	queue, hasRetryInFlight := q.metadata.Sends, len(q.listRetriesInFlight(target)) > 0
+	if segments := strings.Split(target, "/"); len(segments) == 3 && q.metadata.Version >= version.Third {
+		if hasRetryInFlight {
+			return newRefusal(wire.Code_CODE_UNAVAILABLE, "a retry of the send is in flight, and may commit")
+		}
+		if id, _ := hex.DecodeString(segments[2]); !q.hasFailedSend(segments[0], id, target) {
+			return newRefusal(wire.Code_CODE_NOT_FOUND,
+				"partition %d has no such blocked or failed send; a retry may have committed it", q.partition)
+		}
+	}
+	if queue.GetBlockedCount()+queue.GetFailedCount() == 0 && !hasRetryInFlight {
+		return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
+	}
+	return Result{}
+}
+
+// hasFailedSend scans the keys of the blocked and failed sends to module for the one with id and target.
+func (q *SendQueue) hasFailedSend(module string, id []byte, target string) (isFound bool) {
+	prefix := append(append(makeSubqueueClassPrefix(true), module...), 0)
+	q.store.Scan(prefix, kv.GetPrefixEnd(prefix), func(key, value []byte) bool {
+		if bytes.Equal(key[len(key)-commandIDBytes:], id) {
+			send := &corepb.Send{}
+			q.store.decodeRecord(key, value, send)
+			isFound = slices.Contains(listDiscardTargets(send.Command), target)
+		}
+		return !isFound
+	})
+	return isFound
+}
+
+// listRetriesInFlight returns this home's attempts of failed sends to target, in no order, and none below protocol 3.
+func (q *SendQueue) listRetriesInFlight(target string) (attempts []*corepb.Attempt) {
+	if q.metadata.Version < version.Third {
+		return nil
+	}
+	for _, held := range q.holds.byDedupKey {
+		if held.Attempt.Send.GetFailure() != nil && slices.Contains(listDiscardTargets(held.Attempt.Command), target) {
+			attempts = append(attempts, held.Attempt)
+		}
+	}
+	return attempts
+}
+
+// confirmDiscard withholds the receipt in result while a send that a discard of target has marked may still commit.
+func (q *SendQueue) confirmDiscard(target string, result Result) Result {
+	markedCount := 0
+	for _, attempt := range q.listRetriesInFlight(target) {
+		if q.isDiscarded(attempt.Command, attempt.Send.Failure.FirstUnixNanos+1) {
+			markedCount++
+		}
+	}
+	if result.Record == nil || markedCount == 0 {
+		return result
+	}
+	return newRefusal(wire.Code_CODE_OUTCOME_UNKNOWN,
+		"partition %d has recorded the discard, but %d retries are in flight, and may commit", q.partition, markedCount)
+}
