@@ -32,7 +32,7 @@ type ChannelTable struct {
 	// mismatchedPeers is not empty once the partition has halted.
 	mismatchedPeers []group.ID
 	comparison      comparisonSummary
-	// maxPeerFenceUnixNanos bounds the fences of the cold starts that peers have reported. It is not stored.
+	// maxPeerFenceUnixNanos bounds the fences of the cold starts that peers have reported. Only protocol 3 stores that bound.
 	maxPeerFenceUnixNanos int64
 	// positions holds the newest known position of other partitions.
 	positions           session.NewestPositions

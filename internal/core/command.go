@@ -27,8 +27,9 @@ type call struct {
 	send *corepb.Send
 	// fuelLimit is 0 unless the module is throttled. A run that reaches it is aborted.
 	fuelLimit uint64
-	// sessionToken is empty unless a query has one.
-	sessionToken []byte
+	// sessionToken and mayPrecedePeerFence are those of the request's Item.
+	sessionToken        []byte
+	mayPrecedePeerFence bool
 	// handlerSeed is empty unless the attempt has changed its decider.
 	handlerSeed []byte
 	// mayChangeDecider makes a run record its local reads.
@@ -183,7 +184,7 @@ func (m *Machine) finishCall(
 			"the command adds to a send queue that has reached its limit of %d bytes", maxQueuedSendBytesForClients)
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SESSION_LOST:
 		return newRefusal(wire.Code_CODE_SESSION_LOST,
-			"session token names history that another partition of the query has discarded")
+			"session token names history that another partition of the request has discarded")
 	case outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_SEND_FAILED:
 		return Result{SendFailure: outcome.Rejection}
 	case isAborted(outcome) && !isSent(c.command.Id):

@@ -46,21 +46,29 @@ func IsIDBefore(id []byte, unixNanos int64) bool {
 }
 
 // MayMeetFence reports whether the ID of command is before this partition's fence, or may be before that of
-// another partition that it needs. The result may differ between replicas, so no entry may depend on it.
+// another partition that it declares. The result may differ between replicas, so no entry may depend on it.
 func (m *Machine) MayMeetFence(command *wire.Command) bool {
 	switch {
 	case IsIDBefore(command.GetId(), m.metadata.FenceUnixNanos):
 		return true
-	case !IsIDBefore(command.GetId(), m.channels.maxPeerFenceUnixNanos):
+	case !m.channels.MayPrecedePeerFence(command.GetId()):
 		return false
 	}
 	resolved, refusal := m.modules.resolveActiveCall(&schema.Resolver{}, command)
 	return refusal.Code == wire.Code_CODE_OK && !resolved.isAllLocal
 }
 
+// MayPrecedePeerFence reports whether id may be before the fence of another partition. The result may differ between replicas.
+func (t *ChannelTable) MayPrecedePeerFence(id []byte) bool {
+	return IsIDBefore(id, max(t.maxPeerFenceUnixNanos, t.metadata.PeerFenceUnixNanos))
+}
+
 // estimatePeerFence takes a batch before channel records its epoch. That epoch began before the current entry.
 func (t *ChannelTable) estimatePeerFence(channel *corepb.Channel, batch *corepb.ChannelBatch) {
 	if batch.SenderEpoch > channel.PeerEpoch && batch.ComparisonRequested {
 		t.maxPeerFenceUnixNanos = t.metadata.LogUnixNanos + MaxClockSkewNanos + fenceMarginNanos
+		if t.metadata.Version >= version.Third {
+			t.metadata.PeerFenceUnixNanos = t.maxPeerFenceUnixNanos
+		}
 	}
 }

@@ -34,6 +34,7 @@ func (m *Machine) planCommands(p *planner, items []*corepb.Item) []plannedComman
 			break
 		}
 		resolved, refusal := m.modules.resolveActiveCall(&p.resolver, command)
+		resolved.sessionToken, resolved.mayPrecedePeerFence = item.SessionToken, item.MayPrecedePeerFence
 		p.commands = append(p.commands, plannedCommand{m.scratch.identifyCommand(command), resolved, refusal})
 	}
 	m.prefetchRows(p)

@@ -42,6 +42,9 @@ var (
 // beginAttempt runs on the home, with an attempt that has only what earlier runs
 // have discovered. The attempt keeps c's versions through every restart.
 func (m *Machine) beginAttempt(c *call, identity requestIdentity, attempt *corepb.Attempt) Result {
+	if c.mayPrecedePeerFence {
+		return newRefusal(wire.Code_CODE_UNAVAILABLE, "the command ID may precede the fence of another partition's cold start; renew it")
+	}
 	attempt.Route = m.locator.planRoute(c, attempt)
 	isRestart := len(attempt.Priority) > 0 // Below protocol 3, a restart counts as a new attempt.
 	if c.send != nil && (m.holds.isSendShareFull(c.command.Module, attempt.Route) || !isRestart && m.isAnyEntityAwaited(c)) {

@@ -24,10 +24,23 @@ func (l *leader) getEntryTerm() uint32 {
 
 // getItemSessionToken returns Item.session_token for r.
 func (l *leader) getItemSessionToken(r *request) []byte {
-	if r.GetQuery() == nil || !l.canLogPositions() {
+	if len(r.session) == 0 || !l.canLogPositions() {
 		return nil
 	}
-	return r.SessionToken
+	if r.GetQuery() != nil {
+		return r.SessionToken
+	}
+	// A peer has all positions of its current epoch. It serves in a later one only once this partition has logged that.
+	var doubtful session.Vector
+	for _, position := range r.session {
+		if epoch := l.machine.GetChannels().GetChannel(position.Partition).GetPeerEpoch(); epoch != 0 && epoch != position.Epoch {
+			doubtful = append(doubtful, position)
+		}
+	}
+	if len(doubtful) == 0 || r.GetCommand() == nil {
+		return nil
+	}
+	return doubtful.Encode()
 }
 
 // getEntryCreationTime returns Entry.created_unix_nanos for a new entry.

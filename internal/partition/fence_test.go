@@ -1,13 +1,11 @@
 package partition
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -73,10 +71,9 @@ func TestUndeclaredReadDoesNotMeetTheFenceOfAnotherPartition(t *testing.T) {
 	c.RunFor(time.Second)
 	command := c.newCommand("get:b/1:a add:a/1:a", "a/1")
 	command.HasRenewableId = true
-	knownbug.ExpectFailure(t, "K10", func() error {
-		if c.call(command).Code == wire.Code_CODE_TOO_OLD {
-			return errors.New("a command that never ran ended as too_old")
-		}
-		return nil
-	})
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.call(command).Code)
+	c.RunFor(2 * time.Second)
+	renewed := c.newCommand("get:b/1:a add:a/1:a", "a/1")
+	renewed.HasRenewableId = true
+	c.requireResult("- 1", c.call(renewed))
 }

@@ -209,6 +209,7 @@ func (l *leader) proposeEntry() bool {
 		r.inLog = true
 		item := makeItem(r.Request)
 		item.SessionToken = l.getItemSessionToken(r)
+		item.MayPrecedePeerFence = r.HasRenewableId && l.machine.GetChannels().MayPrecedePeerFence(r.GetCommand().GetId()) && l.canLogPositions()
 		if r.GetEffectOperation().GetAction() == wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION && entry.Version >= version.Third {
 			item.KnownGateways = listKnownGateways(l.config.Cluster)
 		}

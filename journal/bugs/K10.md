@@ -16,12 +16,12 @@ A home knew only its own fence, so it passed a fresh ID to a partition whose col
 
 The margin precedes whichever of the timeout and the context ends first, and TypeScript has it too (both from commit 9f5161b).
 When a home logs a peer's new epoch, it bounds that peer's fence by the log time plus 1.75 s. Until then its leader refuses renewable
-commands that declare an entity of another partition, as in [K9](K9.md). The bound is in memory only, and no entry depends on it.
+commands that declare an entity of another partition, as in [K9](K9.md).
 
-`too_old` remains for a command that was passed on before the home learned of the cold start: nothing can show that it never ran. It also remains,
-for at most 1.5 s after a cold start, for one that reaches the other partition only by an undeclared read, or whose home's leader has restarted meanwhile.
-A home cannot foresee an undeclared read, and refusing all its commands would stop every partition at each cold start of one.
-`TestUndeclaredReadDoesNotMeetTheFenceOfAnotherPartition` is an expected failure.
+That left undeclared reads, which a leader cannot foresee, and a leader that had restarted and lost the bound. From protocol 3 the bound is stored, and the leader marks each
+renewable command before it in the entry. A marked command runs if it stays local, and is refused where it would begin an attempt.
+
+A command that was passed on before its home learned of the cold start is in flight, and ends as `too_old` like any other: lost history may have decided it.
 
 ## Cost
 
@@ -29,5 +29,6 @@ After a partition's cold start, commands across partitions with renewable IDs wa
 
 ## Tests
 
-`TestContextDeadlineInterruptsNoRetryOfARefusedCommand` and `TestRenewableIDDoesNotMeetTheFenceOfAnotherPartition` failed before the fix.
+`TestContextDeadlineInterruptsNoRetryOfARefusedCommand`, `TestRenewableIDDoesNotMeetTheFenceOfAnotherPartition`,
+`TestUndeclaredReadDoesNotMeetTheFenceOfAnotherPartition` and `TestBoundOfAPeerFenceSurvivesARestart` failed before the fix.
 TypeScript has "the timeout interrupts no retry of a refused command".

@@ -10,8 +10,7 @@ Only the home compared the token with its history.
 
 From protocol 3, a query's log item and its attempt carry the token, also through restarts for undeclared rows. Each partition on the route checks it, and ends the attempt with `session_lost`.
 
-A command's token is still checked only on its home. A command runs on the current state whatever its session has seen, and its answer's token keeps the lost
-position for the next read. Logging a token with each command would add several hundred bytes to each.
+[Commands](command_ignores_lost_session.md) had the same bug.
 
 ## Cost
 

@@ -364,12 +364,14 @@ type Item struct {
 	Operation isItem_Operation `protobuf_oneof:"operation"`
 	// From protocol 3, with the end of a reconciliation: every gateway that lost history may have called, if that is known.
 	KnownGateways []string `protobuf:"bytes,210,rep,name=known_gateways,json=knownGateways,proto3" json:"known_gateways,omitempty"`
-	// From protocol 3: the session token of a query.
+	// From protocol 3: the session token of a query. Of a command's, only the positions that another partition may have lost.
 	SessionToken []byte `protobuf:"bytes,170,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// From protocol 3: the reads that an earlier try of a query has discovered.
-	Discovered    []*Read `protobuf:"bytes,200,rep,name=discovered,proto3" json:"discovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Discovered []*Read `protobuf:"bytes,200,rep,name=discovered,proto3" json:"discovered,omitempty"`
+	// From protocol 3: the client can renew the command's ID, which may precede a peer's fence. It begins no attempt.
+	MayPrecedePeerFence bool `protobuf:"varint,220,opt,name=may_precede_peer_fence,json=mayPrecedePeerFence,proto3" json:"may_precede_peer_fence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -545,6 +547,13 @@ func (x *Item) GetDiscovered() []*Read {
 		return x.Discovered
 	}
 	return nil
+}
+
+func (x *Item) GetMayPrecedePeerFence() bool {
+	if x != nil {
+		return x.MayPrecedePeerFence
+	}
+	return false
 }
 
 type isItem_Operation interface {
@@ -2073,9 +2082,11 @@ type Metadata struct {
 	// From protocol 3.
 	ForwardedSends []*ForwardedSends `protobuf:"bytes,91,rep,name=forwarded_sends,json=forwardedSends,proto3" json:"forwarded_sends,omitempty"`
 	// From protocol 3: with its ID and home, this gives a command's handler its seed.
-	CommandSeed   []byte `protobuf:"bytes,92,opt,name=command_seed,json=commandSeed,proto3" json:"command_seed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommandSeed []byte `protobuf:"bytes,92,opt,name=command_seed,json=commandSeed,proto3" json:"command_seed,omitempty"`
+	// From protocol 3: a bound of the fences of the cold starts that peers have reported.
+	PeerFenceUnixNanos int64 `protobuf:"varint,220,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2274,6 +2285,13 @@ func (x *Metadata) GetCommandSeed() []byte {
 		return x.CommandSeed
 	}
 	return nil
+}
+
+func (x *Metadata) GetPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.PeerFenceUnixNanos
+	}
+	return 0
 }
 
 // ForwardedSends counts the sends of one module that wait in channels for their acknowledgement.
@@ -3783,7 +3801,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
-	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\"\xd5\a\n" +
+	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\"\x8b\b\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -3804,7 +3822,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x126\n" +
 	"\n" +
 	"discovered\x18\xc8\x01 \x03(\v2\x15.quorate.core.v1.ReadR\n" +
-	"discoveredB\v\n" +
+	"discovered\x124\n" +
+	"\x16may_precede_peer_fence\x18\xdc\x01 \x01(\bR\x13mayPrecedePeerFenceB\v\n" +
 	"\toperation\"\xfa\x01\n" +
 	"\vArchiveMark\x12\x1f\n" +
 	"\vafter_index\x18\x01 \x01(\x04R\n" +
@@ -3936,7 +3955,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12F\n" +
 	"\x0edecider_change\x18\xc8\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\x12;\n" +
-	"\rdecider_reads\x18\xc9\x01 \x03(\v2\x15.quorate.core.v1.ReadR\fdeciderReads\"\xe2\b\n" +
+	"\rdecider_reads\x18\xc9\x01 \x03(\v2\x15.quorate.core.v1.ReadR\fdeciderReads\"\x96\t\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3964,7 +3983,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fterm_last_index\x18\xab\x01 \x01(\x04R\rtermLastIndex\x122\n" +
 	"\x15dedup_retention_nanos\x18Z \x01(\x03R\x13dedupRetentionNanos\x12H\n" +
 	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\x12!\n" +
-	"\fcommand_seed\x18\\ \x01(\fR\vcommandSeed\"h\n" +
+	"\fcommand_seed\x18\\ \x01(\fR\vcommandSeed\x122\n" +
+	"\x15peer_fence_unix_nanos\x18\xdc\x01 \x01(\x03R\x12peerFenceUnixNanos\"h\n" +
 	"\x0eForwardedSends\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +

@@ -72,6 +72,7 @@ func (m *Item) CloneVT() *Item {
 		return (*Item)(nil)
 	}
 	r := new(Item)
+	r.MayPrecedePeerFence = m.MayPrecedePeerFence
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isItem_Operation }).CloneVT()
 	}
@@ -163,7 +164,9 @@ func (m *Item_EffectOperation) CloneVT() isItem_Operation {
 	}
 	r := new(Item_EffectOperation)
 	if rhs := m.EffectOperation; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.EffectOperation }); ok {
+		if vtpb, ok := interface{}(rhs).(interface {
+			CloneVT() *wirepb.EffectOperation
+		}); ok {
 			r.EffectOperation = vtpb.CloneVT()
 		} else {
 			r.EffectOperation = proto.Clone(rhs).(*wirepb.EffectOperation)
@@ -852,6 +855,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.Term = m.Term
 	r.TermLastIndex = m.TermLastIndex
 	r.DedupRetentionNanos = m.DedupRetentionNanos
+	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
 			r.Sends = vtpb.CloneVT()
@@ -1580,6 +1584,18 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MayPrecedePeerFence {
+		i--
+		if m.MayPrecedePeerFence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.KnownGateways) > 0 {
 		for iNdEx := len(m.KnownGateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -3366,6 +3382,13 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerFenceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerFenceUnixNanos))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TermLastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermLastIndex))
 		i--
@@ -5012,6 +5035,9 @@ func (m *Item) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MayPrecedePeerFence {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5912,6 +5938,9 @@ func (m *Metadata) SizeVT() (n int) {
 	}
 	if m.TermLastIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermLastIndex))
+	}
+	if m.PeerFenceUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerFenceUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7571,6 +7600,26 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownGateways = append(m.KnownGateways, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayPrecedePeerFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayPrecedePeerFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11869,6 +11918,25 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermLastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerFenceUnixNanos", wireType)
+			}
+			m.PeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16267,6 +16335,26 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KnownGateways = append(m.KnownGateways, stringValue)
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayPrecedePeerFence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayPrecedePeerFence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20503,6 +20591,25 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermLastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerFenceUnixNanos", wireType)
+			}
+			m.PeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
