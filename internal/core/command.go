@@ -30,10 +30,6 @@ type call struct {
 	// sessionToken and mayPrecedePeerFence are those of the request's Item.
 	sessionToken        []byte
 	mayPrecedePeerFence bool
-	// handlerSeed is empty unless the attempt has changed its decider.
-	handlerSeed []byte
-	// mayChangeDecider makes a run record its local reads.
-	mayChangeDecider bool
 }
 
 func (c *call) isQuery() bool { return c.handler.Kind == wire.HandlerKind_HANDLER_KIND_QUERY }
@@ -81,8 +77,7 @@ func resolveCall(
 func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, Result) {
 	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
 	resolved, refusal := resolveCall(resolver, attempt.Command, version, linked)
-	resolved.sessionToken, resolved.handlerSeed = attempt.SessionToken, attempt.DeciderChange.GetHandlerSeed()
-	resolved.mayChangeDecider = len(attempt.Discovered) >= minObsoleteReadCount
+	resolved.sessionToken = attempt.SessionToken
 	return resolved, refusal
 }
 

@@ -49,6 +49,8 @@ type HoldTable struct {
 	// byRoute lists attempts in the order of their numbers.
 	byRoute   map[string][]*hold
 	homeCount int
+	// retained holds the locks that ended attempts have left to their successors, in order of attempt ID.
+	retained []*hold
 
 	partition group.ID
 	metadata  *corepb.Metadata
@@ -72,7 +74,11 @@ func (t *HoldTable) loadHolds() {
 			t.store.recordFault(fmt.Errorf("a stored hold of partition %d has no route", t.partition))
 			return
 		}
-		t.indexHold(&hold{stored, t.scratch.identifyCommand(stored.Attempt.Command)})
+		if stored.ExpiryUnixNanos != 0 {
+			t.indexRetainedLocks(&hold{Hold: stored})
+		} else {
+			t.indexHold(&hold{stored, t.scratch.identifyCommand(stored.Attempt.Command)})
+		}
 	}
 }
 

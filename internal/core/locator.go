@@ -41,9 +41,6 @@ func (l *locator) areAllLocal(accesses []schema.Access) bool {
 // planRoute returns the home, the other partitions in order of their first use, and the decider. attempt may be nil.
 func (l *locator) planRoute(c *call, attempt *corepb.Attempt) []uint32 {
 	decider, discovered := uint32(l.getPartition(c.getLastEntity())), attempt.GetDiscovered()
-	if readCount := attempt.GetDeciderChange().GetReadCount(); readCount > 0 {
-		decider = uint32(l.getRowPartition(discovered[readCount-1].Key))
-	}
 	route := append(make([]uint32, 0, 2), uint32(l.partition))
 	addEntity := func(entity string) {
 		if partition := uint32(l.getPartition(entity)); partition != decider && !slices.Contains(route, partition) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/group"
-	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // runBesideCounter runs script while the rows "first" and "second" of b/1 name other entities after each message.
@@ -48,7 +48,7 @@ func TestBusyLastEntityIsNotLockedBeforeARequestStarves(t *testing.T) {
 	require.Zero(t, conflictCount)
 }
 
-func TestChangeOfTheDeciderBringsTheReadsOfTheLastEntity(t *testing.T) {
+func TestReadsOfTheLastEntityDoNotProlongItsLock(t *testing.T) {
 	script := "scan:b/1:x:y:9 follow:b/1:first"
 	for index := range 200 {
 		script = fmt.Sprint("get:b/1:", index, " ", script)
@@ -68,16 +68,68 @@ func TestRemoteKeyMayDependOnABusyRow(t *testing.T) {
 }
 
 func TestRemoteKeysOnTwoPartitionsMayDependOnABusyRow(t *testing.T) {
-	result := newTestCluster(t, 0, 1, 2, 3).runBesideCounter("follow:b/1:first follow:b/1:second", "d/1", "b/1")
-	knownbug.ExpectFailure(t, "dependent_keys_on_two_partitions", func() error {
-		if result.Record == nil {
-			return fmt.Errorf("expected a receipt, got %+v", result)
-		}
-		return nil
-	})
+	for _, entityIDs := range [][]string{{"d/1", "b/1"}, {"b/1"}, {"d/1", "b/1", "d/2"}} {
+		c := newTestCluster(t, 0, 1, 2, 3)
+		result, _ := c.runRoundsBesideCounter(80, "follow:b/1:first follow:b/1:second", entityIDs...)
+		require.Equal(t, "1 1", c.formatResult(result), entityIDs)
+		c.requireIdle()
+		c.requireReplayMatches()
+	}
 }
 
-func TestChangeOfTheDeciderKeepsTheHandlerSeed(t *testing.T) {
+func TestDependentKeyMayBeAmongManyReadsOfTheLastEntity(t *testing.T) {
+	script := "follow:b/1:first"
+	for index := range 300 {
+		script = fmt.Sprintf("get:b/1:before%d %s get:b/1:after%[1]d", index, script)
+	}
+	require.NotNil(t, newTestCluster(t, 0, 1).runBesideCounter(script, "a/1", "b/1").Record)
+}
+
+func TestSendThatThrottlesItsModuleMayDependOnABusyRow(t *testing.T) {
+	c := newSendingCluster(t, 0, 1, 2)
+	c.runRoundsBesideCounter(600, "send:a/1+b/1:script:burn,follow.b/1.first,follow.b/1.second,add.a/1.a", "a/1")
+	c.requireNoSends()
+	require.Equal(t, "1", c.run("get:a/1:a", "a/1"))
+}
+
+// starveCommand returns once partition 1 has retained its lock on b/1, before the home has learned of that.
+func (c *testCluster) starveCommand() (getResult func() Result) {
+	getResult = c.startCommand(c.newCommand("follow:b/1:first", "a/1", "b/1"))
+	for range minObsoleteReadCount + 1 {
+		c.advanceTime(100 * time.Millisecond)
+		c.deliver(1, 0)
+		c.submit(c.newCommand(fmt.Sprint("put:b/1:first:a/n", c.lastSerial), "b/1"))
+		c.deliver(0, 1)
+	}
+	c.reopen(1)
+	require.True(c.t, c.partitions[1].holds.IsLocked("account:b/1"))
+	return getResult
+}
+
+func TestRetainedLockExpiresWithoutItsHome(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	getResult := c.starveCommand()
+	dueUnixNanos, _ := c.partitions[1].GetNextDueTime()
+	require.Equal(t, c.unixNanos+lockRetentionNanos, dueUnixNanos)
+	c.advanceTime(lockRetentionNanos)
+	c.applyItems(1)
+	require.NotNil(t, c.submit(c.newCommand("put:b/1:first:a/last", "b/1")).Record)
+	c.deliverAll()
+	require.Equal(t, "1", c.formatResult(getResult()))
+	require.Equal(t, "1", c.run("get:a/last:a", "a/last"))
+	c.requireIdle()
+}
+
+func TestHomeReleasesRetainedLocksIfItDoesNotRestart(t *testing.T) {
+	c := newTestCluster(t, 0, 1)
+	getResult := c.starveCommand()
+	c.partitions[0].metadata.FenceUnixNanos = c.unixNanos
+	c.deliverAll()
+	require.Equal(t, wire.Code_CODE_TOO_OLD, getResult().Code)
+	c.requireIdle()
+}
+
+func TestStarvingCommandKeepsTheHandlerSeed(t *testing.T) {
 	var seeds []string
 	for _, step := range []string{"get:b/1:first", "follow:b/1:first"} {
 		c := newTestCluster(t, 0, 1)
@@ -109,7 +161,7 @@ func TestLargeDeclaredRowsCostFewRestarts(t *testing.T) {
 	}
 }
 
-func TestChangedDeciderCommitsSendsAndIntentsOnce(t *testing.T) {
+func TestStarvingCommandCommitsSendsAndIntentsOnce(t *testing.T) {
 	c := newSendingCluster(t, 0, 1, 2)
 	result := c.runBesideCounter("follow:b/1:first emit:b/1:payment send:c/1:script:add.c/1.a", "a/1", "b/1")
 	require.Equal(t, "1", c.formatResult(result))

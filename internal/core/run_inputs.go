@@ -36,9 +36,6 @@ func (r *handlerRunner) getHandlerSeed(c *call, entrySeed audit.Hash) audit.Hash
 	if len(r.metadata.CommandSeed) == 0 || c.handler.Kind != wire.HandlerKind_HANDLER_KIND_COMMAND {
 		return entrySeed
 	}
-	if len(c.handlerSeed) > 0 {
-		return convertToHash(c.handlerSeed)
-	}
 	return r.scratch.digester.AddBytes(r.metadata.CommandSeed).AddBytes(c.command.Id).AddString(c.command.Home).Sum()
 }
 

@@ -113,6 +113,9 @@ func (m *Machine) passAttempt(
 // applyPrepare handles an attempt that arrives from the previous partition of its route.
 // Unless overload is nil, it ends the attempt.
 func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection) {
+	if retention := attempt.LockRetention; retention != nil {
+		defer m.runUnlockedCallbacks(m.holds.unlockRetained(attemptID{group.ID(attempt.Route[0]), retention.AttemptNumber}))
+	}
 	routeIndex := 1 + slices.Index(attempt.Route[1:], uint32(m.partition))
 	identity := m.scratch.identifyCommand(attempt.Command)
 	// The version is staged everywhere before it is active anywhere, so only lost history makes this fail.
@@ -186,7 +189,7 @@ func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity reque
 		return m.runner.runAttempt(attempt, c, &seed)
 	})
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
-		m.runner.planRestart(attempt, c, seed, outcome)
+		m.planRetention(attempt, outcome)
 	}
 	outcome = m.sends.limitSends(c, outcome, attempt.FullPartitions)
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || c.isQuery() {
@@ -240,11 +243,10 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 	// which must follow the outcomes on their channels.
 	for index, holder := range slices.Backward(holders) {
 		share := m.selectShare(outcome, group.ID(holder))
-		share.Home, share.Number = holders[0], attempt.Number
+		share.Home, share.Number, share.RetainsLocks = holders[0], attempt.Number, outcome.RetainsLocks
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
 			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
-			share.DeciderChange, share.DeciderReads = outcome.DeciderChange, outcome.DeciderReads
 		}
 		if group.ID(holder) == m.partition {
 			m.applyOutcome(share, nil)
@@ -258,9 +260,12 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 // applyOutcome applies this partition's share of an attempt and releases its locks.
 // Unless overload is nil, the attempt does not restart.
 func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection) {
-	held := m.holds.byAttempt[attemptID{group.ID(outcome.Home), outcome.Number}]
+	id := attemptID{group.ID(outcome.Home), outcome.Number}
+	held := m.holds.byAttempt[id]
 	if held == nil {
-		// Only lost history removes a hold early, and the channel that carried its attempt reports that.
+		// A second outcome releases retained locks. Otherwise only lost history
+		// removes a hold early, and the channel that carried its attempt reports that.
+		m.runUnlockedCallbacks(m.holds.unlockRetained(id))
 		return
 	}
 	switch {
@@ -275,7 +280,8 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 	stepApplyOutcome.Record()
 	m.holds.removeHold(held)
 	attempt := held.Attempt
-	if group.ID(outcome.Home) == m.partition {
+	switch {
+	case group.ID(outcome.Home) == m.partition:
 		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || outcome.MissingRead != nil {
 			m.holds.markOvertaken(attempt)
 		}
@@ -287,14 +293,24 @@ func (m *Machine) applyOutcome(outcome *corepb.Outcome, overload *wire.Rejection
 		if isSent(attempt.Command.Id) {
 			m.sends.settleSendAttempt(attempt, outcome, completion.Result)
 		}
-	} else if len(outcome.DeciderLeafHash) > 0 {
+		if outcome.RetainsLocks || attempt.LockRetention != nil {
+			m.releaseUnusedLocks(attempt, outcome, completion.Result)
+		}
+	case outcome.RetainsLocks:
+		m.holds.retainLocks(attempt, held.LockedEntities)
+	case len(outcome.DeciderLeafHash) > 0:
 		m.committer.commitOutcome(&leafInput{
 			kind: audit.KindParticipant, commandID: attempt.Command.Id, codeHash: attempt.CodeHash,
 			requestHash: held.identity.requestHash, seed: m.entry.deriveSeed(), unixNanos: outcome.UnixNanos,
 			outcome: outcome, handler: attempt.Command.Handler, home: attempt.Command.Home, send: attempt.Send,
 		})
 	}
-	for _, entity := range held.LockedEntities {
+	m.runUnlockedCallbacks(held.LockedEntities)
+}
+
+// runUnlockedCallbacks runs the callbacks that have waited for entities, except for those that are locked again.
+func (m *Machine) runUnlockedCallbacks(entities []string) {
+	for _, entity := range entities {
 		m.callbacks.runPendingCallbacks(entity)
 	}
 }
@@ -321,10 +337,19 @@ func (m *Machine) finishAttempt(held *hold, outcome *corepb.Outcome, overload *w
 		outcome.Status, outcome.Rejection = corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED, overload
 	default:
 		stepRestartAttempt.Record()
-		return m.beginAttempt(&resolved, held.identity, &corepb.Attempt{
-			Discovered: append(append(attempt.Discovered, outcome.DeciderReads...), outcome.MissingRead), FirstRun: outcome.MissingReadRun,
-			RestartCount: attempt.RestartCount + 1, Priority: attempt.Priority, DeciderChange: outcome.DeciderChange,
-		})
+		return m.beginAttempt(&resolved, held.identity, planRestart(attempt, outcome))
 	}
 	return m.finishCall(&resolved, held.identity, outcome, m.entry.deriveSeed(), "")
+}
+
+// planRestart returns the argument of beginAttempt that follows an attempt with a missing read.
+func planRestart(ended *corepb.Attempt, outcome *corepb.Outcome) *corepb.Attempt {
+	next := &corepb.Attempt{
+		Discovered: append(ended.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
+		RestartCount: ended.RestartCount + 1, Priority: ended.Priority,
+	}
+	if outcome.RetainsLocks {
+		next.LockRetention = &corepb.LockRetention{AttemptNumber: ended.Number, RestartCount: ended.LockRetention.GetRestartCount() + 1}
+	}
+	return next
 }

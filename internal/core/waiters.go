@@ -100,6 +100,9 @@ func (t *waiterTable) findYoungerHolder(entity string, priority []byte) *hold {
 	if holder == nil || len(priority) == 0 || bytes.Compare(priority, holder.Attempt.Priority) > 0 {
 		return nil
 	}
+	if holder.ExpiryUnixNanos != 0 && bytes.Equal(priority, holder.Attempt.Priority) {
+		return nil // That outcome has arrived, and has left the lock to this attempt.
+	}
 	return holder
 }
 
@@ -152,18 +155,22 @@ func (m *Machine) resumeWaiters() {
 	if m.channels.IsHalted() || len(m.channels.ListUnconfirmedPeers()) > 0 {
 		return
 	}
+	m.expireRetainedLocks()
 	for message := m.waiters.takeReadyWaiter(); message != nil; message = m.waiters.takeReadyWaiter() {
 		m.applyAttemptMessage(message, m.findOverload())
 	}
 }
 
-// GetNextDueTime returns the log time at which an entry would deliver a send or end a wait, and whether there is one.
+// GetNextDueTime returns the log time at which an entry would deliver a send, or end a wait or a retained lock, and whether there is one.
 func (m *Machine) GetNextDueTime() (unixNanos int64, isPending bool) {
 	if unixNanos, isPending = m.sends.GetNextSendTime(); !isPending {
 		unixNanos = math.MaxInt64
 	}
 	for _, pending := range m.waiters.waiters {
 		unixNanos, isPending = min(unixNanos, pending.DeadlineUnixNanos), true
+	}
+	for _, retained := range m.holds.retained {
+		unixNanos, isPending = min(unixNanos, retained.ExpiryUnixNanos), true
 	}
 	return unixNanos, isPending
 }

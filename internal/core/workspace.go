@@ -46,8 +46,6 @@ type workspace struct {
 	fetched []*corepb.Read
 	// usedReads are those of fetched that have answered a read exactly.
 	usedReads []*corepb.Read
-	// localReads is empty unless call.mayChangeDecider is set.
-	localReads []*corepb.Read
 
 	entities []touchedEntity
 	// writes has one element for each key, in the order of the first writes.
@@ -222,9 +220,7 @@ func (w *workspace) readKey(entity touchedEntity, declared bool) ([]byte, error)
 	}
 	var stored []byte
 	if entity.local {
-		if stored = w.readLocalRow(entity); !declared {
-			w.recordLocalRead(w.key, nil, 0)
-		}
+		stored = w.readLocalRow(entity)
 	} else if rows, err := w.findFetchedRows(&corepb.Read{Key: w.key}); err != nil {
 		return nil, err
 	} else if len(rows) > 0 {
@@ -316,9 +312,7 @@ func (w *workspace) readRange(entity touchedEntity, read *corepb.Read) ([]*corep
 	var stored []*corepb.Row
 	var err error
 	if entity.local {
-		if stored = w.runner.store.performRead(read); !entity.isReferenceCopy {
-			w.recordLocalRead(read.Key, read.End, read.Limit)
-		}
+		stored = w.runner.store.performRead(read)
 	} else if stored, err = w.findFetchedRows(read); err != nil {
 		return nil, err
 	}

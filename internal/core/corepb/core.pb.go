@@ -1472,7 +1472,7 @@ type Attempt struct {
 	// From protocol 3: a time, the ID without its stamp, the home and the first attempt's number.
 	// The lesser is the older. Restarts keep it.
 	Priority      []byte         `protobuf:"bytes,200,opt,name=priority,proto3" json:"priority,omitempty"`
-	DeciderChange *DeciderChange `protobuf:"bytes,201,opt,name=decider_change,json=deciderChange,proto3" json:"decider_change,omitempty"`
+	LockRetention *LockRetention `protobuf:"bytes,202,opt,name=lock_retention,json=lockRetention,proto3" json:"lock_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,38 +1605,38 @@ func (x *Attempt) GetPriority() []byte {
 	return nil
 }
 
-func (x *Attempt) GetDeciderChange() *DeciderChange {
+func (x *Attempt) GetLockRetention() *LockRetention {
 	if x != nil {
-		return x.DeciderChange
+		return x.LockRetention
 	}
 	return nil
 }
 
-// DeciderChange replaces the partition of the last declared entity as the decider. From protocol 3.
-type DeciderChange struct {
+// LockRetention marks the attempts of a starving request, whose locks outlast each restart. From protocol 3.
+type LockRetention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The partition of Attempt.discovered[read_count - 1] decides.
-	ReadCount uint32 `protobuf:"varint,1,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
-	// The seed that the first decider gave the handler.
-	HandlerSeed   []byte `protobuf:"bytes,2,opt,name=handler_seed,json=handlerSeed,proto3" json:"handler_seed,omitempty"`
+	// The previous attempt, whose locks this one takes over.
+	AttemptNumber uint64 `protobuf:"varint,1,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
+	// How many restarts have retained locks.
+	RestartCount  uint32 `protobuf:"varint,2,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *DeciderChange) Reset() {
-	*x = DeciderChange{}
+func (x *LockRetention) Reset() {
+	*x = LockRetention{}
 	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *DeciderChange) String() string {
+func (x *LockRetention) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*DeciderChange) ProtoMessage() {}
+func (*LockRetention) ProtoMessage() {}
 
-func (x *DeciderChange) ProtoReflect() protoreflect.Message {
+func (x *LockRetention) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_corepb_core_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1648,23 +1648,23 @@ func (x *DeciderChange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use DeciderChange.ProtoReflect.Descriptor instead.
-func (*DeciderChange) Descriptor() ([]byte, []int) {
+// Deprecated: Use LockRetention.ProtoReflect.Descriptor instead.
+func (*LockRetention) Descriptor() ([]byte, []int) {
 	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *DeciderChange) GetReadCount() uint32 {
+func (x *LockRetention) GetAttemptNumber() uint64 {
 	if x != nil {
-		return x.ReadCount
+		return x.AttemptNumber
 	}
 	return 0
 }
 
-func (x *DeciderChange) GetHandlerSeed() []byte {
+func (x *LockRetention) GetRestartCount() uint32 {
 	if x != nil {
-		return x.HandlerSeed
+		return x.RestartCount
 	}
-	return nil
+	return 0
 }
 
 // RunInputs are the time and the seed of one handler run.
@@ -1876,10 +1876,8 @@ type Outcome struct {
 	CalleeCodeHashes []byte `protobuf:"bytes,70,opt,name=callee_code_hashes,json=calleeCodeHashes,proto3" json:"callee_code_hashes,omitempty"`
 	// The version of the reference tables that the run has read or created; 0 if it accessed none.
 	ReferenceVersion uint64 `protobuf:"varint,80,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
-	// With missing_read: that of the next attempt.
-	DeciderChange *DeciderChange `protobuf:"bytes,200,opt,name=decider_change,json=deciderChange,proto3" json:"decider_change,omitempty"`
-	// With a new decider_change: the undeclared reads of the run on the old decider. They precede missing_read in Attempt.discovered.
-	DeciderReads  []*Read `protobuf:"bytes,201,rep,name=decider_reads,json=deciderReads,proto3" json:"decider_reads,omitempty"`
+	// With missing_read: each partition keeps its locks for the next attempt.
+	RetainsLocks  bool `protobuf:"varint,202,opt,name=retains_locks,json=retainsLocks,proto3" json:"retains_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2033,18 +2031,11 @@ func (x *Outcome) GetReferenceVersion() uint64 {
 	return 0
 }
 
-func (x *Outcome) GetDeciderChange() *DeciderChange {
+func (x *Outcome) GetRetainsLocks() bool {
 	if x != nil {
-		return x.DeciderChange
+		return x.RetainsLocks
 	}
-	return nil
-}
-
-func (x *Outcome) GetDeciderReads() []*Read {
-	if x != nil {
-		return x.DeciderReads
-	}
-	return nil
+	return false
 }
 
 type Metadata struct {
@@ -2972,9 +2963,11 @@ type Hold struct {
 	Attempt        *Attempt `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	LockedEntities []string `protobuf:"bytes,2,rep,name=locked_entities,json=lockedEntities,proto3" json:"locked_entities,omitempty"`
 	// From protocol 3, on the home: a later attempt on the same route has reached its decider.
-	IsOvertaken   bool `protobuf:"varint,200,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOvertaken bool `protobuf:"varint,200,opt,name=is_overtaken,json=isOvertaken,proto3" json:"is_overtaken,omitempty"`
+	// From protocol 3: if set, the attempt has ended, and its locks are retained for the next one until this time.
+	ExpiryUnixNanos int64 `protobuf:"varint,201,opt,name=expiry_unix_nanos,json=expiryUnixNanos,proto3" json:"expiry_unix_nanos,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
@@ -3026,6 +3019,13 @@ func (x *Hold) GetIsOvertaken() bool {
 		return x.IsOvertaken
 	}
 	return false
+}
+
+func (x *Hold) GetExpiryUnixNanos() int64 {
+	if x != nil {
+		return x.ExpiryUnixNanos
+	}
+	return 0
 }
 
 // Waiter is a message of an attempt that waits for the lock on entity. From protocol 3.
@@ -3896,7 +3896,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"intent_key\x18\v \x01(\fR\tintentKey\x12E\n" +
 	"\x11throttled_attempt\x18\f \x01(\v2\x18.quorate.core.v1.AttemptR\x10throttledAttempt\x12(\n" +
 	"\x10active_code_hash\x18\r \x01(\fR\x0eactiveCodeHash\x12<\n" +
-	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xf5\x04\n" +
+	"\rcause_periods\x18\x0e \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"\xfd\x04\n" +
 	"\aAttempt\x12\x14\n" +
 	"\x05route\x18\x01 \x03(\rR\x05route\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12-\n" +
@@ -3916,11 +3916,10 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12$\n" +
 	"\rsession_token\x18\xaa\x01 \x01(\fR\fsessionToken\x12\x1b\n" +
 	"\bpriority\x18\xc8\x01 \x01(\fR\bpriority\x12F\n" +
-	"\x0edecider_change\x18\xc9\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\"Q\n" +
-	"\rDeciderChange\x12\x1d\n" +
-	"\n" +
-	"read_count\x18\x01 \x01(\rR\treadCount\x12!\n" +
-	"\fhandler_seed\x18\x02 \x01(\fR\vhandlerSeed\">\n" +
+	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetentionJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
+	"\rLockRetention\x12%\n" +
+	"\x0eattempt_number\x18\x01 \x01(\x04R\rattemptNumber\x12#\n" +
+	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\">\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
@@ -3933,7 +3932,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xdd\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x8e\x06\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -3953,9 +3952,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x05sends\x18\x0e \x03(\v2\x15.quorate.core.v1.SendR\x05sends\x12%\n" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
-	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12F\n" +
-	"\x0edecider_change\x18\xc8\x01 \x01(\v2\x1e.quorate.core.v1.DeciderChangeR\rdeciderChange\x12;\n" +
-	"\rdecider_reads\x18\xc9\x01 \x03(\v2\x15.quorate.core.v1.ReadR\fdeciderReads\"\x96\t\n" +
+	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12$\n" +
+	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocksJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\x96\t\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4035,11 +4033,12 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12-\n" +
 	"\areceipt\x18\x02 \x01(\v2\x13.quorate.v1.ReceiptR\areceipt\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x123\n" +
-	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"\x87\x01\n" +
+	"\trejection\x18\x04 \x01(\v2\x15.quorate.v1.RejectionR\trejection\"\xb4\x01\n" +
 	"\x04Hold\x122\n" +
 	"\aattempt\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptR\aattempt\x12'\n" +
 	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\x12\"\n" +
-	"\fis_overtaken\x18\xc8\x01 \x01(\bR\visOvertaken\"\xd3\x01\n" +
+	"\fis_overtaken\x18\xc8\x01 \x01(\bR\visOvertaken\x12+\n" +
+	"\x11expiry_unix_nanos\x18\xc9\x01 \x01(\x03R\x0fexpiryUnixNanos\"\xd3\x01\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
@@ -4152,7 +4151,7 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*ReferenceUpdate)(nil),      // 11: quorate.core.v1.ReferenceUpdate
 	(*Send)(nil),                 // 12: quorate.core.v1.Send
 	(*Attempt)(nil),              // 13: quorate.core.v1.Attempt
-	(*DeciderChange)(nil),        // 14: quorate.core.v1.DeciderChange
+	(*LockRetention)(nil),        // 14: quorate.core.v1.LockRetention
 	(*RunInputs)(nil),            // 15: quorate.core.v1.RunInputs
 	(*Read)(nil),                 // 16: quorate.core.v1.Read
 	(*Row)(nil),                  // 17: quorate.core.v1.Row
@@ -4229,7 +4228,7 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	16, // 30: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
 	15, // 31: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
 	12, // 32: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 33: quorate.core.v1.Attempt.decider_change:type_name -> quorate.core.v1.DeciderChange
+	14, // 33: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
 	17, // 34: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
 	1,  // 35: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
 	16, // 36: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
@@ -4238,35 +4237,33 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	52, // 39: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
 	15, // 40: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
 	12, // 41: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	14, // 42: quorate.core.v1.Outcome.decider_change:type_name -> quorate.core.v1.DeciderChange
-	16, // 43: quorate.core.v1.Outcome.decider_reads:type_name -> quorate.core.v1.Read
-	53, // 44: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	54, // 45: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	22, // 46: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	23, // 47: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	21, // 48: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	20, // 49: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	55, // 50: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	51, // 51: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 52: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 53: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 54: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 55: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 56: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 57: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 58: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	41, // 59: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	39, // 60: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	40, // 61: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	37, // 62: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	38, // 63: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	16, // 64: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	36, // 65: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	53, // 42: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	54, // 43: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	22, // 44: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	23, // 45: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	21, // 46: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	20, // 47: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	55, // 48: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	51, // 49: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 50: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 51: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 52: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 53: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 54: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 55: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 56: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	41, // 57: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	39, // 58: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	40, // 59: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	37, // 60: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	38, // 61: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	16, // 62: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	36, // 63: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }

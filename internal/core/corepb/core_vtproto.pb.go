@@ -583,7 +583,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	r.RestartCount = m.RestartCount
 	r.FirstRun = m.FirstRun.CloneVT()
 	r.Send = m.Send.CloneVT()
-	r.DeciderChange = m.DeciderChange.CloneVT()
+	r.LockRetention = m.LockRetention.CloneVT()
 	if rhs := m.Route; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -646,17 +646,13 @@ func (m *Attempt) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *DeciderChange) CloneVT() *DeciderChange {
+func (m *LockRetention) CloneVT() *LockRetention {
 	if m == nil {
-		return (*DeciderChange)(nil)
+		return (*LockRetention)(nil)
 	}
-	r := new(DeciderChange)
-	r.ReadCount = m.ReadCount
-	if rhs := m.HandlerSeed; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.HandlerSeed = tmpBytes
-	}
+	r := new(LockRetention)
+	r.AttemptNumber = m.AttemptNumber
+	r.RestartCount = m.RestartCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -664,7 +660,7 @@ func (m *DeciderChange) CloneVT() *DeciderChange {
 	return r
 }
 
-func (m *DeciderChange) CloneMessageVT() proto.Message {
+func (m *LockRetention) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -766,7 +762,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.MissingReadRun = m.MissingReadRun.CloneVT()
 	r.ThrottleNanos = m.ThrottleNanos
 	r.ReferenceVersion = m.ReferenceVersion
-	r.DeciderChange = m.DeciderChange.CloneVT()
+	r.RetainsLocks = m.RetainsLocks
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -813,13 +809,6 @@ func (m *Outcome) CloneVT() *Outcome {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.CalleeCodeHashes = tmpBytes
-	}
-	if rhs := m.DeciderReads; rhs != nil {
-		tmpContainer := make([]*Read, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.DeciderReads = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1160,6 +1149,7 @@ func (m *Hold) CloneVT() *Hold {
 	r := new(Hold)
 	r.Attempt = m.Attempt.CloneVT()
 	r.IsOvertaken = m.IsOvertaken
+	r.ExpiryUnixNanos = m.ExpiryUnixNanos
 	if rhs := m.LockedEntities; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2753,8 +2743,8 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DeciderChange != nil {
-		size, err := m.DeciderChange.MarshalToSizedBufferVT(dAtA[:i])
+	if m.LockRetention != nil {
+		size, err := m.LockRetention.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2763,7 +2753,7 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc
 		i--
-		dAtA[i] = 0xca
+		dAtA[i] = 0xd2
 	}
 	if len(m.Priority) > 0 {
 		i -= len(m.Priority)
@@ -2925,7 +2915,7 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *DeciderChange) MarshalVT() (dAtA []byte, err error) {
+func (m *LockRetention) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2938,12 +2928,12 @@ func (m *DeciderChange) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *DeciderChange) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LockRetention) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *DeciderChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LockRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2955,15 +2945,13 @@ func (m *DeciderChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.HandlerSeed) > 0 {
-		i -= len(m.HandlerSeed)
-		copy(dAtA[i:], m.HandlerSeed)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HandlerSeed)))
+	if m.RestartCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartCount))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x10
 	}
-	if m.ReadCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadCount))
+	if m.AttemptNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptNumber))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -3168,31 +3156,17 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.DeciderReads) > 0 {
-		for iNdEx := len(m.DeciderReads) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.DeciderReads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xc
-			i--
-			dAtA[i] = 0xca
+	if m.RetainsLocks {
+		i--
+		if m.RetainsLocks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
 		}
-	}
-	if m.DeciderChange != nil {
-		size, err := m.DeciderChange.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xc
 		i--
-		dAtA[i] = 0xc2
+		dAtA[i] = 0xd0
 	}
 	if m.ReferenceVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReferenceVersion))
@@ -4229,6 +4203,13 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiryUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryUnixNanos))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsOvertaken {
 		i--
@@ -5649,26 +5630,25 @@ func (m *Attempt) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DeciderChange != nil {
-		l = m.DeciderChange.SizeVT()
+	if m.LockRetention != nil {
+		l = m.LockRetention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *DeciderChange) SizeVT() (n int) {
+func (m *LockRetention) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.ReadCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadCount))
+	if m.AttemptNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AttemptNumber))
 	}
-	l = len(m.HandlerSeed)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	if m.RestartCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5823,15 +5803,8 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.ReferenceVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReferenceVersion))
 	}
-	if m.DeciderChange != nil {
-		l = m.DeciderChange.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.DeciderReads) > 0 {
-		for _, e := range m.DeciderReads {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.RetainsLocks {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6193,6 +6166,9 @@ func (m *Hold) SizeVT() (n int) {
 	}
 	if m.IsOvertaken {
 		n += 3
+	}
+	if m.ExpiryUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10123,9 +10099,9 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				m.Priority = []byte{}
 			}
 			iNdEx = postIndex
-		case 201:
+		case 202:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeciderChange", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LockRetention", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10152,10 +10128,10 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.DeciderChange == nil {
-				m.DeciderChange = &DeciderChange{}
+			if m.LockRetention == nil {
+				m.LockRetention = &LockRetention{}
 			}
-			if err := m.DeciderChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LockRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10181,7 +10157,7 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DeciderChange) UnmarshalVT(dAtA []byte) error {
+func (m *LockRetention) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -10204,17 +10180,17 @@ func (m *DeciderChange) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DeciderChange: wiretype end group for non-group")
+			return fmt.Errorf("proto: LockRetention: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DeciderChange: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LockRetention: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptNumber", wireType)
 			}
-			m.ReadCount = 0
+			m.AttemptNumber = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10224,16 +10200,16 @@ func (m *DeciderChange) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReadCount |= uint32(b&0x7F) << shift
+				m.AttemptNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandlerSeed", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
 			}
-			var byteLen int
+			m.RestartCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10243,26 +10219,11 @@ func (m *DeciderChange) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.RestartCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HandlerSeed = append(m.HandlerSeed[:0], dAtA[iNdEx:postIndex]...)
-			if m.HandlerSeed == nil {
-				m.HandlerSeed = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11209,11 +11170,11 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeciderChange", wireType)
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainsLocks", wireType)
 			}
-			var msglen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11223,62 +11184,12 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.DeciderChange == nil {
-				m.DeciderChange = &DeciderChange{}
-			}
-			if err := m.DeciderChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 201:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeciderReads", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DeciderReads = append(m.DeciderReads, &Read{})
-			if err := m.DeciderReads[len(m.DeciderReads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
+			m.RetainsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13403,6 +13314,25 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOvertaken = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUnixNanos", wireType)
+			}
+			m.ExpiryUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18829,9 +18759,9 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Priority = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 201:
+		case 202:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeciderChange", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LockRetention", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -18858,10 +18788,10 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.DeciderChange == nil {
-				m.DeciderChange = &DeciderChange{}
+			if m.LockRetention == nil {
+				m.LockRetention = &LockRetention{}
 			}
-			if err := m.DeciderChange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LockRetention.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -18887,7 +18817,7 @@ func (m *Attempt) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *DeciderChange) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LockRetention) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -18910,17 +18840,17 @@ func (m *DeciderChange) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: DeciderChange: wiretype end group for non-group")
+			return fmt.Errorf("proto: LockRetention: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: DeciderChange: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LockRetention: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptNumber", wireType)
 			}
-			m.ReadCount = 0
+			m.AttemptNumber = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18930,16 +18860,16 @@ func (m *DeciderChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReadCount |= uint32(b&0x7F) << shift
+				m.AttemptNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HandlerSeed", wireType)
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartCount", wireType)
 			}
-			var byteLen int
+			m.RestartCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18949,23 +18879,11 @@ func (m *DeciderChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				byteLen |= int(b&0x7F) << shift
+				m.RestartCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HandlerSeed = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19888,11 +19806,11 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 200:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeciderChange", wireType)
+		case 202:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainsLocks", wireType)
 			}
-			var msglen int
+			var v int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -19902,62 +19820,12 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				v |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.DeciderChange == nil {
-				m.DeciderChange = &DeciderChange{}
-			}
-			if err := m.DeciderChange.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 201:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeciderReads", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DeciderReads = append(m.DeciderReads, &Read{})
-			if err := m.DeciderReads[len(m.DeciderReads)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
+			m.RetainsLocks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22068,6 +21936,25 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOvertaken = bool(v != 0)
+		case 201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryUnixNanos", wireType)
+			}
+			m.ExpiryUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
