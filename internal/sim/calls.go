@@ -32,12 +32,19 @@ func hasModuleCalls(seed uint64) bool { return seed >= firstCallSeed && seed%3 !
 type callWorkload struct {
 	*simulation
 	load     callload.Load
-	receipts []*wire.Receipt
+	receipts []orderReceipt
 	// codeHashes lists the versions whose deployment has been acknowledged, the initial ones first.
 	codeHashes [][]byte
 	// pinnedCodeHashes concatenates the callees' code hashes with which each attempt has left its home.
 	pinnedCodeHashes map[attemptKey][]byte
 	refunds          []*refund
+}
+
+type orderReceipt struct {
+	*wire.Receipt
+	request callload.Request
+	answer  callload.Answer
+	time    time.Duration
 }
 
 // startOrders follows the upgrade. Protocol 1 must refuse a caller.
@@ -91,9 +98,10 @@ func (c *callWorkload) sendOrderRequest(request callload.Request) {
 		if response.Code != wire.Code_CODE_OK {
 			return
 		}
-		err := c.load.RecordAnswer(request, c.decodeAnswer(request, response))
+		answer := c.decodeAnswer(request, response)
+		err := c.load.RecordAnswer(request, answer)
 		if c.require(err == nil, "calls: %v", err); !request.IsQuery() {
-			c.receipts = append(c.receipts, response.Receipt)
+			c.receipts = append(c.receipts, orderReceipt{response.Receipt, request, answer, c.GetElapsed()})
 		}
 	})
 }
@@ -119,9 +127,10 @@ func (c *callWorkload) verifyOrders() {
 	if len(c.codeHashes) == 0 {
 		return
 	}
-	if c.mode != ModeMinority {
-		c.load.ForgetReceipts()
-		c.receipts = nil
+	c.load.ForgetReceipts()
+	c.receipts = slices.DeleteFunc(c.receipts, func(r orderReceipt) bool { return c.nemesis.mayBeDiscarded(r.time, 0) })
+	for _, receipt := range c.receipts {
+		_ = c.load.RecordAnswer(receipt.request, receipt.answer) // sendOrderRequest has checked it.
 	}
 	err := c.load.Verify(func(request callload.Request) (callload.Answer, error) {
 		return c.decodeAnswer(request, c.waitForSuccess(c.encodeRequest(request))), nil

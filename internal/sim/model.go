@@ -41,6 +41,12 @@ type claim struct {
 	unrefusedCount                    int
 	receipt                           *wire.Receipt
 	firstReceiptTime, lastReceiptTime time.Duration
+	// currentReceiptTime differs from firstReceiptTime if receipt has replaced one that a rollback discarded.
+	currentReceiptTime time.Duration
+	// discardTime, unless it is 0, is the time of the first restore that reported a receipt of the claim as lost.
+	discardTime time.Duration
+	// isResolved is true once the operator has tried to resolve the claim's intent.
+	isResolved bool
 
 	// isExecuted is true if the final audit tree holds the claim, from the entry at logIndex.
 	isExecuted bool
@@ -76,9 +82,10 @@ type read struct {
 	startTime, endTime       time.Duration
 	summary                  summary
 	token                    []byte
-	// sessionClaims and sessionReads are what the session had observed at startTime.
-	sessionClaims []*claim
-	sessionReads  []*read
+	// These are what the session had observed at startTime.
+	sessionClaims     []*claim
+	sessionReads      []*read
+	sessionTokenTimes []time.Duration
 }
 
 // summary is the state of a member, of its family and of its provider.

@@ -32,7 +32,9 @@ type nemesis struct {
 	isReplicaCorrupt bool
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
 	onReceipt func()
+	// rollback is the last of rollbacks.
 	rollback  rollback
+	rollbacks []rollback
 	// nondeterministicDeployment is repeated before each call of that module.
 	nondeterministicDeployment *wire.Request
 }
@@ -45,6 +47,22 @@ type rollback struct {
 	isKept map[*claim]bool
 	// epochs holds each group's newest epoch just before the copies were installed.
 	epochs map[group.ID]uint64
+}
+
+func (n *nemesis) recordRollback(record rollback) {
+	n.rollback, n.rollbacks = record, append(n.rollbacks, record)
+}
+
+// mayBeDiscarded reports whether a rollback may have discarded a commit that was seen at seenTime, up to maxDelay late.
+func (n *nemesis) mayBeDiscarded(seenTime, maxDelay time.Duration) bool {
+	return slices.ContainsFunc(n.rollbacks, func(r rollback) bool {
+		return r.firstBackupTime <= seenTime && seenTime <= r.restoreTime+maxDelay
+	})
+}
+
+// hasRollbackBetween includes startTime and excludes endTime.
+func (n *nemesis) hasRollbackBetween(startTime, endTime time.Duration) bool {
+	return slices.ContainsFunc(n.rollbacks, func(r rollback) bool { return startTime <= r.restoreTime && r.restoreTime < endTime })
 }
 
 // injectFaults returns once every fault has been repaired.
@@ -182,7 +200,7 @@ func (n *nemesis) rollBackAllDisks() {
 		}
 	}
 	record.restoreTime = n.GetElapsed()
-	n.rollback = record
+	n.recordRollback(record)
 	n.runFor(n.drawDuration(maxFaultDuration))
 	if survivor != nil {
 		n.runFor(maxFaultDuration / 2)

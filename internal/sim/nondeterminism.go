@@ -39,11 +39,12 @@ func (n *nemesis) runNondeterministicHandler(m *machine) bool {
 // verifyNoDivergence requires that no replica has been outvoted, unless one was corrupted on purpose.
 func (v *verifier) verifyNoDivergence() {
 	for _, m := range v.machines {
-		if m.node == nil || m.hasDiverged {
+		if m.node == nil {
 			continue
 		}
 		for _, report := range m.node.ListReplicas() {
-			v.require(report.Divergence.Count == 0, "P6: node %s diverged from the other replicas of partition %d at log index %d",
+			wasCorrupted := m.hasDiverged && report.Group == v.getDivergingPartition()
+			v.require(report.Divergence.Count == 0 || wasCorrupted, "P6: node %s diverged from the other replicas of partition %d at log index %d",
 				m.id, report.Group, report.Divergence.LogIndex)
 		}
 	}

@@ -14,11 +14,7 @@ import (
 const forcedRecoveryDelay = 20 * time.Second
 
 // operator performs the administrative procedures: recovery, matching, backup, upgrade and placement.
-type operator struct {
-	*simulation
-	// resolvedKeys are the intents that the operator has resolved.
-	resolvedKeys []string
-}
+type operator struct{ *simulation }
 
 // waitForRecovery waits until every replica has caught up and no work is left.
 // It reports whether a partition has halted; locks may then remain.
@@ -100,7 +96,9 @@ func (o *operator) resolveIntents(partition group.ID) {
 			action = wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED
 		}
 		o.counts[counterIntentResolved]++
-		o.resolvedKeys = append(o.resolvedKeys, intent.Key)
+		if c := o.workload.findClaim(intent); c != nil {
+			c.isResolved = true
+		}
 		o.waitForResponse(drawElement(o.random, o.machines...), &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{
 			EffectOperation: &wire.EffectOperation{OperationId: o.generateID(0), Action: action, Gateway: gatewayName, Sequence: intent.Sequence, Key: intent.Key},
 		}})

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"gocloud.dev/blob/memblob"
@@ -14,6 +16,7 @@ import (
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -135,7 +138,7 @@ func (n *nemesis) restoreAllDisks() {
 		}
 		record.isKept = n.verifier.classifyClaims(cut.Report, record.firstBackupTime)
 	})
-	n.rollback = record
+	n.recordRollback(record)
 	n.cluster.IsRestored = true
 	n.logger.Info("fault", "name", n.mode, "has_archive", options.Archive != nil, "backup_time", record.firstBackupTime)
 	n.counts[faultCounterPrefix+string(n.mode)]++
@@ -180,12 +183,22 @@ func (v *verifier) classifyClaims(report *backup.Report, backupTime time.Duratio
 			continue
 		}
 		partition := report.Partitions[c.receipt.Partition]
-		if isKept[c] = c.receipt.LogIndex <= partition.LogIndex; isKept[c] {
+		isKept[c] = slices.ContainsFunc(partition.KeptEpochs, func(kept ledger.KeptEpoch) bool {
+			return kept.Epoch == c.receipt.Epoch && c.receipt.LogIndex <= kept.LastLogIndex
+		})
+		if v.workload.mayBeLost(c) {
+			v.require(!isKept[c], "P2: the restore revives claim %d, which an earlier restore has discarded", c.index)
 			continue
 		}
+		v.require(isKept[c] || c.receipt.LogIndex > partition.LogIndex || len(v.nemesis.rollbacks) > 0,
+			"P1: the report ends at log index %d, but omits the receipt at %s", partition.LogIndex, receiptPosition{c.receipt})
+		if isKept[c] {
+			continue
+		}
+		c.discardTime = cmp.Or(c.discardTime, v.GetElapsed())
 		v.counts[counterRestoreLostClaim]++
-		receiptUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-c.firstReceiptTime)
-		v.require(c.firstReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
+		receiptUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-c.currentReceiptTime)
+		v.require(c.currentReceiptTime >= backupTime, "P1: the restore lost claim %d, which was acknowledged before the backup", c.index)
 		v.require(receiptUnixNanos+core.MaxClockSkewNanos >= partition.LostAfter.UnixNano(),
 			"P1: the restore lost claim %d, which was acknowledged before the reported time %s", c.index, partition.LostAfter)
 	}

@@ -25,6 +25,13 @@ type transferWorkload struct {
 	load *transferload.Load
 	// codeHashes lists the versions whose deployment has been acknowledged.
 	codeHashes [][]byte
+	receipts   []transferReceipt
+}
+
+type transferReceipt struct {
+	request       transferload.Request
+	rejectionCode string
+	time          time.Duration
 }
 
 // startTransfers leaves the receiver undeployed in some executions, so that its sends must wait.
@@ -87,6 +94,17 @@ func (t *transferWorkload) deployExample() {
 func (t *transferWorkload) recordTransferReceipt(request transferload.Request, response *wire.Response) {
 	err := t.load.RecordReceipt(request, response.Rejection.GetCode())
 	t.require(err == nil, "%v", err)
+	t.receipts = append(t.receipts, transferReceipt{request, response.Rejection.GetCode(), t.GetElapsed()})
+}
+
+// forgetDiscardedReceipts keeps those that every rollback must have kept.
+func (t *transferWorkload) forgetDiscardedReceipts() {
+	t.load.ForgetReceipts()
+	for _, receipt := range t.receipts {
+		if !t.nemesis.mayBeDiscarded(receipt.time, 0) {
+			_ = t.load.RecordReceipt(receipt.request, receipt.rejectionCode) // recordTransferReceipt has checked it.
+		}
+	}
 }
 
 func (t *transferWorkload) encodeTransferRequest(request transferload.Request) *wire.Command {
@@ -96,9 +114,7 @@ func (t *transferWorkload) encodeTransferRequest(request transferload.Request) *
 // verifyTransfers requires that no partition has halted. No status shows a
 // send that is in a channel, so it repeats until the state is right, and once more later.
 func (t *transferWorkload) verifyTransfers() {
-	if t.mode != ModeMinority {
-		t.load.ForgetReceipts()
-	}
+	t.forgetDiscardedReceipts()
 	t.waitForSuccess(t.createDeploymentOf(t.module.examples[transferload.StatementsModule]))
 	for deadline := t.GetElapsed() + recoveryTimeout; t.GetElapsed() < deadline && t.checkTransfers() != nil; {
 		t.runFor(time.Second)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/execution"
@@ -110,8 +111,6 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 }
 
 func (v *verifier) verifyGatewayLog(isHalted bool) {
-	rollback := v.nemesis.rollback
-	restoreUnixNanos := v.GetUnixNanos() - int64(v.GetElapsed()-rollback.restoreTime)
 	for _, call := range v.gateway.Log.Calls {
 		if call.Method != http.MethodPost || parseNightlyTransfer(call.Body) != nil || parseRefund(call.Body) != nil {
 			continue
@@ -123,7 +122,7 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 		err := json.Unmarshal(call.Body, &body)
 		v.require(err == nil && body.ClaimIndex < len(v.workload.claims), "P3: the gateway got the body %s, expected a rebate", call.Body)
 		c := v.workload.claims[body.ClaimIndex]
-		mayBeLost := rollback.restoreTime != 0 && call.Time.UnixNano() <= restoreUnixNanos+int64(2*maxMessageDelay)
+		mayBeLost := v.nemesis.mayBeDiscarded(v.GetElapsed()-time.Duration(v.GetUnixNanos()-call.Time.UnixNano()), 2*maxMessageDelay)
 		v.require(c.isExecuted || mayBeLost, "P3: the gateway got an intent of claim %d, which is not committed (halted: %t)", c.index, isHalted)
 		v.require(c.billedCents > 0 && body.AmountCents == c.rebateCents, "P3: the gateway got %s for claim %d, expected no such intent", call.Body, c.index)
 		v.require(c.effectKey == "" || c.effectKey == call.Key, "P3: claim %d has the effect keys %s and %s", c.index, c.effectKey, call.Key)
@@ -136,17 +135,15 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 
 func (v *verifier) verifyClaim(c *claim, isHalted bool) {
 	v.require(!c.isExecuted || c.unrefusedCount > 0, "P7: claim %d was executed, but every attempt was refused", c.index)
-	// An intent that reached review before any send has no key in the gateway's log.
-	isResolved := slices.Contains(v.operator.resolvedKeys, c.effectKey) || c.effectKey == "" && len(v.operator.resolvedKeys) > 0
 	if c.isExecuted && c.billedCents > 0 && c.rebateCents > 0 && !isHalted {
-		v.require(c.isPaid || c.isDeclined || isResolved, "P3: the intent of claim %d has no answer from the gateway", c.index)
+		v.require(c.isPaid || c.isDeclined || c.isResolved, "P3: the intent of claim %d has no answer from the gateway", c.index)
 	}
 	if c.receipt == nil {
 		return
 	}
 	v.require(slices.Contains(v.workload.codeHashes, execution.CodeHash(c.receipt.CodeHash)), "P6: the receipt of claim %d names code that was never deployed", c.index)
 	if v.workload.mayBeLost(c) {
-		v.require(!c.isExecuted || c.startTime <= v.nemesis.rollback.lastBackupTime, "P2: claim %d ran again after the rollback", c.index)
+		v.require(!c.isExecuted || c.startTime <= v.workload.findRollback(c).lastBackupTime, "P2: claim %d ran again after the rollback", c.index)
 		return
 	}
 	v.require(c.isExecuted, "P1: claim %d has a receipt at %s, but is not in the audit tree", c.index, receiptPosition{c.receipt})
@@ -169,9 +166,12 @@ func (v *verifier) verifyClaim(c *claim, isHalted bool) {
 func (v *verifier) verifyRead(r *read, isHalted bool) {
 	restoreTime, claims := v.nemesis.rollback.restoreTime, v.workload.claims
 	// The rollback has not reached partitions that kept their epoch: they must still show what the others have lost.
-	isBeforeRollback := r.endTime <= restoreTime || isHalted && v.hasKeptEpoch(r.member, r.isSummary)
+	hasKeptEpoch := r.endTime > restoreTime && isHalted && v.hasKeptEpoch(r.member, r.isSummary)
+	isBeforeRollback := r.endTime <= restoreTime || hasKeptEpoch
+	isDiscarded := func(c *claim) bool { return c.discardTime != 0 && c.discardTime < r.endTime }
 	upperBound := computeSummary(r.member, claims, func(c *claim) bool {
-		return c.startTime <= r.endTime && (c.isExecuted || isBeforeRollback && c.unrefusedCount > 0)
+		mayBeDecided := c.unrefusedCount > 0 && (!isDiscarded(c) || v.workload.isCrossPartition(c.member))
+		return c.startTime <= r.endTime && (c.isExecuted || isBeforeRollback && mayBeDecided)
 	})
 	v.require(r.isAtMost(r.summary, upperBound), "P5: the read of member %d at %s returned %+v, expected at most %+v", r.member, r.startTime, r.summary, upperBound)
 
@@ -180,7 +180,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 		earlierReads = r.sessionReads
 	}
 	lowerBound := computeSummary(r.member, claims, func(c *claim) bool {
-		return c.receipt != nil && c.firstReceiptTime < r.startTime && (c.isExecuted || isBeforeRollback) &&
+		return c.receipt != nil && c.firstReceiptTime < r.startTime && (c.isExecuted || isBeforeRollback && !isDiscarded(c)) &&
 			(!r.isSessionRead || slices.Contains(r.sessionClaims, c))
 	})
 	v.require(r.isAtMost(lowerBound, r.summary), "P5: the read of member %d at %s (session: %t) returned %+v, expected at least %+v",
@@ -188,7 +188,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 	for _, earlier := range earlierReads {
 		// Before protocol 3, only the home of a query can tell that a rollback has discarded the session's history.
 		detectsLoss := r.isSessionRead && (!v.keepsOldestProtocol || !r.isSummary && !earlier.isSummary)
-		isComparable := isBeforeRollback || earlier.endTime > restoreTime || detectsLoss
+		isComparable := hasKeptEpoch || !v.nemesis.hasRollbackBetween(earlier.endTime, r.endTime) || detectsLoss
 		if isComparable && earlier.endTime < r.startTime && earlier.member.getFamily() == r.member.getFamily() &&
 			earlier.summary.Family.ClaimCount > r.summary.Family.ClaimCount {
 			v.require(false, "P5: the read of member %d at %s (session: %t) returned %d claims, and the one at %s returned %d",

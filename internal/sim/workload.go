@@ -4,8 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/nivara-health/quorate/internal/clockguard"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/session"
@@ -34,6 +39,8 @@ type workload struct {
 // client is one session.
 type client struct {
 	positions session.Vector
+	// tokenTimes holds the time at which each token was merged into positions.
+	tokenTimes []time.Duration
 	// The tokens of claims and reads are in positions.
 	claims []*claim
 	reads  []*read
@@ -194,6 +201,18 @@ func (w *workload) createClaimFor(m member, clockError time.Duration) *claim {
 	return c
 }
 
+// findClaim returns nil for the intent of another effect than a claim's rebate.
+func (w *workload) findClaim(intent *wire.Intent) *claim {
+	if intent.Effect != "family_rebate" {
+		return nil
+	}
+	_, _, tagBytes := protowire.ConsumeTag(intent.Payload)
+	claimID, _ := protowire.ConsumeString(intent.Payload[tagBytes:])
+	index, err := strconv.Atoi(claimID)
+	w.require(err == nil, "the payload of intent %s begins with %q, expected a claim ID", intent.Key, claimID)
+	return w.claims[index]
+}
+
 func (w *workload) sendClaim(c *claim, sender *client, done func(*wire.Response)) {
 	w.sendClaimTo(drawElement(w.random, w.machines...), w.sendRequest, c, sender, done)
 }
@@ -215,7 +234,9 @@ func (w *workload) sendClaimTo(target *machine, send sendFunc, c *claim, sender 
 			w.mergeToken(sender, response)
 		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_CLOCK_SKEW:
 			c.unrefusedCount--
-		case wire.Code_CODE_TOO_OLD, wire.Code_CODE_OUTCOME_UNKNOWN:
+		case wire.Code_CODE_TOO_OLD:
+			w.verifyTooOld(c, sendTime)
+		case wire.Code_CODE_OUTCOME_UNKNOWN:
 		default:
 			w.require(false, "claim %d got the unexpected code %s: %s", c.index, response.Code, response.Message)
 		}
@@ -227,7 +248,7 @@ func (w *workload) sendClaimTo(target *machine, send sendFunc, c *claim, sender 
 func (w *workload) mergeToken(c *client, response *wire.Response) {
 	positions, err := session.Decode(response.SessionToken)
 	w.require(err == nil, "P5: decode the session token: %v", err)
-	c.positions = c.positions.Merge(positions)
+	c.positions, c.tokenTimes = c.positions.Merge(positions), append(c.tokenTimes, w.GetElapsed())
 }
 
 // recordReceipt checks the result of c, and that c has only one receipt.
@@ -245,12 +266,12 @@ func (w *workload) recordReceipt(c *claim, response *wire.Response) {
 		return
 	}
 	// A rollback may keep a transaction's decision and discard the home's record of it, which the home then writes again.
-	w.require(c.receipt == nil || w.mayBeLost(c) && c.startTime <= w.nemesis.rollback.lastBackupTime && w.isCrossPartition(c.member),
+	w.require(c.receipt == nil || w.mayBeLost(c) && c.startTime <= w.findRollback(c).lastBackupTime && w.isCrossPartition(c.member),
 		"P2: claim %d got a receipt at %s, and earlier one at %s", c.index, receiptPosition{response.Receipt}, receiptPosition{c.receipt})
 	if c.receipt == nil {
 		c.firstReceiptTime = w.GetElapsed()
 	}
-	c.receipt, c.lastReceiptTime = response.Receipt, w.GetElapsed()
+	c.receipt, c.currentReceiptTime, c.lastReceiptTime = response.Receipt, w.GetElapsed(), w.GetElapsed()
 	if onReceipt := w.nemesis.onReceipt; onReceipt != nil {
 		w.nemesis.onReceipt = nil
 		onReceipt()
@@ -263,9 +284,24 @@ func (w *workload) isCrossPartition(m member) bool {
 }
 
 // mayBeLost reports whether a rollback of all disks may have discarded c after its last receipt.
-func (w *workload) mayBeLost(c *claim) bool {
-	rollback := w.nemesis.rollback
-	return !rollback.isKept[c] && c.firstReceiptTime >= rollback.firstBackupTime && c.lastReceiptTime <= rollback.restoreTime
+func (w *workload) mayBeLost(c *claim) bool { return w.findRollback(c) != nil }
+
+// findRollback returns the first rollback that may have discarded the last receipt of c, or nil.
+func (w *workload) findRollback(c *claim) *rollback {
+	for index, r := range w.nemesis.rollbacks {
+		if !r.isKept[c] && c.currentReceiptTime >= r.firstBackupTime && c.lastReceiptTime <= r.restoreTime {
+			return &w.nemesis.rollbacks[index]
+		}
+	}
+	return nil
+}
+
+// verifyTooOld requires that a retry which was sent at sendTime, after a receipt, gets too_old only beyond the retention.
+func (w *workload) verifyTooOld(c *claim, sendTime time.Duration) {
+	idUnixMillis := int64(binary.BigEndian.Uint64(c.command.Id) >> 16)
+	age := time.Duration(w.GetUnixNanos() - idUnixMillis*1e6)
+	w.require(c.receipt == nil || c.currentReceiptTime >= sendTime || w.mayBeLost(c) || age > dedupRetention-clockguard.MaxSkew,
+		"P1: claim %d has a receipt at %s, but got too_old at the age of %s", c.index, receiptPosition{c.receipt}, age)
 }
 
 func (w *workload) sendRead(c *client, done func(*wire.Response)) {
@@ -278,7 +314,14 @@ func (w *workload) sendRead(c *client, done func(*wire.Response)) {
 func (w *workload) createRead(c *client, m member, isSessionRead bool) *read {
 	return &read{
 		member: m, isSessionRead: isSessionRead, startTime: w.GetElapsed(), sessionClaims: c.claims, sessionReads: c.reads,
+		sessionTokenTimes: c.tokenTimes,
 	}
+}
+
+// mayHaveLostSession reports whether the token that r has sent may name discarded history.
+func (w *workload) mayHaveLostSession(r *read) bool {
+	return r.isSessionRead &&
+		slices.ContainsFunc(r.sessionTokenTimes, func(tokenTime time.Duration) bool { return w.nemesis.mayBeDiscarded(tokenTime, 0) })
 }
 
 func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client, done func(*wire.Response)) {
@@ -301,7 +344,7 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 			w.reads, c.reads = append(w.reads, r), append(c.reads, r)
 			w.mergeToken(c, response)
 		case wire.Code_CODE_SESSION_LOST:
-			w.require(w.nemesis.rollback.restoreTime != 0, "P5: a session was lost without a rollback: %s", response.Message)
+			w.require(w.mayHaveLostSession(r), "P5: a session was lost without a rollback of its history: %s", response.Message)
 			*c = client{positions: w.setupClient.positions}
 		case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OVERLOADED, wire.Code_CODE_OUTCOME_UNKNOWN:
 		default:
