@@ -60,15 +60,20 @@ type archive struct {
 	localLeafCount uint64
 }
 
+func createEmptyBackend() blobstore.Backend {
+	return blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+}
+
+func openArchive(backend blobstore.Backend) *ledger.Archive {
+	return ledger.NewArchive(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
+		return []blobstore.Key{{}}, nil
+	}))
+}
+
 func (s *simulation) createArchive() {
-	openArchive := func(backend blobstore.Backend) *ledger.Archive {
-		return ledger.NewArchive(blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) {
-			return []blobstore.Key{{}}, nil
-		}))
-	}
-	mounted := blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+	mounted := createEmptyBackend()
 	mount := &archiveMount{Backend: mounted, mounted: mounted}
-	mount.mountPoint = blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+	mount.mountPoint = createEmptyBackend()
 	s.archive = &archive{
 		Archive: openArchive(mounted), nodeView: openArchive(mount), mount: mount,
 		simulation: s, localLeafCount: drawElement[uint64](s.random, 20, 100, 10_000),
@@ -96,7 +101,7 @@ func (a *archive) WriteSegment(ctx context.Context, segment *core.Segment, clust
 	a.simulation.release.requireCommitted("an archive segment", segment.Partition, segment.Mark.LastIndex)
 	if a.outageCount == 0 || a.simulation.drawChance(0.3) {
 		err := a.nodeView.WriteSegment(ctx, segment, cluster)
-		if err != nil && a.mount.isDropped() {
+		if err != nil && a.mount.isDropped() || errors.Is(err, ledger.ErrSuperseded) && cluster.ID != a.simulation.cluster.ID {
 			return err
 		}
 		a.simulation.require(err == nil, "P6: archive a segment of partition %d: %v", segment.Partition, err)
@@ -138,7 +143,7 @@ func (n *nemesis) dropArchiveMount(*machine) bool {
 	n.scheduleRepair(func() {
 		// What a writer left in the mount point is gone with it.
 		mount.Backend, mount.writeCountUntilDrop = mount.mounted, 0
-		mount.mountPoint = blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+		mount.mountPoint = createEmptyBackend()
 	})
 	return true
 }

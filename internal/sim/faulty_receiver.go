@@ -31,13 +31,18 @@ func (r faultyReceiver) Invoke(invocation *execution.Invocation, host execution.
 }
 
 // drawExampleVersion returns the example with name or, sometimes, a faulty version of the receiver.
-// Protocol 1 commits a send's failure, so a cluster that began with it gets none.
 func (s *simulation) drawExampleVersion(name string) *compiledModule {
 	correct := s.module.examples[name]
-	if name != transferload.StatementsModule || s.cluster.ProtocolVersion < version.Second ||
-		!s.drawChance(faultyReceiverShare) {
+	if name != transferload.StatementsModule || !s.permitsFaultyReceiver() || !s.drawChance(faultyReceiverShare) {
 		return correct
 	}
+	return createFaultyReceiver(correct)
+}
+
+// permitsFaultyReceiver is false for a cluster that began with protocol 1, which commits a send's failure.
+func (s *simulation) permitsFaultyReceiver() bool { return s.cluster.ProtocolVersion >= version.Second }
+
+func createFaultyReceiver(correct *compiledModule) *compiledModule {
 	faulty := *correct
 	faulty.program = faultyReceiver{correct.program, correct.schema.GetHandler("record_entry").Index}
 	return &faulty

@@ -42,7 +42,7 @@ const (
 var feedCounterNames = []string{counterCursorLost, counterCursorSurvived, counterExportLost, counterExportCompared}
 
 func isFeedSeed(seed uint64) bool {
-	return seed >= firstFeedSeed && seed%feedSeedPeriod < feedSeedsPerPeriod && !isSeedWithoutUpgrade(seed)
+	return seed >= firstFeedSeed && seed%feedSeedPeriod < feedSeedsPerPeriod && !hasFaultsAtOldestProtocol(seed)
 }
 
 // tableCopy holds rows by "entity NUL table NUL key", as they are at position.
@@ -75,6 +75,8 @@ type feedConsumer struct {
 	// records holds the text of each record that current includes, by leaf index.
 	records     map[uint64]string
 	lostCursors []lostCursor
+	// wasDisabled is true once an operator has begun to disable the feed.
+	wasDisabled bool
 	// caughtUpTime is when the last request was sent that found the end of the feed.
 	caughtUpTime time.Duration
 }
@@ -102,7 +104,7 @@ func (s *simulation) startFeedConsumers() {
 
 func (c *feedConsumer) createEnableRequest() *wire.Request {
 	operation := &wire.EffectOperation{OperationId: c.generateID(0), Action: wire.EffectAction_EFFECT_ACTION_ENABLE_FEED}
-	return &wire.Request{Group: uint32(c.partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
+	return wrapOperation(c.partition, operation)
 }
 
 func (c *feedConsumer) wrapRequest(message *wire.FeedRequest) *wire.Request {
@@ -133,14 +135,21 @@ func (c *feedConsumer) sendUntilAnswered(request *wire.Request, done func(*wire.
 	})
 }
 
-// enableAgain follows a rollback to before the feed was enabled.
+// expectDisabledFeed makes verifyCopy require that the current cursor is refused.
+func (c *feedConsumer) expectDisabledFeed() {
+	if c.wasDisabled = true; c.current != nil {
+		c.lostCursors = append(c.lostCursors, lostCursor{position: c.current.position})
+	}
+}
+
+// enableAgain follows an operator who disabled the feed, or a rollback to before it was enabled.
 func (c *feedConsumer) enableAgain(reason string) {
 	c.discardCopy(reason)
 	c.sendRequest(drawElement(c.random, c.machines...), c.createEnableRequest(), func(*wire.Response) { c.scheduleStep() })
 }
 
 func (c *feedConsumer) discardCopy(reason string) {
-	c.require(c.nemesis.rollback.restoreTime != 0, "feed: partition %d, without a rollback: %s", c.partition, reason)
+	c.require(c.nemesis.rollback.restoreTime != 0 || c.wasDisabled, "feed: partition %d, without a rollback: %s", c.partition, reason)
 	c.current, c.laterExport = nil, nil
 }
 

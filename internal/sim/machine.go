@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/audit/audittest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/simgateway"
@@ -43,6 +44,8 @@ const (
 type machine struct {
 	// credentialIndex stands for the content of the gateway's credential file.
 	credentialIndex uint64
+	// signers holds the node's signing key, and then those that it has replaced.
+	signers []*audit.Signer
 
 	// hasDiverged is true once the fault divergence has chosen this machine.
 	hasDiverged bool
@@ -110,6 +113,7 @@ func (s *simulation) createCluster(protocolVersion uint32) {
 	for index := range nodeCount {
 		m := &machine{simulation: s, id: group.NodeID(index + 1), syncDelay: syncDelay, clockError: s.drawDuration(2*maxClockError) - maxClockError}
 		m.installDisk(simdisk.New(s.Scheduler))
+		m.signers = []*audit.Signer{s.keys.GetSigner(m.id)}
 		m.markerRegion = make([]byte, restartmarker.GetSize(s.cluster.Placement.PartitionCount))
 		s.machines, s.cluster.Nodes = append(s.machines, m), append(s.cluster.Nodes, config.Peer{ID: m.id})
 	}
@@ -135,6 +139,10 @@ func (s *simulation) logReplicas() {
 
 func (m *machine) installDisk(disk *simdisk.Disk) {
 	m.disk, disk.SyncDelay = disk, m.syncDelay
+}
+
+func (m *machine) getSigner() *audit.Signer {
+	return m.signers[0].WithPreviousKeys(slices.Clone(m.signers[1:])...)
 }
 
 func (m *machine) setClockStep(step time.Duration) {
@@ -167,9 +175,9 @@ func (m *machine) startProcess() {
 	})
 	if err == nil {
 		m.node, err = node.New(node.Config{
-			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, WrapState: m.wrapState, Signer: s.keys.GetSigner(m.id), Logger: logger,
+			ID: m.id, Cluster: s.cluster, Runtime: process, Network: m, Store: store, WrapState: m.wrapState, Signer: m.getSigner(), Logger: logger,
 			Loader: s.module, VerifyArtifact: func(*wire.Artifact) error { return nil },
-			GatewayClient: simgateway.ScopedClient{Gateway: s.gateway, CredentialIndex: &m.credentialIndex},
+			GatewayClient: m.createGatewayClient(),
 			Create:        !m.isCreated, OnCreated: func() { m.isCreated = true }, OnFault: reportFault,
 			GetUptime: s.GetElapsed, SavedClockBaseline: m.clockBaseline, SaveClockBaseline: func(baseline int64) { m.clockBaseline = baseline },
 			SnapshotChunkBytes: 4 << 10, Archive: s.archive.newClient(), WrapOutbox: m.wrapOutbox,

@@ -45,6 +45,8 @@ type claim struct {
 	currentReceiptTime time.Duration
 	// discardTime, unless it is 0, is the time of the first restore that reported a receipt of the claim as lost.
 	discardTime time.Duration
+	// resubmission, if set, has submitted the same claim ID under a new command ID.
+	resubmission *claim
 	// isResolved is true once the operator has tried to resolve the claim's intent.
 	isResolved bool
 

@@ -28,6 +28,8 @@ type nemesis struct {
 	// loopToStall, if set, has its next task delayed by up to maxFaultDuration.
 	loopToStall          loopKey
 	repeatsEffectResults bool
+	// forcedSendStatus, unless it is 0, answers every send in place of the gateway.
+	forcedSendStatus int
 	// isReplicaCorrupt is true while a replica of getDivergingPartition may hold corrupt rows.
 	isReplicaCorrupt bool
 	// onReceipt, if set, is called once, when a client next gets a new receipt.
@@ -82,6 +84,9 @@ func (n *nemesis) injectFaults() {
 	default:
 		n.rollBackAllDisks()
 	}
+	if n.mode != ModeMinority {
+		n.operator.resubmitLostClaims()
+	}
 	n.onReceipt = nil
 	n.waitUntil("the repair of all faults", func() bool { return n.activeCount == 0 })
 	n.links.faultRate, n.stallRate = 0, 0
@@ -111,6 +116,9 @@ func (n *nemesis) injectFaultsFor(duration time.Duration) {
 			}
 		}
 		chosen, target := drawElement(n.random, n.enabledFaults...), n.drawTarget()
+		if n.hasProcedures && n.drawChance(procedureShare) {
+			chosen = drawElement(n.random, procedures...)
+		}
 		if chosen.inject(n, target) {
 			n.logger.Info("fault", "name", chosen.name, "node", target.id)
 			n.counts[faultCounterPrefix+chosen.name]++
@@ -153,7 +161,7 @@ func (n *nemesis) beginDamage(m *machine, kind damage) bool {
 		}
 	}
 	// After an uneven rollback, a replica that has caught up does not show that the others have not diverged.
-	if damagedCount > len(n.cluster.ControlReplicas)/2 || n.mode == ModeUnevenRollback && n.rollback.restoreTime != 0 {
+	if damagedCount > len(n.cluster.ControlReplicas)/2 || n.mayHalt() {
 		return false
 	}
 	m.damage = max(m.damage, kind)

@@ -60,7 +60,12 @@ func (m *machine) Send(to group.NodeID, lane network.Lane, message network.Messa
 	}
 	m.verifyReleasedMessage(message)
 	links, receiver := &s.links, s.machines[to-1]
-	deliver := func() { receiver.deliverInput(func() { receiver.node.Receive(m.id, message) }) }
+	clusterID := s.cluster.ID
+	deliver := func() {
+		if s.cluster.ID == clusterID { // The transport refuses the nodes of another cluster.
+			receiver.deliverInput(func() { receiver.node.Receive(m.id, message) })
+		}
+	}
 	scheduleLate := func() {
 		s.Schedule(s.drawDuration(drawElement(s.random, 10*time.Millisecond, 200*time.Millisecond, maxMessageDelay)), deliver)
 	}

@@ -13,8 +13,14 @@ import (
 // forcedRecoveryDelay is how long the operator waits for a leader after an uneven rollback.
 const forcedRecoveryDelay = 20 * time.Second
 
+const counterIntentResent = "outcome.intent_resent"
+
 // operator performs the administrative procedures: recovery, matching, backup, upgrade and placement.
-type operator struct{ *simulation }
+type operator struct {
+	*simulation
+	// areEffectsPaused is true from the return of a pause until the first request to resume.
+	areEffectsPaused bool
+}
 
 // waitForRecovery waits until every replica has caught up and no work is left.
 // It reports whether a partition has halted; locks may then remain.
@@ -73,18 +79,21 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 			o.operateHold(outbox.Hold)
 		}
 		if outbox.NeedsReviewCount > 0 && status.Serving {
-			o.resolveIntents(group.ID(status.Partition))
+			o.resolveIntents(group.ID(status.Partition), maxClockError)
+		}
+		if outbox.Paused && o.mode == ModeRestore { // The cut lies between a pause and its end.
+			o.resumeEffects()
 		}
 	}
 	return status.Serving && workCount == 0
 }
 
 // resolveIntents acts as the operator of docs/concepts/effects.md, who consults the gateway's records.
-func (o *operator) resolveIntents(partition group.ID) {
+func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
 	list := o.waitForResponse(drawElement(o.random, o.machines...), &wire.Request{
 		Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName}},
 	})
-	o.runFor(time.Duration(o.cluster.Gateways[0].RequestTimeout) + maxClockError)
+	o.runFor(time.Duration(o.cluster.Gateways[0].RequestTimeout) + margin)
 	for _, intent := range list.GetEffects().GetIntents() {
 		if intent.State != wire.IntentState_INTENT_STATE_NEEDS_REVIEW {
 			continue
@@ -94,14 +103,17 @@ func (o *operator) resolveIntents(partition group.ID) {
 			return call.Key == intent.Key && call.Outcome == gatewaystub.OutcomeApplied
 		}) {
 			action = wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED
+		} else if o.hasProcedures && !o.keepsOldestProtocol && o.drawChance(0.3) {
+			action = wire.EffectAction_EFFECT_ACTION_RESEND
+			o.counts[counterIntentResent]++
 		}
 		o.counts[counterIntentResolved]++
 		if c := o.workload.findClaim(intent); c != nil {
-			c.isResolved = true
+			c.isResolved = c.isResolved || action != wire.EffectAction_EFFECT_ACTION_RESEND
 		}
-		o.waitForResponse(drawElement(o.random, o.machines...), &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{
-			EffectOperation: &wire.EffectOperation{OperationId: o.generateID(0), Action: action, Gateway: gatewayName, Sequence: intent.Sequence, Key: intent.Key},
-		}})
+		o.waitForResponse(drawElement(o.random, o.machines...), wrapOperation(partition, &wire.EffectOperation{
+			OperationId: o.generateID(0), Action: action, Gateway: gatewayName, Sequence: intent.Sequence, Key: intent.Key,
+		}))
 	}
 }
 

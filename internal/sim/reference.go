@@ -28,7 +28,7 @@ const (
 )
 
 func hasReferenceTables(seed uint64) bool {
-	return seed >= firstReferenceSeed && seed%referenceSeedInterval == 0 && !isSeedWithoutUpgrade(seed)
+	return seed >= firstReferenceSeed && seed%referenceSeedInterval == 0 && !hasFaultsAtOldestProtocol(seed)
 }
 
 type referenceWorkload struct {

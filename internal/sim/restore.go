@@ -9,16 +9,18 @@ import (
 	"slices"
 	"time"
 
-	"gocloud.dev/blob/memblob"
-
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/backup"
 	"github.com/nivara-health/quorate/internal/backup/backuppb"
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/simdisk"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -38,6 +40,7 @@ const (
 	counterRestoredInFlight      = "outcome.restored_transaction_in_flight"
 	counterRestoreLostClaim      = "outcome.restore_lost_claim"
 	counterRestoreAfterKeyExpiry = "outcome.restore_after_key_expiry"
+	counterSecondRestore         = "fault.second_restore"
 )
 
 var restoreCounterNames = []string{
@@ -82,17 +85,25 @@ func (b *backupSource) Export(_ context.Context, node *wire.NodeDescription, req
 	return response, nil
 }
 
-// createBackup returns the simulated times at which the successful attempt began and ended.
-func (o *operator) createBackup(store backup.ObjectStore) (manifest *backup.Manifest, startTime, endTime time.Duration) {
-	attemptCount := 0
+// storedBackup has the simulated times at which its successful attempt began and ended.
+type storedBackup struct {
+	store              *blobstore.Store
+	manifest           *backup.Manifest
+	startTime, endTime time.Duration
+}
+
+func (o *operator) createBackup() *storedBackup {
+	store := blobstore.NewWithBackend(createEmptyBackend(), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+	created, attemptCount := &storedBackup{store: store}, 0
 	o.waitUntil("a backup", func() bool {
 		source := &backupSource{simulation: o.simulation}
 		if attemptCount++; attemptCount <= faultyBackupCount {
 			source.faultRate = 0.03
 		}
 		var err error
-		startTime = o.GetElapsed()
-		manifest, err = backup.Create(context.Background(), backup.CreateOptions{Source: source, Store: store, ExportID: o.random.Uint64(), PartBytes: 64 << 10})
+		created.startTime = o.GetElapsed()
+		created.manifest, err = backup.Create(context.Background(),
+			backup.CreateOptions{Source: source, Store: store, ExportID: o.random.Uint64(), PartBytes: 64 << 10})
 		if o.logger.Info("backup", "error", err); err != nil {
 			o.counts[counterBackupFailed]++
 		}
@@ -100,47 +111,65 @@ func (o *operator) createBackup(store backup.ObjectStore) (manifest *backup.Mani
 	})
 	complete, incomplete, err := backup.ListNames(context.Background(), store)
 	o.require(err == nil && len(complete) == 1 && len(incomplete) == 0, "%d attempts left the backups %v and the incomplete %v: %v", attemptCount, complete, incomplete, err)
-	return manifest, startTime, o.GetElapsed()
+	created.endTime = o.GetElapsed()
+	return created
 }
 
 // restoreAllDisks injects faults before the backup, during it, until the loss of the cluster, and afterwards.
 func (n *nemesis) restoreAllDisks() {
-	store := blobstore.New(memblob.OpenBucket(nil), func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
-	defer store.Close()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
-	options := backup.CutOptions{Store: store, Loader: n.module}
-	var record rollback
-	options.Manifest, record.firstBackupTime, record.lastBackupTime = n.operator.createBackup(store)
+	stored := n.operator.createBackup()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
+	original := n.loseAndRestoreCluster(stored)
+	if n.hasProcedures && n.drawChance(0.7) {
+		n.restoreAgain(original, stored)
+	}
+	n.injectFaultsFor(faultPeriod / 2)
+}
 
+// restoreAgain loses the restored cluster: early, or after resubmissions, the return of the original or a backup of its own.
+func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) {
+	if n.drawChance(0.3) {
+		n.operator.resubmitLostClaims()
+	}
+	if n.drawChance(0.3) {
+		stored = n.operator.createBackup()
+	}
+	if n.drawChance(0.3) {
+		original.startNodes()
+		n.injectFaultsFor(coldStartDuration + n.drawDuration(successorPollInterval))
+	}
+	n.injectFaultsFor(n.drawDuration(drawElement(n.random, 0, faultPeriod)))
+	n.counts[counterSecondRestore]++
+	n.loseAndRestoreCluster(stored)
+}
+
+// loseAndRestoreCluster returns the lost cluster.
+func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	// The gateway forgets its keys only if no pending repair starts a node.
 	outlastsKeys := n.drawChance(0.3)
 	n.waitUntil("the repair of all faults", func() bool { return !outlastsKeys || n.activeCount == 0 })
 	for _, m := range n.machines {
 		m.endProcess()
 	}
-	record.restoreTime = n.GetElapsed()
-	if n.drawChance(0.6) && n.hasArchivedPartition() {
+	original := n.saveOriginalCluster()
+	options := backup.CutOptions{Store: stored.store, Manifest: stored.manifest, Loader: n.module}
+	record := rollback{firstBackupTime: stored.startTime, lastBackupTime: stored.endTime, restoreTime: n.GetElapsed()}
+	rollsForward := n.drawChance(0.6) && n.hasArchivedPartition()
+	if rollsForward {
 		options.Archive, record.lastBackupTime = n.archive.Archive, record.restoreTime
+	} else if n.hasProcedures {
+		options.Archive, options.NoRollForward = n.archive.Archive, true
 	}
+	n.logger.Info("fault", "name", n.mode, "rolls_forward", rollsForward, "backup_time", record.firstBackupTime)
 	n.operator.useOfflineStore(simdisk.New(n.Scheduler), func(scratch *storage.Store) {
 		options.Scratch = scratch
 		cut, err := backup.BuildCut(context.Background(), options)
 		n.require(err == nil, "restore: %v", err)
-		for _, m := range n.machines {
-			m.installDisk(simdisk.New(n.Scheduler))
-			m.backups, m.damage, m.isCorrupt = nil, damageNone, false
-			n.operator.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
-				err := cut.Install(context.Background(), nodeStore, n.cluster.ListHostedGroups(m.id))
-				n.require(err == nil, "restore node %s: %v", m.id, err)
-			})
-			m.disk.LosePower()
-		}
+		n.operator.installCut(cut)
 		record.isKept = n.verifier.classifyClaims(cut.Report, record.firstBackupTime)
 	})
 	n.recordRollback(record)
-	n.cluster.IsRestored = true
-	n.logger.Info("fault", "name", n.mode, "has_archive", options.Archive != nil, "backup_time", record.firstBackupTime)
 	n.counts[faultCounterPrefix+string(n.mode)]++
 	if outlastsKeys {
 		n.counts[counterRestoreAfterKeyExpiry]++
@@ -150,7 +179,49 @@ func (n *nemesis) restoreAllDisks() {
 		n.scheduleRepair(m.startProcess)
 	}
 	n.runFor(n.drawDuration(maxFaultDuration))
-	n.injectFaultsFor(faultPeriod / 2)
+	return original
+}
+
+func (o *operator) installCut(cut *backup.Cut) {
+	for _, m := range o.machines {
+		m.installDisk(simdisk.New(o.Scheduler))
+		m.backups, m.damage, m.isCorrupt = nil, damageNone, false
+		o.useOfflineStore(m.disk, func(nodeStore *storage.Store) {
+			err := cut.Install(context.Background(), nodeStore, o.cluster.ListHostedGroups(m.id))
+			o.require(err == nil, "restore node %s: %v", m.id, err)
+		})
+		m.disk.LosePower()
+	}
+	if o.hasProcedures {
+		o.foundSuccessor(cut)
+	}
+	o.cluster.IsRestored = true
+}
+
+// foundSuccessor gives the restored cluster its own ID and keys, and records its start in the archive, as package daemon does.
+func (o *operator) foundSuccessor(cut *backup.Cut) {
+	ctx, successor := context.Background(), *o.cluster
+	successor.ID = config.MakeSuccessorID(o.cluster.ID, time.Unix(0, o.GetUnixNanos()))
+	successor.ProtocolVersion, successor.Gateways = version.Supported.Newest, slices.Clone(successor.Gateways)
+	gateway := &successor.Gateways[0]
+	gateway.FirstProtocolScope = 0
+	gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: simgateway.DefaultScope, CutUnixNanos: cut.LogUnixNanos})
+	for _, m := range o.machines {
+		m.signers = nil
+		m.addSigningKey()
+	}
+	successor.AuditMemberships = o.keys.Authority.CertifyPartitions(successor.PartitionReplicas,
+		func(id group.NodeID) *audit.Signer { return o.machines[id-1].getSigner() })
+	o.cluster = &successor
+	var err error
+	for _, end := range cut.ArchiveEnds {
+		err = errors.Join(err, o.archive.CheckEnd(ctx, end))
+	}
+	err = errors.Join(err, o.archive.RecordRestore(ctx, o.cluster, cut.Restore))
+	for _, m := range o.machines {
+		err = errors.Join(err, o.archive.RecordFounded(ctx, o.cluster, m.id))
+	}
+	o.require(err == nil, "restore: continue the archive: %v", err)
 }
 
 func (s *simulation) hasArchivedPartition() bool {

@@ -73,9 +73,12 @@ type simulation struct {
 	digest hash.Hash64
 	counts map[string]uint64
 	// eventCount is compared with maxEventCount.
-	eventCount int
-	// keepsOldestProtocol is true if the faults and the checks run without an upgrade.
+	eventCount  int
+	upgradePlan upgradePlan
+	// keepsOldestProtocol is true if the faults begin under protocol 1.
 	keepsOldestProtocol bool
+	// hasProcedures adds operators' commands, resubmissions and second restores.
+	hasProcedures bool
 
 	cluster  *config.Cluster
 	keys     *audittest.Keys
@@ -103,7 +106,7 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s := &simulation{
 		Scheduler: scheduler, random: scheduler.GetRandom(), mode: GetMode(seed), module: module,
 		digest: fnv.New64a(), counts: map[string]uint64{}, gateway: simgateway.New(scheduler),
-		keepsOldestProtocol: isSeedWithoutUpgrade(seed),
+		upgradePlan: getUpgradePlan(seed), keepsOldestProtocol: hasFaultsAtOldestProtocol(seed), hasProcedures: isProcedureSeed(seed),
 	}
 	s.nemesis, s.operator = &nemesis{simulation: s}, &operator{simulation: s}
 	s.workload, s.transfers = &workload{simulation: s}, &transferWorkload{simulation: s}
@@ -121,11 +124,11 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 			result.Err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
 		}
 	}()
-	s.createCluster(getInitialProtocolVersion(seed))
+	s.createCluster(s.upgradePlan.initialVersion)
 	s.workload.createEntities()
 	s.transfers.startTransfers()
 	s.workload.startClients()
-	s.operator.finalizeUpgrade()
+	s.operator.startUpgrade()
 	s.operator.startNightlyTransfers()
 	if hasReferenceTables(seed) {
 		s.reference.startReferenceLoad()

@@ -17,6 +17,7 @@ const (
 	exampleDeploymentShare = 0.03
 
 	counterBlockedSend    = "outcome.blocked_send"
+	counterSendDiscarded  = "outcome.send_discarded"
 	counterModuleRollback = "outcome.module_rollback"
 )
 
@@ -122,16 +123,21 @@ func (t *transferWorkload) verifyTransfers() {
 	t.runFor(time.Second)
 	err := t.checkTransfers()
 	t.require(err == nil, "sends: %v", err)
+	discardedCount := uint64(t.load.DiscardedEntryCount)
+	t.require(discardedCount == 0 || t.counts[faultCounterPrefix+procedureSendsDiscard] > 0,
+		"sends: %d were discarded without an operator", discardedCount)
+	t.counts[counterSendDiscarded] += discardedCount
 }
 
 func (t *transferWorkload) checkTransfers() error {
 	var executedCount uint64
 	t.waitUntil("the delivery of all sends and timers", func() bool {
 		var queues []*wire.SendQueueState
-		executedCount = 0
+		executedCount, t.load.DiscardedEntryCount = 0, 0
 		for partition := range t.cluster.Placement.PartitionCount {
 			queues = append(queues, t.getPartitionStatus(partition).GetSends())
 			executedCount += queues[partition].GetExecutedCount()
+			t.load.DiscardedEntryCount += int64(queues[partition].GetDiscardedCount())
 		}
 		return !slices.ContainsFunc(queues, func(queue *wire.SendQueueState) bool { return queue.GetQueuedCount() > 0 })
 	})

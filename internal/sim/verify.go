@@ -11,6 +11,7 @@ import (
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -30,6 +31,9 @@ func (v *verifier) verifyPromises() {
 	v.verifyNoDivergence()
 	if v.mode == ModeRestore {
 		v.waitForCatalog()
+	}
+	if !isHalted && v.upgradePlan.timing == upgradeDuringFault {
+		v.operator.finalizeUpgrade() // A rollback may have discarded the first request.
 	}
 	if !isHalted {
 		v.requireService()
@@ -121,7 +125,7 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 		}
 		err := json.Unmarshal(call.Body, &body)
 		v.require(err == nil && body.ClaimIndex < len(v.workload.claims), "P3: the gateway got the body %s, expected a rebate", call.Body)
-		c := v.workload.claims[body.ClaimIndex]
+		c := v.workload.claims[body.ClaimIndex].getLastSubmission()
 		mayBeLost := v.nemesis.mayBeDiscarded(v.GetElapsed()-time.Duration(v.GetUnixNanos()-call.Time.UnixNano()), 2*maxMessageDelay)
 		v.require(c.isExecuted || mayBeLost, "P3: the gateway got an intent of claim %d, which is not committed (halted: %t)", c.index, isHalted)
 		v.require(c.billedCents > 0 && body.AmountCents == c.rebateCents, "P3: the gateway got %s for claim %d, expected no such intent", call.Body, c.index)
@@ -135,6 +139,7 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 
 func (v *verifier) verifyClaim(c *claim, isHalted bool) {
 	v.require(!c.isExecuted || c.unrefusedCount > 0, "P7: claim %d was executed, but every attempt was refused", c.index)
+	v.require(!c.isExecuted || c.resubmission == nil, "P2: claim %d was executed, but had got too_old and no receipt", c.index)
 	if c.isExecuted && c.billedCents > 0 && c.rebateCents > 0 && !isHalted {
 		v.require(c.isPaid || c.isDeclined || c.isResolved, "P3: the intent of claim %d has no answer from the gateway", c.index)
 	}
@@ -187,7 +192,7 @@ func (v *verifier) verifyRead(r *read, isHalted bool) {
 		r.member, r.startTime, r.isSessionRead, r.summary, lowerBound)
 	for _, earlier := range earlierReads {
 		// Before protocol 3, only the home of a query can tell that a rollback has discarded the session's history.
-		detectsLoss := r.isSessionRead && (!v.keepsOldestProtocol || !r.isSummary && !earlier.isSummary)
+		detectsLoss := r.isSessionRead && (v.upgradePlan.getOldestFaultedVersion() >= version.Third || !r.isSummary && !earlier.isSummary)
 		isComparable := hasKeptEpoch || !v.nemesis.hasRollbackBetween(earlier.endTime, r.endTime) || detectsLoss
 		if isComparable && earlier.endTime < r.startTime && earlier.member.getFamily() == r.member.getFamily() &&
 			earlier.summary.Family.ClaimCount > r.summary.Family.ClaimCount {

@@ -210,7 +210,7 @@ func (w *workload) findClaim(intent *wire.Intent) *claim {
 	claimID, _ := protowire.ConsumeString(intent.Payload[tagBytes:])
 	index, err := strconv.Atoi(claimID)
 	w.require(err == nil, "the payload of intent %s begins with %q, expected a claim ID", intent.Key, claimID)
-	return w.claims[index]
+	return w.claims[index].getLastSubmission()
 }
 
 func (w *workload) sendClaim(c *claim, sender *client, done func(*wire.Response)) {

@@ -44,6 +44,9 @@ type hold struct {
 
 // Load is one run. It is not safe for concurrent use.
 type Load struct {
+	// DiscardedEntryCount is the number of statement entries whose sends an operator has discarded.
+	DiscardedEntryCount int64
+
 	accountIDs    []string
 	holds         []*hold
 	transferCount int
@@ -131,7 +134,7 @@ type totals struct {
 // Verify requires that no command, send or timer is pending. executedCount is
 // the number of sent commands that the partitions have run, rejected ones included.
 func (l *Load) Verify(query QueryFunc, executedCount uint64) error {
-	var sum, bank totals
+	var sum, statementSum, bank totals
 	for _, id := range l.accountIDs {
 		var account totals
 		var statement struct{ Totals totals }
@@ -142,20 +145,26 @@ func (l *Load) Verify(query QueryFunc, executedCount uint64) error {
 		if err := query.decodeResult(StatementsModule, "get_statement", fields, &statement); err != nil {
 			return err
 		}
-		if account != statement.Totals {
+		if account != statement.Totals && (l.DiscardedEntryCount == 0 || statement.Totals.EntryCount >= account.EntryCount) {
 			return fmt.Errorf("account %s is %+v, but its statement is %+v", id, account, statement.Totals)
 		}
 		sum.EntryCount, sum.BalanceCents = sum.EntryCount+account.EntryCount, sum.BalanceCents+account.BalanceCents
+		statementSum.EntryCount += statement.Totals.EntryCount
+		statementSum.BalanceCents += statement.Totals.BalanceCents
+		statementSum.HeldCents += statement.Totals.HeldCents
+		sum.HeldCents += account.HeldCents
 	}
 	if err := query.decodeResult(StatementsModule, "get_totals", "", &bank); err != nil {
 		return err
 	}
-	if expectedCents := int64(len(l.accountIDs)) * openingCents; bank != sum || sum.BalanceCents != expectedCents {
-		return fmt.Errorf("the accounts sum to %+v and the bank's totals are %+v, expected %d cents in both", sum, bank, expectedCents)
+	expected := totals{EntryCount: bank.EntryCount + l.DiscardedEntryCount, BalanceCents: int64(len(l.accountIDs)) * openingCents}
+	if sum != expected || statementSum != bank {
+		return fmt.Errorf("the accounts sum to %+v, expected %+v, and the statements to %+v, expected the bank's %+v",
+			sum, expected, statementSum, bank)
 	}
 	expiredCount, err := l.verifyHolds(query)
-	if err == nil && executedCount != uint64(sum.EntryCount+expiredCount) {
-		return fmt.Errorf("%d sent commands ran, expected %d entries and %d expiries", executedCount, sum.EntryCount, expiredCount)
+	if err == nil && executedCount != uint64(bank.EntryCount+expiredCount) {
+		return fmt.Errorf("%d sent commands ran, expected %d entries and %d expiries", executedCount, bank.EntryCount, expiredCount)
 	}
 	return err
 }
