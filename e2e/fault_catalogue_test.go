@@ -58,6 +58,7 @@ func TestFaultCatalogue(t *testing.T) {
 		{name: "TruncatedEntries", faults: []string{"truncate", "deploy", "gateway-limit"}},
 		{name: "ReferenceTables", faults: []string{"reference", "deploy", "kill", "partition", "wipe", "kill-all"}},
 		{name: "Restore", faults: []string{"restore"}},
+		{name: "OperatorCommands", faults: []string{"effects-pause", "restore-backlog"}},
 		{name: "Snapshots", faults: []string{"snapshot", "rollback-state"}},
 		{name: "RestartsDuringRecovery", faults: []string{"restart-rejoin", "restart-cold-start"}},
 		{name: "RestartsWithinOneBoot", faults: []string{"restart-processes"}},

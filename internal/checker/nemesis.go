@@ -52,6 +52,7 @@ var faultKinds = []faultKind{
 	{"restart-rejoin", false, (*injection).restartDuringRejoin},
 	{"restart-cold-start", false, (*injection).restartDuringColdStart},
 	{faultGatewayForget, false, (*injection).pauseUntilKeysExpire},
+	{"effects-pause", false, (*injection).pauseEffectsDuringLeaderPause},
 	{faultDeploy, true, (*injection).deployModules},
 	{"clock", true, (*injection).stepClock},
 	{"clock-all", true, (*injection).stepAllClocks},
@@ -66,7 +67,7 @@ func GetFaultNames() (names []string) {
 	for _, kind := range faultKinds {
 		names = append(names, kind.name)
 	}
-	return append(names, faultReference, faultRestore)
+	return append(names, faultReference, faultRestore, faultRestoreBacklog)
 }
 
 // injection is one occurrence of a fault.

@@ -49,35 +49,49 @@ type restoreRun struct {
 	claims restoreClaims
 }
 
+func isRestore(fault *Fault) bool {
+	return fault.Name == faultRestore || fault.Name == faultRestoreBacklog
+}
+
 func (x *index) hasRestore() bool {
-	return slices.ContainsFunc(x.Faults, func(fault *Fault) bool { return fault.Name == faultRestore }) ||
+	return slices.ContainsFunc(x.Faults, isRestore) ||
 		slices.ContainsFunc(x.Findings, func(finding *Violation) bool { return finding.Check == CheckRestore })
 }
 
 // checkRestores only counts. The violations of a restore are findings of the live run.
 func (x *index) checkRestores(result *CheckResult) {
 	for _, fault := range x.Faults {
-		if fault.Name == faultRestore {
+		if isRestore(fault) {
 			result.SubjectCount++
 		}
 	}
 }
 
-// runRestores loses the cluster three times: it restores a backup alone, then one with the archive, then that again.
+// restoreStep loses the cluster once, and restores it.
+type restoreStep func(run *restoreRun, ctx context.Context) (detail string, err error)
+
+// runRestores loses the cluster of faultRestore three times: it restores a backup alone, then one with the archive, then that again.
 func (r *runner) runRestores(ctx context.Context) {
+	createRound := func(round int) restoreStep {
+		return func(run *restoreRun, ctx context.Context) (string, error) { return run.loseAndRestore(ctx, round) }
+	}
+	r.runRestoreFault(ctx, faultRestore, createRound(0), createRound(1), (*restoreRun).restoreAgain)
+	r.runRestoreFault(ctx, faultRestoreBacklog, (*restoreRun).restoreWithBacklog)
+}
+
+// runRestoreFault runs steps on a new cluster, if faultName is selected.
+func (r *runner) runRestoreFault(ctx context.Context, faultName string, steps ...restoreStep) {
+	if !slices.Contains(r.Faults, faultName) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(ctx, finalStateTimeout)
 	defer cancel()
-	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultRestore)}
+	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName)}
 	defer run.close()
 	err := run.setUp(ctx)
-	for round := 0; err == nil && round < 2; round++ {
-		fault := &Fault{Name: faultRestore, Start: r.recorder.getElapsed()}
-		fault.Detail, err = run.loseAndRestore(ctx, round)
-		r.recordFault(fault)
-	}
-	if err == nil {
-		fault := &Fault{Name: faultRestore, Start: r.recorder.getElapsed()}
-		fault.Detail, err = run.restoreAgain(ctx)
+	for index := 0; err == nil && index < len(steps); index++ {
+		fault := &Fault{Name: faultName, Start: r.recorder.getElapsed()}
+		fault.Detail, err = steps[index](run, ctx)
 		r.recordFault(fault)
 	}
 	if err != nil {
@@ -133,8 +147,11 @@ func (r *restoreRun) close() {
 	}
 }
 
+func (r *restoreRun) runBackupCommand(ctx context.Context, arguments ...string) error {
+	return r.runCommand(ctx, append(arguments, "--url", r.getPath("backups"), "--key-file", r.getPath("backup-keys"))...)
+}
+
 func (r *restoreRun) runCommand(ctx context.Context, arguments ...string) error {
-	arguments = append(arguments, "--url", r.getPath("backups"), "--key-file", r.getPath("backup-keys"))
 	if output, err := exec.CommandContext(ctx, r.nodes[0].Command[0], arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("quorate %s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
@@ -193,7 +210,7 @@ func (r *restoreRun) backUpAndLoseCluster(ctx context.Context) (backupTime time.
 	defer r.killNodes()
 	delay.SleepFor(ctx, r.FaultDuration/2)
 	backupTime = time.Now()
-	if err := r.runCommand(ctx, "backup", "create", "--cluster", r.clusterFilePath); err != nil {
+	if err := r.runBackupCommand(ctx, "backup", "create", "--cluster", r.clusterFilePath); err != nil {
 		return backupTime, err
 	}
 	if err := r.original.UpdateGatewaySettings(ctx, map[string]any{"down": false}); err != nil {
@@ -219,7 +236,7 @@ func (r *restoreRun) restoreCluster(ctx context.Context, directory string, rolls
 	if !rollsForward {
 		arguments = append(arguments, "--no-roll-forward")
 	}
-	if err := r.runCommand(ctx, arguments...); err != nil {
+	if err := r.runBackupCommand(ctx, arguments...); err != nil {
 		return nil, err
 	}
 	r.clusterFilePath = filepath.Join(directory, localcluster.ClusterFileName)

@@ -58,9 +58,13 @@ func formatRestoreProvider(index int) string {
 	return fmt.Sprintf("r%02d/P", index%restoreProviderCount)
 }
 
+func formatRestoreClaim(index int, memberID, providerID string) []byte {
+	return fmt.Appendf(nil, `{"claim_id":"%d","member_id":%q,"provider_id":%q,"service_date":%q,"lines":[{"procedure_code":"TEST","billed_cents":%d}]}`,
+		index, memberID, providerID, serviceDate, restoreClaimCents)
+}
+
 func (r *restoreRun) submitClaim(ctx context.Context, c *restoreClaim) (*client.Result, error) {
-	request := fmt.Appendf(nil, `{"claim_id":"%d","member_id":%q,"provider_id":%q,"service_date":%q,"lines":[{"procedure_code":"TEST","billed_cents":%d}]}`,
-		c.index, formatRestoreMember(c.index), formatRestoreProvider(c.index), serviceDate, restoreClaimCents)
+	request := formatRestoreClaim(c.index, formatRestoreMember(c.index), formatRestoreProvider(c.index))
 	return r.client.Submit(ctx, client.Command{ID: c.commandID, Module: workload.ModuleName, Name: handlerSubmitClaim, Request: request})
 }
 
@@ -75,18 +79,33 @@ func runIndexed(ctx context.Context, count int, action func(ctx context.Context,
 
 func (r *restoreRun) createEntities(ctx context.Context) error {
 	return runIndexed(ctx, restoreMemberCount+restoreProviderCount, func(ctx context.Context, index int) error {
-		command := client.Command{Module: workload.ModuleName, Name: "enroll_member", Request: model.Enrollment{
-			MemberID: formatRestoreMember(index), CoverageStart: serviceDate, CoverageEnd: serviceDate,
-		}}
 		if index >= restoreMemberCount {
-			command.Name, command.Request = "register_provider", map[string]string{"provider_id": formatRestoreProvider(index), "bank_account": "ACCT-1"}
+			return r.registerProvider(ctx, formatRestoreProvider(index))
 		}
-		result, err := r.client.Submit(ctx, command)
-		if err == nil {
-			_, err = result.GetJSON()
-		}
-		return err
+		return r.enrollMember(ctx, formatRestoreMember(index), 0)
 	})
+}
+
+func (r *restoreRun) enrollMember(ctx context.Context, memberID string, deductibleCents int64) error {
+	request := model.Enrollment{
+		MemberID: memberID, DeductibleCents: deductibleCents, OutOfPocketMaxCents: deductibleCents,
+		CoverageStart: serviceDate, CoverageEnd: serviceDate,
+	}
+	return r.submitAccepted(ctx, client.Command{Module: workload.ModuleName, Name: "enroll_member", Request: request})
+}
+
+func (r *restoreRun) registerProvider(ctx context.Context, providerID string) error {
+	request := map[string]string{"provider_id": providerID, "bank_account": "ACCT-1"}
+	return r.submitAccepted(ctx, client.Command{Module: workload.ModuleName, Name: "register_provider", Request: request})
+}
+
+// submitAccepted also returns a rejection as an error.
+func (r *restoreRun) submitAccepted(ctx context.Context, command client.Command) error {
+	result, err := r.client.Submit(ctx, command)
+	if err == nil {
+		_, err = result.GetJSON()
+	}
+	return err
 }
 
 // startLoad sends new claims at the run's rate. Most span two partitions.
@@ -230,19 +249,7 @@ func (r *restoreRun) verifyPayouts(ctx context.Context) error {
 		expectedCount := int64((claimCount - provider + restoreProviderCount - 1) / restoreProviderCount)
 		cents := expectedCount * restoreClaimCents
 		expected := model.Ledger{ClaimCount: expectedCount, PayableCents: cents, PayoutIssuedCents: cents, PayoutSettledCents: cents}
-		err := retryUntilRecovered(ctx, func() error {
-			var ledger model.Ledger
-			request := map[string]string{"provider_id": formatRestoreProvider(provider)}
-			result, err := r.client.Query(ctx, client.Query{Module: workload.ModuleName, Name: handlerReadLedger, Request: request})
-			if err == nil {
-				err = result.Decode(&ledger)
-			}
-			if err == nil && ledger != expected {
-				err = fmt.Errorf("provider %d has the ledger %+v, expected %+v", provider, ledger, expected)
-			}
-			return err
-		})
-		if err != nil {
+		if err := r.waitForLedger(ctx, formatRestoreProvider(provider), expected); err != nil {
 			return err
 		}
 	}
@@ -253,4 +260,19 @@ func (r *restoreRun) verifyPayouts(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+func (r *restoreRun) waitForLedger(ctx context.Context, providerID string, expected model.Ledger) error {
+	return retryUntilRecovered(ctx, func() error {
+		var ledger model.Ledger
+		request := map[string]string{"provider_id": providerID}
+		result, err := r.client.Query(ctx, client.Query{Module: workload.ModuleName, Name: handlerReadLedger, Request: request})
+		if err == nil {
+			err = result.Decode(&ledger)
+		}
+		if err == nil && ledger != expected {
+			err = fmt.Errorf("provider %s has the ledger %+v, expected %+v", providerID, ledger, expected)
+		}
+		return err
+	})
 }

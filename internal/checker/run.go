@@ -141,7 +141,7 @@ func Run(ctx context.Context, options Options) (*History, error) {
 	r.cluster.KillAll()
 	if err = errors.Join(err, r.recordGatewayCalls()); err != nil {
 		r.addFinding(CheckRecovery, err.Error())
-	} else if slices.Contains(r.Faults, faultRestore) {
+	} else {
 		r.runRestores(ctx)
 	}
 	return r.recorder.copyHistory(), nil

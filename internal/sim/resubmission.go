@@ -1,7 +1,7 @@
 package sim
 
-// After a loss, clients resubmit claims under new IDs and in another order, as docs/concepts/guarantees.md
-// permits. A resubmission has the claim ID, and so the effect key, of its original.
+// After a loss, clients resubmit claims under new IDs and in another order.
+// A resubmission has the claim ID, and so the effect key, of its original.
 
 import (
 	"slices"
@@ -24,8 +24,7 @@ func (o *operator) resubmitLostClaims() {
 		return
 	}
 	lost := slices.DeleteFunc(slices.Clone(o.workload.claims), func(c *claim) bool {
-		return c.receipt == nil || c.rebateCents == 0 || c.resubmission != nil || !o.workload.mayBeLost(c) ||
-			o.workload.findRollback(c).restoreTime != o.nemesis.rollback.restoreTime
+		return c.rebateCents == 0 || c.resubmission != nil || !o.workload.isLostByLastRollback(c)
 	})
 	endsReconciliation := o.drawChance(0.6)
 	if endsReconciliation {
@@ -39,6 +38,13 @@ func (o *operator) resubmitLostClaims() {
 		o.endReconciliation()
 		o.resumeEffects()
 	}
+}
+
+// isLostByLastRollback omits the claims that the kept history may have decided.
+func (w *workload) isLostByLastRollback(c *claim) bool {
+	last := w.nemesis.rollback
+	return c.receipt != nil && w.mayBeLost(c) && w.findRollback(c).restoreTime == last.restoreTime &&
+		(c.startTime > last.lastBackupTime || c.discardTime != 0 && !w.isCrossPartition(c.member))
 }
 
 func (o *operator) releaseHolds() {
@@ -67,17 +73,16 @@ func (o *operator) endReconciliation() {
 	}
 }
 
-// resubmitClaim retries c until it has a receipt. It takes a new ID after too_old, if the look-up finds no receipt.
+// resubmitClaim retries c until it has a receipt. It takes a new ID after too_old.
 func (w *workload) resubmitClaim(c *claim) {
 	w.waitUntil("the resubmission of a lost claim", func() bool {
 		var response *wire.Response
 		w.sendClaim(c, &client{}, func(received *wire.Response) { response = received })
 		w.runUntil(recoveryTimeout, func() bool { return response != nil })
-		if response.Code == wire.Code_CODE_TOO_OLD {
-			lookup := &wire.Request_FindReceipt{FindReceipt: &wire.ReceiptRequest{CommandId: c.command.Id, Home: c.command.Home}}
-			response = w.waitForResponse(drawElement(w.random, w.machines...), &wire.Request{Operation: lookup})
+		if response.Code == wire.Code_CODE_TOO_OLD && c.receipt == nil && c.unrefusedCount > 1 {
+			return true // An earlier attempt may have run.
 		}
-		if response.Code == wire.Code_CODE_NOT_FOUND {
+		if response.Code == wire.Code_CODE_TOO_OLD {
 			c = w.createResubmission(c)
 		}
 		return response.Code == wire.Code_CODE_OK
