@@ -98,6 +98,7 @@ func TestRetainedLogIsBounded(t *testing.T) {
 	for _, m := range c.machines {
 		m.replica.snapshotConfig.MaxRetainedBytes = maxRetainedBytes
 	}
+	restoreCount := c.receiver.application.restoreCount
 	for range 60 {
 		c.RunFor(time.Second)
 		for _, m := range c.machines {
@@ -105,6 +106,7 @@ func TestRetainedLogIsBounded(t *testing.T) {
 		}
 	}
 	require.Greater(t, len(c.transfers), 1)
+	require.Equal(t, restoreCount, c.receiver.application.restoreCount, "the sender must abandon a snapshot whose log is released")
 	c.chunkInterval = 0
 	c.waitUntilHealthy()
 }
