@@ -25,6 +25,7 @@ const (
 	minFeedSeedCount    = 10
 	referenceSeedCount  = 8
 	callSeedCount       = 8
+	procedureSeedCount  = 16
 	refundSeedCount     = 2
 )
 
@@ -55,6 +56,9 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 	for index := uint64(0); index < minFeedSeedCount || index < maxSeedCount && !t.Failed() && hasUnreachedFeedCounter(counts); index++ {
 		runSeeds(firstFeedSeed+index*feedSeedPeriod, 1)
 	}
+	for offset := uint64(0); offset < maxSeedCount && !t.Failed() && hasUnreachedProcedureCounter(counts); offset += procedureSeedCount {
+		runSeeds(firstProcedureSeed+offset, procedureSeedCount)
+	}
 	for seed := uint64(minSeedCount); seed < maxSeedCount && !t.Failed() && len(listUnreached(counts)) > 0; seed += seedCountStep {
 		runSeeds(seed, seedCountStep)
 	}
@@ -63,6 +67,10 @@ func TestFixedSeedsKeepPromisesAndReachEveryStep(t *testing.T) {
 
 func hasUnreachedRestoreCounter(counts map[string]uint64) bool {
 	return slices.ContainsFunc(append(restoreCounterNames, "backup.apply_archived_entry"), func(name string) bool { return counts[name] == 0 })
+}
+
+func hasUnreachedProcedureCounter(counts map[string]uint64) bool {
+	return slices.ContainsFunc(listProcedureCounterNames(), func(name string) bool { return counts[name] == 0 })
 }
 
 func hasUnreachedFeedCounter(counts map[string]uint64) bool {

@@ -135,7 +135,7 @@ func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) 
 	if n.drawChance(0.3) {
 		stored = n.operator.createBackup()
 	}
-	if n.drawChance(0.3) {
+	if n.drawChance(0.5) {
 		original.startNodes()
 		n.injectFaultsFor(coldStartDuration + n.drawDuration(successorPollInterval))
 	}
