@@ -51,7 +51,7 @@ Wrong guess: that rows, which repeat their keys, would compress to a small part 
 - **An export is a storage snapshot.** A scan without one needs no state on the node, but has one position only after the client has merged the feed into it.
   The snapshot's node serves it after a change of leader, and its failure ends the export.
 - **Rows of protocol 1 have no checksum,** so a partition that has run it compares its replicas' states before an export. Comparing always would make a
-  small export cost as much as a backup.
+  small export cost as much as a backup. [K13](bugs/K13.md) later accepted that cost.
 - **A row's module is the one among the leaf's versions that declares its entity type,** so calls between modules add no bytes for each row. Reference
   tables needed nothing: their master rows are ordinary rows.
 

@@ -175,6 +175,10 @@ func (r *testReplica) allowExports() *int {
 		*openCount++
 		return testSnapshot{append(r.earlierStores, r.store)[0].Clone(), openCount}, uint64(r.appliedIndex), nil
 	}}
+	r.config.Exports.CompareState = func(onPosition func(), done func(uint64, error)) {
+		onPosition()
+		done(0, nil)
+	}
 	return openCount
 }
 
@@ -249,11 +253,10 @@ func TestExportReturnsNoCorruptRow(t *testing.T) {
 	require.Contains(t, leader.rebuildReason, "checksums")
 }
 
-func TestExportOfRowsOfProtocol1WaitsForAComparison(t *testing.T) {
+func TestExportWaitsForAComparison(t *testing.T) {
 	for _, comparisonErr := range []error{nil, errStopped} {
-		c := newTestClusterAtVersion(t, 1, 1, 3, version.First)
+		c := newTestCluster(t, 1, 1, 3)
 		c.call(c.newCommand("add:a/1:a", "a/1"))
-		c.protocolVersion = version.Second
 		leader := c.groups[0].getLeader()
 		leader.allowExports()
 		var finishComparison func(uint64, error)

@@ -14,7 +14,6 @@ import (
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/probe"
-	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -97,17 +96,13 @@ func (t *exportTable) beginExport(r *request, requested []*wire.ExportedTable) {
 	e.divergenceCount, t.exports = p.GetDivergence().Count, append(t.exports, e)
 	t.expireExport(e)
 	response := newFeedResponse(&wire.FeedResponse{NextPage: t.makeToken(e, 0)})
-	if p.machine.GetChangeLog().GetState().HasUncheckedRows || p.machine.GetProtocolVersion() == version.First {
-		t.captureComparedState(e, requested)
-	} else if err := t.captureState(e, requested); err != nil {
-		response = wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE, "partition %d: %v", p.config.ID, err)
-	}
+	t.captureComparedState(e, requested)
 	if !r.IsAnswered() {
 		p.holdAnswers(heldAnswer{r, response, p.outputs.committed.Position.Index})
 	}
 }
 
-// captureComparedState is for rows without checksums, which only a comparison of the replicas' states can verify.
+// captureComparedState compares the replicas' states, since no checksum shows a row that this one has lost or reverted.
 func (t *exportTable) captureComparedState(e *tableExport, requested []*wire.ExportedTable) {
 	e.isComparing = true
 	captureErr := errors.New("the comparison had no position")

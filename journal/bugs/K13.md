@@ -26,6 +26,11 @@ shows an operator one replica's rows when two disagree. Protocols 1 and 2 keep t
 
 **Tests:** `TestQueryReturnsNoLostOrRevertedRow`, `TestReceiptLookupDeniesNoRecordThatItsReplicaHasLost` and, on real processes, `TestQueryOnProcessesMissesNoLostRow` fail without the fix.
 
+## An export could omit such a row
+
+Found by reading. An export waited for a comparison of the whole state only after protocol 1. It now always does, and so costs as much as a backup's comparison, however
+small its tables are. `TestExportWaitsForAComparison` fails without the fix.
+
 ## An idle partition was never scrubbed
 
 **How it showed:** On three real processes of `fc25118`, one of 20,001 rows was changed on a follower of an idle partition. Nothing found it in 340 s.
