@@ -42,6 +42,49 @@ func TestIntermittentOutageEndsInAnElection(t *testing.T) {
 	}
 }
 
+func (c *testCluster) setDisksStuck(isStuck bool) {
+	for _, m := range c.machines {
+		m.disk.SetStuck(isStuck)
+	}
+}
+
+func TestStallOfAllDisksEndsInAnElection(t *testing.T) {
+	for _, machineCount := range []int{3, 5} {
+		c := startCluster(t, machineCount)
+		for stall := 3 * time.Second; stall < 20*time.Second; stall += 2130 * time.Millisecond {
+			c.setDisksStuck(true)
+			c.RunFor(tickPeriod)
+			c.isolateMachines(c.getLeader())
+			c.RunFor(2 * time.Second)
+			c.healNetwork()
+			c.RunFor(stall)
+			require.Nil(t, c.getLeader())
+			c.setDisksStuck(false)
+			c.waitUntilHealthy()
+			require.Len(t, c.history.epochs, 1, "%d machines, stall of %s", machineCount, stall)
+		}
+	}
+}
+
+func TestDiskStallDuringTheGenesisCausesNoSecondEpoch(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	hasBegun := false
+	c.dropMessage = func(_, _ group.NodeID, envelope *replicapb.Envelope) bool {
+		if envelope.Begin != nil && !hasBegun {
+			hasBegun = true
+			c.setDisksStuck(true)
+		}
+		return false
+	}
+	startMachines(c.machines...)
+	c.waitUntil("the genesis", func() bool { return hasBegun })
+	c.RunFor(10 * time.Second)
+	c.setDisksStuck(false)
+	c.waitUntilHealthy()
+	require.Len(t, c.history.epochs, 1)
+	require.True(t, c.history.epochs[0].Genesis)
+}
+
 func TestLostPollRepliesDoNotPostponeANecessaryColdStart(t *testing.T) {
 	c := startCluster(t, 3)
 	firstEpoch := c.history.epochs[0].ID

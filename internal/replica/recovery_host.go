@@ -22,6 +22,7 @@ func (h recoveryHost) GetStatus() recovery.Status {
 	if m := r.member; m != nil {
 		status.IsMember, status.HasLeader, status.CanCampaign = true, m.leaderID != 0, r.canCampaign(m)
 		status.Epoch, status.Term, status.Configuration = m.epoch, m.term, m.configuration
+		status.HasPendingWrite = len(r.writes) > 0
 	}
 	return status
 }

@@ -62,7 +62,7 @@ func (r *Recovery) buildPollReply(nonce uint64) *replicapb.PollReply {
 	}
 	if status := r.host.GetStatus(); status.IsMember {
 		reply.Configuration, reply.CanCampaign = status.Configuration, status.CanCampaign
-		reply.LeaderlessTicks = uint32(r.leaderlessTicks)
+		reply.LeaderlessTicks, reply.HasPendingWrite = uint32(r.leaderlessTicks), status.HasPendingWrite
 	}
 	return reply
 }

@@ -94,7 +94,14 @@ func (r *Recovery) tickPoll() {
 
 func (r *Recovery) countElectionTick() {
 	p := &r.poll
-	if !r.isColdStartPossible() || !isElectionPossible(p.replies) {
+	// A reply needs no disk, but a vote waits for every earlier write.
+	syncedReplies := slices.Clone(p.replies)
+	for index, reply := range syncedReplies {
+		if reply.GetPollReply().GetHasPendingWrite() {
+			syncedReplies[index] = nil
+		}
+	}
+	if !r.isColdStartPossible() || !isElectionPossible(syncedReplies) {
 		// The last replies were believed for longer than their senders were reachable.
 		p.electionTicks -= min(p.connectedTicks, replyLifetimeTicks+1)
 		p.connectedTicks = 0

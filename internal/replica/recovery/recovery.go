@@ -31,6 +31,7 @@ type Status struct {
 	// IsMember is true between the beginning and the end of a membership. Otherwise the fields below are zero.
 	IsMember               bool
 	HasLeader, CanCampaign bool
+	HasPendingWrite        bool
 	Epoch, Term            uint64
 	Configuration          *replicapb.Configuration
 }

@@ -1473,6 +1473,8 @@ type PollReply struct {
 	Configuration   *Configuration `protobuf:"bytes,6,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	CanCampaign     bool           `protobuf:"varint,7,opt,name=can_campaign,json=canCampaign,proto3" json:"can_campaign,omitempty"`
 	LeaderlessTicks uint32         `protobuf:"varint,8,opt,name=leaderless_ticks,json=leaderlessTicks,proto3" json:"leaderless_ticks,omitempty"`
+	// A log write is not durable yet, so the replica's votes, also that for itself, wait.
+	HasPendingWrite bool `protobuf:"varint,10,opt,name=has_pending_write,json=hasPendingWrite,proto3" json:"has_pending_write,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1568,6 +1570,13 @@ func (x *PollReply) GetLeaderlessTicks() uint32 {
 		return x.LeaderlessTicks
 	}
 	return 0
+}
+
+func (x *PollReply) GetHasPendingWrite() bool {
+	if x != nil {
+		return x.HasPendingWrite
+	}
+	return false
 }
 
 // Inventory describes a replica's data.
@@ -2121,7 +2130,7 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0egenesis_ballot\x18\x04 \x01(\x06R\rgenesisBallot\"U\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x127\n" +
-	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\x91\x03\n" +
+	"\x05known\x18\x02 \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\"\xbd\x03\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1d\n" +
 	"\n" +
@@ -2132,7 +2141,9 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05known\x18\t \x01(\v2!.quorate.replica.v1.ConfigurationR\x05known\x12G\n" +
 	"\rconfiguration\x18\x06 \x01(\v2!.quorate.replica.v1.ConfigurationR\rconfiguration\x12!\n" +
 	"\fcan_campaign\x18\a \x01(\bR\vcanCampaign\x12)\n" +
-	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\"\xc5\x01\n" +
+	"\x10leaderless_ticks\x18\b \x01(\rR\x0fleaderlessTicks\x12*\n" +
+	"\x11has_pending_write\x18\n" +
+	" \x01(\bR\x0fhasPendingWrite\"\xc5\x01\n" +
 	"\tInventory\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x01 \x01(\x04R\tlastIndex\x12\x1b\n" +
