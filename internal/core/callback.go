@@ -91,7 +91,7 @@ func (r *callbackRun) describeResult(c *callbackRunner, intent *wire.Intent) *le
 		codeHash:    intent.CodeHash,
 		requestHash: digester.Sum(),
 		seed:        c.entry.deriveSeed(),
-		unixNanos:   c.metadata.LogUnixNanos,
+		unixNanos:   getRunTime(c.metadata),
 		intent:      intent,
 	}
 	return &r.leaf

@@ -181,7 +181,7 @@ func (c *testCluster) deliver(sender, receiver group.ID) {
 	c.applyBatch(receiver, c.buildBatch(sender, receiver))
 }
 
-// deliverAll delivers messages and acknowledgements until none is left.
+// deliverAll delivers messages and acknowledgements, and awaits scheduled runs, until none is left.
 func (c *testCluster) deliverAll() {
 	for delivered := true; delivered; {
 		delivered = false
@@ -195,7 +195,22 @@ func (c *testCluster) deliverAll() {
 				}
 			}
 		}
+		delivered = delivered || c.awaitScheduledRun()
 	}
+}
+
+// awaitScheduledRun applies an entry after the time of one scheduled run, and reports whether there was one.
+func (c *testCluster) awaitScheduledRun() bool {
+	for index, partition := range c.partitions {
+		for _, pending := range partition.waiters.waiters {
+			if pending.isScheduled() && pending.DeadlineUnixNanos > partition.metadata.LogUnixNanos {
+				c.advanceTime(time.Duration(max(pending.DeadlineUnixNanos-c.unixNanos, 0)))
+				c.applyItems(group.ID(index))
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // requireIdle requires that no lock, attempt or message is left, and that no partition has halted.

@@ -154,7 +154,7 @@ func (m *Machine) runCall(resolved *call, identity requestIdentity) Result {
 		if speculated := m.speculator.takeSpeculation(resolved, seed); speculated != nil {
 			return speculated
 		}
-		return m.runner.runHandler(resolved, nil, m.metadata.LogUnixNanos, seed)
+		return m.runner.runHandler(resolved, nil, getRunTime(m.metadata), seed)
 	})
 	if outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		outcome = m.sends.limitSends(resolved, outcome, nil)
@@ -210,7 +210,7 @@ func (m *Machine) RunQuery(query *wire.Query, unixNanos int64, seed audit.Hash) 
 		return Result{}, false
 	}
 	var outcome *corepb.Outcome
-	unixNanos = max(unixNanos, m.metadata.LogUnixNanos)
+	unixNanos = max(unixNanos, getRunTime(m.metadata))
 	uncheckedKeys := m.store.checksums.listUncheckedKeys(func() {
 		outcome = m.runner.runThrottled(m.runner.getQueryThrottle(unixNanos), &resolved, false, func() *corepb.Outcome {
 			return m.runner.runHandler(&resolved, nil, unixNanos, seed)

@@ -70,6 +70,8 @@ func (l *Ledger) appendLeaf(input *leafInput) (uint64, audit.Hash) {
 		l.changes.recordLeaf(l.tree.GetSize(), input)
 	}
 	l.entry.lastLeafCause = input.getCause()
+	// The run clock may be ahead of the log time, with which a reconciliation ends.
+	l.entry.lastLeafCause.dueUnixNanos = min(l.entry.lastLeafCause.dueUnixNanos, l.metadata.LogUnixNanos)
 	return l.tree.Append(&leaf)
 }
 

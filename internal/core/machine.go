@@ -168,10 +168,13 @@ func (m *Machine) applyItems(data []byte) {
 	m.renewCommandSeed(entry)
 	m.entry.budget = newEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)
-	m.entry.seed, m.entry.seedNumber = entry.Seed, 0
+	m.entry.seed = entry.Seed
 	m.entry.overduePeers, m.entry.awaitedEntities = entry.OverduePeers, entry.AwaitedEntities
 	m.dedup.adoptRetention(entry)
 	m.dedup.advanceFloor(entry.ElapsedNanos, entry.DedupRetentionNanos)
+	m.entry.seedNumber = getFirstSeedNumber(len(entry.Items) + 1) // No item or due send has this range.
+	m.advanceRunClock(m.metadata.LogUnixNanos)
+	m.entry.seedNumber = 0
 	var remaining []plannedCommand
 	for index, item := range entry.Items {
 		var planned *plannedCommand
@@ -298,6 +301,7 @@ func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }
 func (m *Machine) applyMessage(encoded []byte) {
 	message := &corepb.ChannelMessage{}
 	err := message.UnmarshalVTUnsafe(encoded)
+	m.advanceRunClock(getWriteTime(message))
 	m.references.adoptVersion(message)
 	switch {
 	case err == nil && (message.GetPrepare() != nil || message.GetOutcome() != nil):

@@ -78,7 +78,7 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 		kind:      audit.KindOperation,
 		codeHash:  make([]byte, len(audit.Hash{})),
 		seed:      o.entry.deriveSeed(),
-		unixNanos: o.metadata.LogUnixNanos,
+		unixNanos: getRunTime(o.metadata),
 	}
 	var refusal Result
 	switch step := operation.Matching.GetStep().(type) {

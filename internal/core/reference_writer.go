@@ -23,7 +23,7 @@ func (m *Machine) runReferenceWriter(c *call, identity requestIdentity) Result {
 	}
 	seed := m.entry.deriveSeed()
 	outcome := m.runner.runInEntry(c, false, func() *corepb.Outcome {
-		return m.runner.runHandler(c, nil, m.metadata.LogUnixNanos, seed)
+		return m.runner.runHandler(c, nil, getRunTime(m.metadata), seed)
 	})
 	changes, err := m.references.findChanges(outcome.Writes)
 	if err != nil {

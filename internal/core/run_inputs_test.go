@@ -11,7 +11,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -76,12 +75,8 @@ func TestRemoteKeyThatHashesTheTimeKeepsNoEarlierTimeInALargeTable(t *testing.T)
 	for index := range 20 * lookaheadRowCount {
 		c.run(fmt.Sprint("emit:a/1:", index), "a/1")
 	}
-	knownbug.ExpectFailure(t, "modules/stale_time_after_restart", func() error {
-		if lag := c.measureTimeLag("emit:a/1:$time"); lag > 0 {
-			return fmt.Errorf("the command commits with the time of its first run, %v too early", lag)
-		}
-		return nil
-	})
+	require.Negative(t, c.measureTimeLag("emit:a/1:$time"))
+	c.requireIdle()
 }
 
 func TestRemoteReadThatDependsOnTheTimeEqualsALocalOne(t *testing.T) {

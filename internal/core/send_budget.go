@@ -112,8 +112,8 @@ func (m *Machine) decideWithinBudget(attempt *corepb.Attempt, c *call, identity 
 		return m.decideAttempt(attempt, c, identity)
 	}
 	key := getBudgetKey(c.command.Module, c.send)
-	// A starving send would lose its locks, and never commit if each of its runs throttles its module.
-	if isThrottled(m.metadata, key) && attempt.LockRetention == nil {
+	// A starving send would lose its locks, and a scheduled one its time. Neither would ever commit if each of its runs throttles its module.
+	if isThrottled(m.metadata, key) && attempt.LockRetention == nil && !m.isScheduledNow(attempt) {
 		outcome := &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_THROTTLED}
 		if key.isRetry && bytes.Equal(c.send.ActiveCodeHash, m.modules.joinActiveCodeHashes(key.module)) {
 			outcome.ThrottleNanos = findThrottle(m.metadata.Sends, key).EndUnixNanos - m.metadata.LogUnixNanos

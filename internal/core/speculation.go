@@ -93,7 +93,7 @@ func (s *speculator) speculateCommands(commands []plannedCommand, firstIndex int
 	var isStopped atomic.Bool
 	s.workers.RunWorkers(workerCount, func(workerIndex int) {
 		for index := takenCount.Add(1) - 1; index < int64(len(chains)); index = takenCount.Add(1) - 1 {
-			s.shadows[workerIndex].runner.runChain(chains[index], s.metadata.LogUnixNanos, &isStopped)
+			s.shadows[workerIndex].runner.runChain(chains[index], getRunTime(s.metadata), &isStopped)
 		}
 	})
 }

@@ -93,8 +93,12 @@ func (m *Machine) passAttempt(
 			stepLockConflict.Record()
 			return false, lockedEntity
 		}
+		if m.waiters.isAnyEntityScheduled(entities, attempt.Priority) {
+			attempt.Fetched = nil
+			return false, ""
+		}
 	}
-	attempt.UnixNanos = max(attempt.UnixNanos, m.metadata.LogUnixNanos)
+	attempt.UnixNanos = max(attempt.UnixNanos, getRunTime(m.metadata))
 	if m.sends.isAnySendShareFull(c) {
 		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.partition))
 	}
@@ -140,7 +144,9 @@ func (m *Machine) applyPrepare(attempt *corepb.Attempt, overload *wire.Rejection
 			return
 		}
 	default:
-		outcome = m.decideWithinBudget(attempt, &resolved, identity)
+		if outcome = m.decideWithinBudget(attempt, &resolved, identity); outcome == nil {
+			return
+		}
 		if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT {
 			lockedEntity = m.scratch.workspace.lockedEntity
 		}
@@ -161,7 +167,7 @@ func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit
 	if first != nil && hasStableInputs {
 		copy(seed[:], first.Seed)
 	}
-	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, r.metadata.LogUnixNanos), *seed)
+	outcome := r.runHandler(c, attempt.Fetched, max(attempt.UnixNanos, getRunTime(r.metadata)), *seed)
 	missingRead, earlierFuel := outcome.MissingRead, r.scratch.workspace.consumedFuel
 	if first == nil || missingRead == nil {
 		return outcome
@@ -182,12 +188,19 @@ func (r *handlerRunner) runAttempt(attempt *corepb.Attempt, c *call, seed *audit
 }
 
 // decideAttempt runs the handler and commits the decider's share of its changes.
+// It returns nil if the attempt waits for the time of its scheduled run.
 func (m *Machine) decideAttempt(attempt *corepb.Attempt, c *call, identity requestIdentity) *corepb.Outcome {
 	seed := m.entry.deriveSeed()
 	isRestart := len(attempt.Discovered) > 0
 	outcome := m.runner.runInEntry(c, isRestart, func() *corepb.Outcome {
-		return m.runner.runAttempt(attempt, c, &seed)
+		return m.runner.runOnSchedule(attempt, c, &seed)
 	})
+	if m.isEarly(attempt, outcome) {
+		if m.awaitSchedule(attempt) {
+			return nil
+		}
+		return &corepb.Outcome{Status: corepb.OutcomeStatus_OUTCOME_STATUS_CONFLICT}
+	}
 	if outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_MISSING_READ {
 		m.planRetention(attempt, outcome)
 	}
@@ -246,7 +259,7 @@ func (m *Machine) distributeOutcome(attempt *corepb.Attempt, holders []uint32, o
 		share.Home, share.Number, share.RetainsLocks = holders[0], attempt.Number, outcome.RetainsLocks
 		if index == 0 {
 			share.Result, share.Rejection, share.ThrottleNanos = outcome.Result, outcome.Rejection, outcome.ThrottleNanos
-			share.MissingRead, share.MissingReadRun = outcome.MissingRead, outcome.MissingReadRun
+			share.MissingRead, share.MissingReadRun, share.IsRescheduled = outcome.MissingRead, outcome.MissingReadRun, outcome.IsRescheduled
 		}
 		if group.ID(holder) == m.partition {
 			m.applyOutcome(share, nil)
@@ -347,6 +360,9 @@ func planRestart(ended *corepb.Attempt, outcome *corepb.Outcome) *corepb.Attempt
 	next := &corepb.Attempt{
 		Discovered: append(ended.Discovered, outcome.MissingRead), FirstRun: outcome.MissingReadRun,
 		RestartCount: ended.RestartCount + 1, Priority: ended.Priority,
+	}
+	if outcome.IsRescheduled {
+		next.Discovered = []*corepb.Read{outcome.MissingRead}
 	}
 	if outcome.RetainsLocks {
 		next.LockRetention = &corepb.LockRetention{AttemptNumber: ended.Number, RestartCount: ended.LockRetention.GetRestartCount() + 1}

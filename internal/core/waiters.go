@@ -112,11 +112,21 @@ func (t *waiterTable) addWaiter(message *corepb.ChannelMessage, attempt *corepb.
 	if holder == nil || t.metadata.Version < version.Third || getAttemptID(holder.Attempt) == getAttemptID(attempt) {
 		return false
 	}
-	stored := &corepb.Waiter{
-		Home: attempt.Route[0], Number: attempt.Number, Priority: bytes.Clone(attempt.Priority), Entity: strings.Clone(entity),
-		Message: message, DeadlineUnixNanos: min(holder.Attempt.UnixNanos, now) + maxAwaitedLockAgeNanos,
+	stored := newWaiter(message, attempt, min(holder.Attempt.UnixNanos, now)+maxAwaitedLockAgeNanos)
+	stored.Entity = strings.Clone(entity)
+	return stored.DeadlineUnixNanos > now && t.storeWaiter(stored)
+}
+
+func newWaiter(message *corepb.ChannelMessage, attempt *corepb.Attempt, deadlineUnixNanos int64) *corepb.Waiter {
+	return &corepb.Waiter{
+		Home: attempt.Route[0], Number: attempt.Number, Priority: bytes.Clone(attempt.Priority),
+		Message: message, DeadlineUnixNanos: deadlineUnixNanos,
 	}
-	if stored.DeadlineUnixNanos <= now || len(t.waiters) == maxWaiterCount || t.byteCount+stored.SizeVT() > maxWaiterBytes {
+}
+
+// storeWaiter reports whether the limits admit stored.
+func (t *waiterTable) storeWaiter(stored *corepb.Waiter) bool {
+	if len(t.waiters) == maxWaiterCount || t.byteCount+stored.SizeVT() > maxWaiterBytes {
 		return false
 	}
 	stepAddWaiter.Record()
@@ -132,6 +142,9 @@ func (t *waiterTable) hasWaiterFor(holder *hold) bool {
 // takeReadyWaiter removes the oldest waiter that may no longer wait, and returns its message, or nil.
 func (t *waiterTable) takeReadyWaiter() *corepb.ChannelMessage {
 	for index, candidate := range t.waiters {
+		if candidate.isScheduled() && candidate.DeadlineUnixNanos > getRunTime(t.metadata) {
+			continue
+		}
 		if t.findYoungerHolder(candidate.Entity, candidate.Priority) != nil {
 			if candidate.DeadlineUnixNanos > t.metadata.LogUnixNanos {
 				continue

@@ -8,6 +8,6 @@
 
 **Fix.** The ranges of an attempt may add only one entity to those of its other reads. One, rather than none, keeps the current time for an ID that changes once, such as a date.
 
-**Cost.** Such a command takes one needless restart, and keeps the time of its first run, as in the second release.
+**Cost.** Such a command takes one needless restart, before its run is scheduled.
 
 **Test.** `TestCommandThatNamesARemoteEntityAfterTheTimeCommits` fails without the fix. The script now has 8 of 8 receipts.

@@ -7,9 +7,15 @@
 **Fix.** From protocol 3, a miss that depends on the time fetches a range: the next 256 rows of the table, and then its first 256. The range answers every point read and scan that it covers, so the run keeps the current
 time. That includes keys that rise with the time, scans from such a key, and any key of a small table. It costs these commands one or two more attempts.
 
-**What stays open.** A key that neither range covers, such as a hash of the time in a large table, still gets the first run's time, as does
-[an entity ID that depends on the time](generated_entity_never_commits.md). Rows carry no time of their last write, so that run cannot be validated. Moving the
-decider to the key's partition would lock the contended last entity, and cannot help keys on two partitions. Refusing would stop commands that work today.
+**Second fix.** A key that neither range covers, or [an entity ID that depends on the time](generated_entity_never_commits.md), still got the first run's time. Such a run is now
+never final (`internal/core/run_clock.go`). The decider picks a time ahead, the request discovers its reads for that time, and the run waits as a stored message.
+When an entry or a message takes the run clock past that time, the clock stops there and the run is repeated. Every earlier local write then has an earlier time, every later run
+a later one, and the remote rows have been locked since before it. A late attempt is scheduled again, up to twice as far ahead.
 
-**Tests.** `TestRemoteKeyThatDependsOnTheTimeKeepsNoEarlierTime` in `internal/core` failed before the fix, and `TestRemoteReadThatDependsOnTheTimeEqualsALocalOne` checks the ranges.
-`TestRemoteKeyThatHashesTheTimeKeepsNoEarlierTimeInALargeTable` is the expected failure. The script passes with 0 of 2,000.
+Rejected without being built: a time of the last write in each entity, which costs every command a write and starves on a busy entity; and committing at once with the future time,
+which later runs would precede.
+
+**Cost.** Such a command discovers its reads at least twice, and holds its locks for up to 1 s more. Younger transactions cannot lock its entities on the decider while it waits.
+
+**Tests.** `TestRemoteKeyThatDependsOnTheTimeKeepsNoEarlierTime` in `internal/core` failed before the first fix, and `TestRemoteReadThatDependsOnTheTimeEqualsALocalOne` checks the ranges.
+`TestRemoteKeyThatHashesTheTimeKeepsNoEarlierTimeInALargeTable` and `TestTimesOfAnEntityAscendWithSkewedClocksAndReadsThatDependOnTheTime` fail without the second.

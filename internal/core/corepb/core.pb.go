@@ -1459,7 +1459,7 @@ type Attempt struct {
 	// Reads of locked entities, collected along the route.
 	Fetched      []*Read `protobuf:"bytes,7,rep,name=fetched,proto3" json:"fetched,omitempty"`
 	RestartCount uint32  `protobuf:"varint,8,opt,name=restart_count,json=restartCount,proto3" json:"restart_count,omitempty"`
-	// The inputs of the run that found the first missing read.
+	// The inputs of the run that found the first missing read, or of the scheduled run.
 	FirstRun *RunInputs `protobuf:"bytes,9,opt,name=first_run,json=firstRun,proto3" json:"first_run,omitempty"`
 	// The partitions along the route whose send queue is full.
 	FullPartitions []uint32 `protobuf:"varint,10,rep,packed,name=full_partitions,json=fullPartitions,proto3" json:"full_partitions,omitempty"`
@@ -1669,9 +1669,11 @@ func (x *LockRetention) GetRestartCount() uint32 {
 
 // RunInputs are the time and the seed of one handler run.
 type RunInputs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixNanos     int64                  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
-	Seed          []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UnixNanos int64                  `protobuf:"varint,1,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"`
+	Seed      []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// From protocol 3: if set, the run is scheduled, and unix_nanos was chosen this long in advance.
+	LeadNanos     int64 `protobuf:"varint,220,opt,name=lead_nanos,json=leadNanos,proto3" json:"lead_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1720,13 @@ func (x *RunInputs) GetSeed() []byte {
 		return x.Seed
 	}
 	return nil
+}
+
+func (x *RunInputs) GetLeadNanos() int64 {
+	if x != nil {
+		return x.LeadNanos
+	}
+	return 0
 }
 
 // Read is a point read of key or, if limit is not 0, a range read of [key, end).
@@ -1877,7 +1886,9 @@ type Outcome struct {
 	// The version of the reference tables that the run has read or created; 0 if it accessed none.
 	ReferenceVersion uint64 `protobuf:"varint,80,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
 	// With missing_read: each partition keeps its locks for the next attempt.
-	RetainsLocks  bool `protobuf:"varint,202,opt,name=retains_locks,json=retainsLocks,proto3" json:"retains_locks,omitempty"`
+	RetainsLocks bool `protobuf:"varint,202,opt,name=retains_locks,json=retainsLocks,proto3" json:"retains_locks,omitempty"`
+	// With missing_read: missing_read_run has a new time, so the next attempt drops the discovered reads.
+	IsRescheduled bool `protobuf:"varint,203,opt,name=is_rescheduled,json=isRescheduled,proto3" json:"is_rescheduled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2038,6 +2049,13 @@ func (x *Outcome) GetRetainsLocks() bool {
 	return false
 }
 
+func (x *Outcome) GetIsRescheduled() bool {
+	if x != nil {
+		return x.IsRescheduled
+	}
+	return false
+}
+
 type Metadata struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2076,8 +2094,10 @@ type Metadata struct {
 	CommandSeed []byte `protobuf:"bytes,92,opt,name=command_seed,json=commandSeed,proto3" json:"command_seed,omitempty"`
 	// From protocol 3: a bound of the fences of the cold starts that peers have reported.
 	PeerFenceUnixNanos int64 `protobuf:"varint,220,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From protocol 3: the time of the next handler run.
+	RunUnixNanos  int64 `protobuf:"varint,221,opt,name=run_unix_nanos,json=runUnixNanos,proto3" json:"run_unix_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2281,6 +2301,13 @@ func (x *Metadata) GetCommandSeed() []byte {
 func (x *Metadata) GetPeerFenceUnixNanos() int64 {
 	if x != nil {
 		return x.PeerFenceUnixNanos
+	}
+	return 0
+}
+
+func (x *Metadata) GetRunUnixNanos() int64 {
+	if x != nil {
+		return x.RunUnixNanos
 	}
 	return 0
 }
@@ -3037,9 +3064,11 @@ type Waiter struct {
 	Entity            string                 `protobuf:"bytes,4,opt,name=entity,proto3" json:"entity,omitempty"`
 	DeadlineUnixNanos int64                  `protobuf:"varint,5,opt,name=deadline_unix_nanos,json=deadlineUnixNanos,proto3" json:"deadline_unix_nanos,omitempty"`
 	// A prepare or, on the home, the outcome that restarts the attempt.
-	Message       *ChannelMessage `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Message *ChannelMessage `protobuf:"bytes,6,opt,name=message,proto3" json:"message,omitempty"`
+	// If entity is empty, the attempt's run is scheduled for the deadline, and has accessed these local entities.
+	ScheduledEntities []string `protobuf:"bytes,7,rep,name=scheduled_entities,json=scheduledEntities,proto3" json:"scheduled_entities,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Waiter) Reset() {
@@ -3110,6 +3139,13 @@ func (x *Waiter) GetDeadlineUnixNanos() int64 {
 func (x *Waiter) GetMessage() *ChannelMessage {
 	if x != nil {
 		return x.Message
+	}
+	return nil
+}
+
+func (x *Waiter) GetScheduledEntities() []string {
+	if x != nil {
+		return x.ScheduledEntities
 	}
 	return nil
 }
@@ -3919,11 +3955,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0elock_retention\x18\xca\x01 \x01(\v2\x1e.quorate.core.v1.LockRetentionR\rlockRetentionJ\x06\b\xc9\x01\x10\xca\x01\"[\n" +
 	"\rLockRetention\x12%\n" +
 	"\x0eattempt_number\x18\x01 \x01(\x04R\rattemptNumber\x12#\n" +
-	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\">\n" +
+	"\rrestart_count\x18\x02 \x01(\rR\frestartCount\"^\n" +
 	"\tRunInputs\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"\x8d\x01\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x1e\n" +
+	"\n" +
+	"lead_nanos\x18\xdc\x01 \x01(\x03R\tleadNanos\"\x8d\x01\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -3932,7 +3970,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\fis_lookahead\x18Z \x01(\bR\visLookahead\"-\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x8e\x06\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xb6\x06\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x126\n" +
@@ -3953,7 +3991,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0ethrottle_nanos\x18\x0f \x01(\x03R\rthrottleNanos\x12,\n" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12$\n" +
-	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocksJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\x96\t\n" +
+	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocks\x12&\n" +
+	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduledJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\xbd\t\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -3982,7 +4021,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15dedup_retention_nanos\x18Z \x01(\x03R\x13dedupRetentionNanos\x12H\n" +
 	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\x12!\n" +
 	"\fcommand_seed\x18\\ \x01(\fR\vcommandSeed\x122\n" +
-	"\x15peer_fence_unix_nanos\x18\xdc\x01 \x01(\x03R\x12peerFenceUnixNanos\"h\n" +
+	"\x15peer_fence_unix_nanos\x18\xdc\x01 \x01(\x03R\x12peerFenceUnixNanos\x12%\n" +
+	"\x0erun_unix_nanos\x18\xdd\x01 \x01(\x03R\frunUnixNanos\"h\n" +
 	"\x0eForwardedSends\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
@@ -4038,14 +4078,15 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptR\aattempt\x12'\n" +
 	"\x0flocked_entities\x18\x02 \x03(\tR\x0elockedEntities\x12\"\n" +
 	"\fis_overtaken\x18\xc8\x01 \x01(\bR\visOvertaken\x12+\n" +
-	"\x11expiry_unix_nanos\x18\xc9\x01 \x01(\x03R\x0fexpiryUnixNanos\"\xd3\x01\n" +
+	"\x11expiry_unix_nanos\x18\xc9\x01 \x01(\x03R\x0fexpiryUnixNanos\"\x82\x02\n" +
 	"\x06Waiter\x12\x12\n" +
 	"\x04home\x18\x01 \x01(\rR\x04home\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\fR\bpriority\x12\x16\n" +
 	"\x06entity\x18\x04 \x01(\tR\x06entity\x12.\n" +
 	"\x13deadline_unix_nanos\x18\x05 \x01(\x03R\x11deadlineUnixNanos\x129\n" +
-	"\amessage\x18\x06 \x01(\v2\x1f.quorate.core.v1.ChannelMessageR\amessage\"\xdc\x02\n" +
+	"\amessage\x18\x06 \x01(\v2\x1f.quorate.core.v1.ChannelMessageR\amessage\x12-\n" +
+	"\x12scheduled_entities\x18\a \x03(\tR\x11scheduledEntities\"\xdc\x02\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\rR\x04peer\x12\x1d\n" +
 	"\n" +

@@ -164,9 +164,7 @@ func (m *Item_EffectOperation) CloneVT() isItem_Operation {
 	}
 	r := new(Item_EffectOperation)
 	if rhs := m.EffectOperation; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface {
-			CloneVT() *wirepb.EffectOperation
-		}); ok {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.EffectOperation }); ok {
 			r.EffectOperation = vtpb.CloneVT()
 		} else {
 			r.EffectOperation = proto.Clone(rhs).(*wirepb.EffectOperation)
@@ -670,6 +668,7 @@ func (m *RunInputs) CloneVT() *RunInputs {
 	}
 	r := new(RunInputs)
 	r.UnixNanos = m.UnixNanos
+	r.LeadNanos = m.LeadNanos
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -763,6 +762,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.ThrottleNanos = m.ThrottleNanos
 	r.ReferenceVersion = m.ReferenceVersion
 	r.RetainsLocks = m.RetainsLocks
+	r.IsRescheduled = m.IsRescheduled
 	if rhs := m.Result; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -845,6 +845,7 @@ func (m *Metadata) CloneVT() *Metadata {
 	r.TermLastIndex = m.TermLastIndex
 	r.DedupRetentionNanos = m.DedupRetentionNanos
 	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
+	r.RunUnixNanos = m.RunUnixNanos
 	if rhs := m.Sends; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *wirepb.SendQueueState }); ok {
 			r.Sends = vtpb.CloneVT()
@@ -1180,6 +1181,11 @@ func (m *Waiter) CloneVT() *Waiter {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Priority = tmpBytes
+	}
+	if rhs := m.ScheduledEntities; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ScheduledEntities = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2988,6 +2994,13 @@ func (m *RunInputs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadNanos))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Seed) > 0 {
 		i -= len(m.Seed)
 		copy(dAtA[i:], m.Seed)
@@ -3155,6 +3168,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRescheduled {
+		i--
+		if m.IsRescheduled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RetainsLocks {
 		i--
@@ -3355,6 +3380,13 @@ func (m *Metadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunUnixNanos))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.PeerFenceUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerFenceUnixNanos))
@@ -4274,6 +4306,15 @@ func (m *Waiter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ScheduledEntities) > 0 {
+		for iNdEx := len(m.ScheduledEntities) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ScheduledEntities[iNdEx])
+			copy(dAtA[i:], m.ScheduledEntities[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ScheduledEntities[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.Message != nil {
 		size, err := m.Message.MarshalToSizedBufferVT(dAtA[:i])
@@ -5667,6 +5708,9 @@ func (m *RunInputs) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LeadNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeadNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5806,6 +5850,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.RetainsLocks {
 		n += 3
 	}
+	if m.IsRescheduled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5914,6 +5961,9 @@ func (m *Metadata) SizeVT() (n int) {
 	}
 	if m.PeerFenceUnixNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PeerFenceUnixNanos))
+	}
+	if m.RunUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6200,6 +6250,12 @@ func (m *Waiter) SizeVT() (n int) {
 	if m.Message != nil {
 		l = m.Message.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ScheduledEntities) > 0 {
+		for _, s := range m.ScheduledEntities {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10328,6 +10384,25 @@ func (m *RunInputs) UnmarshalVT(dAtA []byte) error {
 				m.Seed = []byte{}
 			}
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadNanos", wireType)
+			}
+			m.LeadNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11190,6 +11265,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RetainsLocks = bool(v != 0)
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRescheduled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRescheduled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11848,6 +11943,25 @@ func (m *Metadata) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunUnixNanos", wireType)
+			}
+			m.RunUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13542,6 +13656,38 @@ func (m *Waiter) UnmarshalVT(dAtA []byte) error {
 			if err := m.Message.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScheduledEntities", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ScheduledEntities = append(m.ScheduledEntities, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18985,6 +19131,25 @@ func (m *RunInputs) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Seed = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 220:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadNanos", wireType)
+			}
+			m.LeadNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19826,6 +19991,26 @@ func (m *Outcome) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RetainsLocks = bool(v != 0)
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRescheduled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRescheduled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20478,6 +20663,25 @@ func (m *Metadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 221:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunUnixNanos", wireType)
+			}
+			m.RunUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22165,6 +22369,42 @@ func (m *Waiter) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Message.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScheduledEntities", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ScheduledEntities = append(m.ScheduledEntities, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -18,7 +18,7 @@ import (
 //
 //	send:ID+ID:MODULE:SCRIPT   timer:ID:KEY:MILLISECONDS:SCRIPT   cancel:ID:KEY
 //
-// In SCRIPT, "." stands for ":" and "," for a space. A timer sends to its own entity.
+// In SCRIPT, "." stands for ":", "," for a space, and "$$" for the receiver's $time. A timer sends to its own entity.
 func AddTargets(manifest *wire.Manifest, receiver string) {
 	for idCount := 1; idCount <= 2; idCount++ {
 		handler := newHandler("run"+strconv.Itoa(idCount), wire.HandlerKind_HANDLER_KIND_COMMAND, idCount)
@@ -88,7 +88,7 @@ func (p program) runFaultStep(step []string, outcome *execution.Outcome) bool {
 
 func runSendStep(host execution.SendHost, step []string) ([]string, error) {
 	newCommand := func(script string) *wire.Command {
-		return NewCommand(nil, strings.NewReplacer(".", ":", ",", " ").Replace(script), strings.Split(step[1], "+")...)
+		return NewCommand(nil, strings.NewReplacer(".", ":", ",", " ", "$$", "$time").Replace(script), strings.Split(step[1], "+")...)
 	}
 	entity, key := []byte(placement.FormatEntity(entityType, step[1])), []byte(step[2])
 	switch step[0] {

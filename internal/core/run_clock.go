@@ -1,0 +1,126 @@
+package core
+
+// From protocol 3, no run has a time before that of a write that it reads. Runs take their time from the partition's run
+// clock, which follows the log time, and also the times in messages, whose senders' clocks may be ahead.
+//
+// The reads that an attempt brings may suit only the time with which they were discovered, which has then passed. The decider
+// therefore schedules the run: it picks a time ahead, the request discovers its reads again for that time, and
+// the run waits until the run clock passes it. The clock stops there for the run, which thus has its place in the order of times.
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/version"
+)
+
+const (
+	// A schedule allows for the duration of the last discovery, and half as much again within these bounds.
+	minScheduleMarginNanos = 2 * nanosPerMillisecond
+	maxScheduleMarginNanos = 500 * nanosPerMillisecond
+	// The first allows for at most roundTripNanos a restart. A discovery may have waited for the locks of
+	// another scheduled run, and each would otherwise hold its own for longer than the one before.
+	roundTripNanos = 10 * nanosPerMillisecond
+	// An attempt that arrives more than maxScheduleWaitNanos early is scheduled again.
+	maxScheduleWaitNanos = 1000 * nanosPerMillisecond
+)
+
+// getRunTime reads the run clock, which is the log time below protocol 3.
+func getRunTime(metadata *corepb.Metadata) int64 {
+	if metadata.RunUnixNanos == 0 {
+		return metadata.LogUnixNanos
+	}
+	return metadata.RunUnixNanos
+}
+
+// advanceRunClock applies the runs that are scheduled until unixNanos. It follows no clock beyond the permitted skew.
+func (m *Machine) advanceRunClock(unixNanos int64) {
+	unixNanos = min(unixNanos, m.metadata.LogUnixNanos+MaxClockSkewNanos)
+	for m.metadata.Version >= version.Third && m.metadata.RunUnixNanos < unixNanos {
+		nextUnixNanos, isScheduled := unixNanos, false
+		for _, pending := range m.waiters.waiters {
+			if deadline := pending.DeadlineUnixNanos; pending.isScheduled() && m.metadata.RunUnixNanos < deadline && deadline <= nextUnixNanos {
+				nextUnixNanos, isScheduled = deadline, true
+			}
+		}
+		if m.metadata.RunUnixNanos = nextUnixNanos; isScheduled {
+			m.resumeWaiters()
+		}
+	}
+}
+
+// getWriteTime returns a bound of the times at which the rows in message were written.
+func getWriteTime(message *corepb.ChannelMessage) int64 {
+	if outcome := message.GetOutcome(); outcome.GetStatus() == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED {
+		return outcome.UnixNanos
+	}
+	return max(message.GetPrepare().GetUnixNanos(), message.GetReferenceUpdate().GetUnixNanos())
+}
+
+// runOnSchedule is runAttempt, except that no run with a past time is final. It may replace attempt.FirstRun.
+func (r *handlerRunner) runOnSchedule(attempt *corepb.Attempt, c *call, seed *audit.Hash) *corepb.Outcome {
+	runScheduled := func() *corepb.Outcome {
+		copy(seed[:], attempt.FirstRun.Seed)
+		outcome := r.runHandler(c, attempt.Fetched, attempt.FirstRun.UnixNanos, *seed)
+		if outcome.MissingRead != nil {
+			outcome.MissingReadRun = attempt.FirstRun
+		}
+		return outcome
+	}
+	first, now := attempt.FirstRun, max(attempt.UnixNanos, getRunTime(r.metadata))
+	var outcome *corepb.Outcome
+	if first.GetLeadNanos() == 0 {
+		outcome = r.runAttempt(attempt, c, seed)
+	} else {
+		outcome = runScheduled()
+	}
+	if r.metadata.Version < version.Third || outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED ||
+		now <= outcome.UnixNanos && outcome.UnixNanos <= now+maxScheduleWaitNanos {
+		return outcome
+	}
+	discoveryNanos, earlierFuel := max(now-(first.UnixNanos-first.LeadNanos), 0), r.scratch.workspace.consumedFuel
+	leadNanos := min(discoveryNanos+min(max(discoveryNanos/2, minScheduleMarginNanos), maxScheduleMarginNanos),
+		max(int64(attempt.RestartCount+1)*roundTripNanos, 2*first.LeadNanos))
+	attempt.FirstRun = &corepb.RunInputs{UnixNanos: now + leadNanos, Seed: bytes.Clone(first.Seed), LeadNanos: leadNanos}
+	outcome = runScheduled()
+	outcome.IsRescheduled = outcome.MissingRead != nil
+	r.scratch.workspace.consumedFuel += earlierFuel
+	return outcome
+}
+
+// isScheduledNow reports whether the run clock has stopped for attempt.
+func (m *Machine) isScheduledNow(attempt *corepb.Attempt) bool {
+	return attempt.FirstRun.GetLeadNanos() != 0 && attempt.FirstRun.UnixNanos == getRunTime(m.metadata)
+}
+
+// isEarly reports whether outcome would commit attempt before its scheduled time.
+func (m *Machine) isEarly(attempt *corepb.Attempt, outcome *corepb.Outcome) bool {
+	return attempt.FirstRun.GetLeadNanos() != 0 && outcome.Status == corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED &&
+		outcome.UnixNanos > getRunTime(m.metadata)
+}
+
+// awaitSchedule stores the attempt of the last run, which was early. It reports whether it has.
+func (m *Machine) awaitSchedule(attempt *corepb.Attempt) bool {
+	stored := newWaiter(&corepb.ChannelMessage{Body: &corepb.ChannelMessage_Prepare{Prepare: attempt}}, attempt, attempt.FirstRun.UnixNanos)
+	stored.ScheduledEntities = m.scratch.workspace.listLocalEntities()
+	if stored.DeadlineUnixNanos-getRunTime(m.metadata) > maxScheduleWaitNanos || !m.waiters.storeWaiter(stored) {
+		return false
+	}
+	if retention := attempt.LockRetention; retention != nil {
+		m.holds.retainLocks(&corepb.Attempt{Route: attempt.Route, Number: retention.AttemptNumber, Priority: attempt.Priority},
+			stored.ScheduledEntities)
+	}
+	return true
+}
+
+func (w waiter) isScheduled() bool { return w.Entity == "" }
+
+// isAnyEntityScheduled reports whether locking entities would make a run that is older than priority miss its time.
+func (t *waiterTable) isAnyEntityScheduled(entities []string, priority []byte) bool {
+	return slices.ContainsFunc(t.waiters, func(pending waiter) bool {
+		return bytes.Compare(pending.Priority, priority) < 0 &&
+			slices.ContainsFunc(pending.ScheduledEntities, func(entity string) bool { return slices.Contains(entities, entity) })
+	})
+}
