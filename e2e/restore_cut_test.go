@@ -114,21 +114,6 @@ func TestRestoreFromAnOldCopyOfTheArchive(t *testing.T) {
 	})
 }
 
-func TestRestoreStopsAnOriginalWithoutItsArchive(t *testing.T) {
-	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
-	l.waitUntilArchived()
-	l.createBackup(l.old.GetClusterFilePath())
-	restored := l.restoreToNode()
-	require.NoError(t, errors.Join(os.Remove(l.mountPath), restored.Start()))
-	l.waitForStatus(restored.client, 0, func(status client.PartitionStatus) bool { return status.Serving })
-	knownbug.ExpectFailure(t, "K1", func() error {
-		if !l.old.Nodes[0].IsRunning() {
-			return nil
-		}
-		return fmt.Errorf("the original issued the receipt %+v beside its successor", l.registerProvider(l.old.Client, 0))
-	})
-}
-
 func TestReplayComparesANamedArchiveWithTheCluster(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 1})
 	l.waitUntilArchived()
@@ -189,6 +174,10 @@ func TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart(t *testing.T
 	require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
 	n.runTransfer("2027-01-01")
 	n.requirePaid(8000)
+	node, err := config.ReadNode(n.old.Nodes[0].ConfigPath)
+	require.NoError(t, err)
+	assumeCurrent(node)
+	require.NoError(t, node.Save(n.old.Nodes[0].ConfigPath))
 	hidePath(t, filepath.Join(n.directory, "archive"))
 	n.run(0, "cluster", "restart")
 	n.addClaim("C", 500)

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 // BlobStore locates encrypted object storage.
@@ -65,6 +66,9 @@ type Archive struct {
 	LocalLeafCount uint64 `json:"local_leaf_count,omitempty"`
 	// MaxBacklogBytes is the size of a partition's unarchived ledger at which it refuses commands. 0 selects 4 GiB.
 	MaxBacklogBytes uint64 `json:"max_backlog_bytes,omitempty"`
+	// AssumeCurrentUntil is an operator's statement that no restored cluster starts before that time.
+	// Until then, the node renews the archive lease without the archive. A change needs no restart.
+	AssumeCurrentUntil time.Time `json:"assume_current_until,omitzero"`
 }
 
 // checkArchivePaths refuses an archive that would be lost with the data directory. It requires absolute paths.

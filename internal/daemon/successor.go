@@ -3,8 +3,8 @@ package daemon
 // A restored cluster has a new ID and new credentials, so the old cluster's nodes cannot
 // reach it. They can still reach each other, their clients and the gateway.
 // Each restored node therefore records its restore in the archive, and starts its replicas
-// only once the old nodes have had the time to find the record. A node that finds a later
-// restore than its own stops, and never starts again.
+// only once the old nodes' archive lease has expired: each check that finds no later restore
+// renews that lease. A node that finds one stops, and never starts again.
 
 import (
 	"cmp"
@@ -18,6 +18,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
@@ -30,8 +31,10 @@ const (
 	successorPollInterval = 5 * time.Second
 	// successorCheckTimeout bounds the delay of a start while the archive is unreachable.
 	successorCheckTimeout = 3 * time.Second
-	// predecessorStopTime covers a check that just missed the record, the interval, and the next check.
-	predecessorStopTime = successorPollInterval + 2*successorCheckTimeout
+	// archiveLeaseDuration counts from the start of a check. A later release may not wait for less after a restore.
+	archiveLeaseDuration = 30 * time.Second
+	// predecessorStopTime adds a margin for the rates of two machines' clocks.
+	predecessorStopTime = archiveLeaseDuration + time.Second
 
 	// supersededSuffix extends the config's path. The file holds the ID of a cluster that must not run again.
 	supersededSuffix = ".superseded"
@@ -43,10 +46,38 @@ const (
 var ErrSuperseded = ledger.ErrSuperseded
 
 type successorWatch struct {
-	archive        *ledger.Archive
-	node           *config.Node
-	supersededPath string
-	logger         *slog.Logger
+	archive    *ledger.Archive
+	node       *config.Node
+	configPath string
+	logger     *slog.Logger
+	getUptime  func() time.Duration
+	// Both are uptimes.
+	leaseExpiry, nextLogUptime atomic.Int64
+}
+
+func (w *successorWatch) getSupersededPath() string { return w.configPath + supersededSuffix }
+
+func (w *successorWatch) getLeaseExpiry() time.Duration { return time.Duration(w.leaseExpiry.Load()) }
+
+func (w *successorWatch) isRenewalOverdue() bool {
+	return w.getLeaseExpiry()-w.getUptime() < archiveLeaseDuration/2
+}
+
+// extendLease never shortens the lease, since checks end in any order.
+func (w *successorWatch) extendLease(expiry time.Duration) {
+	for current := w.getLeaseExpiry(); current < expiry; current = w.getLeaseExpiry() {
+		w.leaseExpiry.CompareAndSwap(int64(current), int64(expiry))
+	}
+}
+
+// applyAssumedLease extends the lease as far as archive.assume_current_until in the config file permits.
+func (w *successorWatch) applyAssumedLease() error {
+	uptime := w.getUptime()
+	node, err := config.ReadNode(w.configPath)
+	if err == nil && !node.Archive.AssumeCurrentUntil.IsZero() {
+		w.extendLease(uptime + min(time.Until(node.Archive.AssumeCurrentUntil), archiveLeaseDuration))
+	}
+	return err
 }
 
 func getRestoredFilePath(node *config.Node) string {
@@ -55,9 +86,9 @@ func getRestoredFilePath(node *config.Node) string {
 
 // checkStoredVerdict ignores the file of another cluster: a restored node may take over the path of an old config.
 func (w *successorWatch) checkStoredVerdict() error {
-	content, err := os.ReadFile(w.supersededPath)
+	content, err := os.ReadFile(w.getSupersededPath())
 	if strings.TrimSpace(string(content)) == w.node.Cluster.ID {
-		return fmt.Errorf("%w, as %s records", ErrSuperseded, w.supersededPath)
+		return fmt.Errorf("%w, as %s records", ErrSuperseded, w.getSupersededPath())
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -66,23 +97,28 @@ func (w *successorWatch) checkStoredVerdict() error {
 
 // storeVerdict returns verdict, which is ErrSuperseded.
 func (w *successorWatch) storeVerdict(verdict error) error {
-	if err := config.WriteFileAtomically(w.supersededPath, []byte(w.node.Cluster.ID+"\n")); err != nil {
+	if err := config.WriteFileAtomically(w.getSupersededPath(), []byte(w.node.Cluster.ID+"\n")); err != nil {
 		w.logger.Error("cannot record that the cluster is superseded; do not start this node again", "error", err)
 	}
 	return verdict
 }
 
-// check returns only ErrSuperseded. A node must run while its archive is unreachable.
+// check renews the lease, and returns only ErrSuperseded. A node must run while its archive is unreachable.
 func (w *successorWatch) check(ctx context.Context) error {
-	isRecorded, err := w.archive.CheckCurrent(ctx, w.node.Cluster.ID)
-	if err == nil && !isRecorded {
-		// The archive has moved without its markers, or an older release has restored the cluster.
-		err = w.archive.RecordRestore(ctx, &w.node.Cluster, ledger.Restore{})
+	var configErr error
+	if w.isRenewalOverdue() {
+		configErr = w.applyAssumedLease()
 	}
-	if errors.Is(err, ErrSuperseded) {
+	expiry := w.getUptime() + archiveLeaseDuration
+	switch err := w.archive.ConfirmCurrent(ctx, &w.node.Cluster); {
+	case errors.Is(err, ErrSuperseded):
 		return w.storeVerdict(err)
-	} else if err != nil {
-		w.logger.Debug("cannot check the archive for a restore", "error", err)
+	case err == nil:
+		w.extendLease(expiry)
+	case !errors.Is(err, context.Canceled) && w.getUptime() >= time.Duration(w.nextLogUptime.Load()):
+		w.nextLogUptime.Store(int64(w.getUptime() + archiveLeaseDuration))
+		w.logger.Warn("cannot renew the archive lease; the cluster stops serving unless another node can",
+			"lease_duration", archiveLeaseDuration, "error", errors.Join(err, configErr))
 	}
 	return nil
 }
@@ -154,7 +190,10 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	watch := &successorWatch{ledger.NewArchive(store), i.config, i.configPath + supersededSuffix, i.logger}
+	watch := &successorWatch{
+		archive: ledger.NewArchive(store), node: i.config, configPath: i.configPath, logger: i.logger, getUptime: readUptime,
+	}
+	i.getArchiveLeaseExpiry = watch.getLeaseExpiry
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	stop = func() {
@@ -175,7 +214,11 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	for delay.SleepFor(ctx, successorPollInterval) {
+	for sinceCheck := archiveRetryInterval; delay.SleepFor(ctx, archiveRetryInterval); sinceCheck += archiveRetryInterval {
+		if sinceCheck < successorPollInterval && !w.isRenewalOverdue() {
+			continue
+		}
+		sinceCheck = 0
 		checks.Go(func() {
 			if err := w.check(ctx); err != nil {
 				onFault(err)

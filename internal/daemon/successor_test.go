@@ -3,14 +3,17 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
+	"github.com/nivara-health/quorate/internal/blobstore/blobtest"
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
@@ -21,6 +24,10 @@ type stallingBackend struct {
 	hasStalled atomic.Bool
 }
 
+func (b *stallingBackend) Pin(context.Context) (blobstore.Backend, error) { return b, nil }
+
+func (b *stallingBackend) Close() error { return nil }
+
 func (b *stallingBackend) List(ctx context.Context, prefix string, _ bool) ([]string, error) {
 	if !b.hasStalled.Swap(true) {
 		<-ctx.Done()
@@ -29,12 +36,46 @@ func (b *stallingBackend) List(ctx context.Context, prefix string, _ bool) ([]st
 	return []string{prefix + "1"}, nil
 }
 
+func newTestWatch(archive *ledger.Archive, node *config.Node, configPath string) *successorWatch {
+	start := time.Now()
+	return &successorWatch{
+		archive: archive, node: node, configPath: configPath, logger: slog.Default(),
+		getUptime: func() time.Duration { return time.Since(start) },
+	}
+}
+
+func TestOnlyTheArchiveOrAnOperatorRenewsTheLease(t *testing.T) {
+	configPath := createNodes(t, 1, nil)[0].ConfigPath
+	node, err := config.LoadNode(configPath)
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(node.Archive.URL, 0o700))
+	synctest.Test(t, func(t *testing.T) {
+		archive := ledger.NewArchive(blobtest.Open(t, node.Archive.BlobStore))
+		watch := newTestWatch(archive, node, configPath)
+		requireLease := func(expected time.Duration) {
+			t.Helper()
+			require.NoError(t, watch.check(t.Context()))
+			require.Equal(t, expected, max(watch.getLeaseExpiry()-watch.getUptime(), 0))
+			time.Sleep(time.Minute)
+		}
+		requireLease(0) // The mount point is empty.
+		node.Archive.AssumeCurrentUntil = time.Now().Add(time.Minute + time.Second)
+		require.NoError(t, node.Save(configPath))
+		requireLease(archiveLeaseDuration)
+		requireLease(time.Second)
+		requireLease(0)
+		require.NoError(t, archive.Initialize(t.Context(), &node.Cluster))
+		requireLease(archiveLeaseDuration)
+	})
+}
+
 func TestStalledCheckDoesNotDelayTheStop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
 		node := &config.Node{Cluster: config.Cluster{ID: "original"}}
-		watch := &successorWatch{archive, node, filepath.Join(t.TempDir(), "superseded"), slog.Default()}
-		ctx, cancel := context.WithTimeout(t.Context(), predecessorStopTime)
+		watch := newTestWatch(archive, node, filepath.Join(t.TempDir(), "n1.json"))
+		watch.extendLease(time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*successorPollInterval+time.Second)
 		defer cancel()
 		var fault error
 		watch.poll(ctx, func(err error) { fault = err })

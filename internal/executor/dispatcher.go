@@ -38,6 +38,8 @@ type DispatcherConfig struct {
 	IsClockTrusted func() bool
 	Logger         *slog.Logger
 
+	// HasArchiveLease, if set, is safe for concurrent use. No leader starts a call while it returns false.
+	HasArchiveLease func() bool
 	// GetBusyShare returns the share of the node's processors that is in use. Without it, no call is delegated.
 	GetBusyShare func() float64
 	// ListFollowers returns the current followers of the partitions that the node leads, in ascending order.

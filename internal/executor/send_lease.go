@@ -22,7 +22,11 @@ type sendLease struct {
 	isRoundInFlight bool
 }
 
-func (e *Executor) hasSendLease() bool { return e.now.getTimeUntil(e.lease.expiry) > 0 }
+// hasSendLease also requires the archive lease: a majority can confirm the leader of a cluster that a restore has replaced.
+func (e *Executor) hasSendLease() bool {
+	hasArchiveLease := e.dispatcher.config.HasArchiveLease
+	return e.now.getTimeUntil(e.lease.expiry) > 0 && (hasArchiveLease == nil || hasArchiveLease())
+}
 
 // renewSendLease starts a round if one is due.
 func (e *Executor) renewSendLease() {

@@ -54,6 +54,20 @@ func (a *Archive) CheckCurrent(ctx context.Context, clusterID string) (isRecorde
 	return lastTime == ownTime, err
 }
 
+// ConfirmCurrent returns nil only if the location is the archive of cluster, and records no later restore.
+// An empty mount point records none either.
+func (a *Archive) ConfirmCurrent(ctx context.Context, cluster *config.Cluster) error {
+	return a.usePinned(ctx, func(pinned *Archive) error {
+		if isRecorded, err := pinned.CheckCurrent(ctx, cluster.ID); err != nil {
+			return err
+		} else if !isRecorded {
+			// The archive has moved without its markers, or an older release has restored the cluster.
+			return pinned.RecordRestore(ctx, cluster, Restore{})
+		}
+		return pinned.CheckOwner(ctx, cluster)
+	})
+}
+
 // KeptEpoch says that a restore has kept the entries of Epoch up to LastLogIndex.
 type KeptEpoch struct {
 	Epoch        uint64 `json:"epoch"`

@@ -38,6 +38,10 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 			return
 		}
 	}
+	if needsArchiveLease(request) {
+		n.routeUnderArchiveLease(request, respond)
+		return
+	}
 	n.router.Handle(request, respond)
 }
 
@@ -86,14 +90,14 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
 // IsReady reports whether the hosted voters have caught up and apply entries, every group's
-// leader is known and past its fence, and the node has a catalog and a token lease.
+// leader is known and past its fence, and the node has a catalog, a token lease and an archive lease.
 func (n *Node) IsReady() bool {
 	for _, entry := range n.directory {
 		if !entry.isReady() {
 			return false
 		}
 	}
-	return n.GetCatalog() != nil && n.HasTokenLease() && !n.isStopping.Load()
+	return n.GetCatalog() != nil && n.HasTokenLease() && n.HasArchiveLease() && !n.isStopping.Load()
 }
 
 // maxReadyApplyDelay is several times the longest run under the default fuel limit.

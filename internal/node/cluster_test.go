@@ -47,6 +47,8 @@ type machine struct {
 	process *simloop.Process
 	// isConnected is false before creation is durable, after a kill, and during an isolation.
 	isConnected, isCreated bool
+	// archiveLeaseExpiry is an uptime. If it is 0 at the start of the process, the node needs no lease.
+	archiveLeaseExpiry time.Duration
 }
 
 // testCluster has five nodes. Nodes 1 to 3 host partition 0, nodes 2 to 4 host
@@ -102,11 +104,15 @@ func (m *machine) startProcess() {
 	store, err := storage.Open(storage.Options{Disk: m.disk, Runtime: m.process, Limits: storage.GetSmallLimits()})
 	require.NoError(c.t, err)
 	m.store, m.isConnected = store, m.isCreated
+	var getArchiveLeaseExpiry func() time.Duration
+	if m.archiveLeaseExpiry != 0 {
+		getArchiveLeaseExpiry = func() time.Duration { return m.archiveLeaseExpiry }
+	}
 	m.Node, err = node.New(node.Config{
 		ID: m.id, Cluster: c.config, Runtime: m.process, Network: m, Store: store, Logger: slog.New(slog.DiscardHandler),
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
-		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) },
+		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
 	})
 	require.NoError(c.t, err)
 	m.Start()

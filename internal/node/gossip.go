@@ -68,6 +68,9 @@ type gossiper struct {
 	// restartCount counts the calls of AnnounceRestart that have not been withdrawn.
 	restartCount int
 	restartPolls []*restartPoll
+	// These are uptimes. Any goroutine may read them.
+	getOwnArchiveLeaseExpiry func() time.Duration
+	peerArchiveLeaseExpiry   atomic.Int64
 }
 
 type peerState struct {
@@ -159,7 +162,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	reading := g.guard.GetReading()
 	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
-		IsUntrusted: reading.IsUntrusted, IsRestarting: g.restartCount > 0,
+		IsUntrusted: reading.IsUntrusted, IsRestarting: g.restartCount > 0, ArchiveLeaseNanos: int64(g.getRemainingArchiveLease()),
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
@@ -189,6 +192,7 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 	}
 	g.catalogs.fetchIfNewer(from, reply.Catalog)
 	g.recordRestartReply(from, reply)
+	g.adoptArchiveLease(time.Duration(reply.UptimeNanos), time.Duration(reply.ArchiveLeaseNanos))
 	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
 		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped, IsUntrusted: reply.IsUntrusted,
 	})

@@ -80,6 +80,9 @@ type Config struct {
 	// WrapState lets a fault test intercept the store of each partition.
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive
+	// GetArchiveLeaseExpiry returns the uptime until which this node's own checks of the
+	// archive exclude that a restored cluster serves. Without it, the node needs no such lease.
+	GetArchiveLeaseExpiry func() time.Duration
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }
@@ -160,6 +163,7 @@ func (n *Node) createGossiper() {
 	n.gossiper = &gossiper{
 		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
 		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
+		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry,
 	}
 	n.gossiper.onStalling = func() {
 		n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")
@@ -181,7 +185,7 @@ func (n *Node) Start() {
 		WrapOutbox: n.config.WrapOutbox,
 		NodeID:     n.config.ID, Cluster: n.config.Cluster, Loop: n.gossiper.loop, Network: n.config.Network,
 		Client: n.config.GatewayClient, IsClockTrusted: n.guard.IsTrusted, Logger: n.config.Logger,
-		GetBusyShare: n.GetBusyShare, ListFollowers: n.listFollowers,
+		GetBusyShare: n.GetBusyShare, ListFollowers: n.listFollowers, HasArchiveLease: n.HasArchiveLease,
 	})
 	n.dispatcher.SetNodes(topology.ListCoordinators(n.topology.Load()), topology.CountVotes(n.topology.Load()))
 	n.uncreatedCount.Store(1)

@@ -1,20 +1,25 @@
-# An original that cannot see the archive runs on after a restore (open)
+# An original that could not see the archive ran on after a restore
 
 `K1`. **Found by:** The journal, by reasoning.
 
 **Symptom.** On real processes, an original without its archive mount issued a receipt while its restored successor
-served.
+served. It also paid, after the successor had matched the gateway's listing.
 
-**Cause.** The archive is the only channel from a restored cluster to its original.
+**Cause.** The archive is the only channel from a restored cluster to its original, and an unreadable archive, an empty
+mount point and a pause all counted as "no restore".
 
-**Fix.** None is possible within the other promises. An original that reaches its clients and the gateway, but neither
-the archive nor the restored nodes, sees exactly what it sees in an archive outage, during which commands must continue.
-The restored cluster cannot tell that original from a destroyed one, and must start. A lease in the archive would close
-the gap only by making every archive outage stop the cluster.
+**Fix.** A lease. A check that finds this cluster's archive without a later restore grants 30 s from its start, on a clock
+that includes suspension. Clock replies pass the remainder on, counted from the request. Without the lease a node starts no
+gateway call, and answers no command, query, receipt look-up or feed read; it checks again before each response. A restored node waits
+31 s after its marker. A call that starts at the lease's end is covered by the hold's settling time.
 
-The window is narrower now: a node that has seen the restore never starts again, a slow archive suffices to stop it, and
-a returning original can no longer displace the restored history.
+A lease for payments alone was rejected: a command that the original acknowledges after the restored cluster's fence runs again
+there. Such an original sees exactly what it sees in an archive outage, so it must stop in both. A longer lease
+would delay every restore by as much.
 
-**Cost.** The operator must stop the old nodes, or take their addresses and gateway credential out of service.
+**Cost.** If no node reads the archive for 30 s, the cluster stops serving until one does. An operator who can rule out a restore
+sets `archive.assume_current_until`, which expires so that it cannot be forgotten. A restore serves 20 s later. Each check also reads the
+archive's identity. Nodes of the released builds have no lease, and a restore onto another copy of the archive fences nothing (K5).
 
-**Test.** `TestRestoreStopsAnOriginalWithoutItsArchive` (e2e/restore_cut_test.go) is an expected failure.
+**Test.** `TestRestoreStopsAnOriginalWithoutItsArchive` and `TestOneNodeWithTheArchiveRenewsTheLeaseOfAll` (e2e/archive_lease_test.go),
+`TestOnlyTheArchiveOrAnOperatorRenewsTheLease` in `internal/daemon`, and `TestSharedArchiveLeaseEndsOnTime` in `internal/node`.

@@ -789,9 +789,11 @@ type ClockReply struct {
 	// The sender does not trust its own clock.
 	IsUntrusted bool `protobuf:"varint,15,opt,name=is_untrusted,json=isUntrusted,proto3" json:"is_untrusted,omitempty"`
 	// The sender checks whether it may restart, or has begun to.
-	IsRestarting  bool `protobuf:"varint,120,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestarting bool `protobuf:"varint,120,opt,name=is_restarting,json=isRestarting,proto3" json:"is_restarting,omitempty"`
+	// What remains of the sender's archive lease.
+	ArchiveLeaseNanos int64 `protobuf:"varint,30,opt,name=archive_lease_nanos,json=archiveLeaseNanos,proto3" json:"archive_lease_nanos,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ClockReply) Reset() {
@@ -871,6 +873,13 @@ func (x *ClockReply) GetIsRestarting() bool {
 		return x.IsRestarting
 	}
 	return false
+}
+
+func (x *ClockReply) GetArchiveLeaseNanos() int64 {
+	if x != nil {
+		return x.ArchiveLeaseNanos
+	}
+	return 0
 }
 
 type CatalogPosition struct {
@@ -1111,7 +1120,7 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\rR\x06voters\x12#\n" +
 	"\rcurrent_nodes\x18\x04 \x03(\rR\fcurrentNodes\x12I\n" +
-	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\x8b\x02\n" +
+	"\x0fsettled_catalog\x18x \x01(\v2 .quorate.node.v1.CatalogPositionR\x0esettledCatalog\"\xbb\x02\n" +
 	"\n" +
 	"ClockReply\x12\x1d\n" +
 	"\n" +
@@ -1122,7 +1131,8 @@ const file_internal_node_nodepb_node_proto_rawDesc = "" +
 	"\astepped\x18\x04 \x01(\bR\astepped\x12:\n" +
 	"\acatalog\x18\x05 \x01(\v2 .quorate.node.v1.CatalogPositionR\acatalog\x12!\n" +
 	"\fis_untrusted\x18\x0f \x01(\bR\visUntrusted\x12#\n" +
-	"\ris_restarting\x18x \x01(\bR\fisRestarting\"D\n" +
+	"\ris_restarting\x18x \x01(\bR\fisRestarting\x12.\n" +
+	"\x13archive_lease_nanos\x18\x1e \x01(\x03R\x11archiveLeaseNanos\"D\n" +
 	"\x0fCatalogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1b\n" +
 	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Z\n" +

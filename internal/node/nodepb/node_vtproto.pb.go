@@ -339,6 +339,7 @@ func (m *ClockReply) CloneVT() *ClockReply {
 	r.Catalog = m.Catalog.CloneVT()
 	r.IsUntrusted = m.IsUntrusted
 	r.IsRestarting = m.IsRestarting
+	r.ArchiveLeaseNanos = m.ArchiveLeaseNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1231,6 +1232,13 @@ func (m *ClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ArchiveLeaseNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveLeaseNanos))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.IsUntrusted {
 		i--
 		if m.IsUntrusted {
@@ -1776,6 +1784,9 @@ func (m *ClockReply) SizeVT() (n int) {
 	}
 	if m.IsUntrusted {
 		n += 2
+	}
+	if m.ArchiveLeaseNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveLeaseNanos))
 	}
 	if m.IsRestarting {
 		n += 3
@@ -3724,6 +3735,25 @@ func (m *ClockReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUntrusted = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveLeaseNanos", wireType)
+			}
+			m.ArchiveLeaseNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveLeaseNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRestarting", wireType)
@@ -5983,6 +6013,25 @@ func (m *ClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUntrusted = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchiveLeaseNanos", wireType)
+			}
+			m.ArchiveLeaseNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchiveLeaseNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRestarting", wireType)
