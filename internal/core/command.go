@@ -27,6 +27,8 @@ type call struct {
 	send *corepb.Send
 	// fuelLimit is 0 unless the module is throttled. A run that reaches it is aborted.
 	fuelLimit uint64
+	// priority is that of the attempt, if there is one.
+	priority []byte
 	// sessionToken and mayPrecedePeerFence are those of the request's Item.
 	sessionToken        []byte
 	mayPrecedePeerFence bool
@@ -77,7 +79,7 @@ func resolveCall(
 func (t *ModuleTable) resolveAttempt(resolver *schema.Resolver, attempt *corepb.Attempt) (call, Result) {
 	version, linked := t.linkPinnedVersions(attempt.CodeHash, attempt.CalleeCodeHashes)
 	resolved, refusal := resolveCall(resolver, attempt.Command, version, linked)
-	resolved.sessionToken = attempt.SessionToken
+	resolved.sessionToken, resolved.priority = attempt.SessionToken, attempt.Priority
 	return resolved, refusal
 }
 

@@ -69,8 +69,9 @@ func (t runThrottle) getDebtNanos(c *call, handlerIndex int) int64 {
 
 // limitFuel sets c.fuelLimit, and reports whether c may run. isRestart exempts an attempt whose first
 // run has been admitted, which would otherwise be aborted by its own debt, until that reaches its bound.
+// The one request that takes it there continues, or its runs could never be more than the bound together.
 func (t runThrottle) limitFuel(c *call, isRestart bool) (mayRun bool) {
-	if c.fuelLimit = 0; t.debts == nil {
+	if c.fuelLimit = 0; t.debts == nil || isRestart && t.isLastCharged(c) {
 		return true
 	}
 	freeDebtNanos := toleratedDebtNanos
@@ -81,6 +82,12 @@ func (t runThrottle) limitFuel(c *call, isRestart bool) (mayRun bool) {
 		c.fuelLimit = shortRunFuel
 	}
 	return t.getDebtNanos(c, c.handler.Index) <= freeDebtNanos
+}
+
+// isLastCharged reports whether the last charge to the version of c may be from its request. A first run on the home has no priority yet.
+func (t runThrottle) isLastCharged(c *call) bool {
+	debt := t.findDebt(c, versionDebtIndex)
+	return debt != nil && len(c.priority) > 0 && (len(debt.Priority) == 0 || bytes.Equal(debt.Priority, c.priority))
 }
 
 // isCharged reports whether a run with outcome adds to a debt.
@@ -109,6 +116,9 @@ func (t runThrottle) chargeRun(c *call, outcome *corepb.Outcome, consumedFuel ui
 	if debt == nil {
 		debt = &corepb.RunDebt{CodeHash: bytes.Clone(c.version.codeHash[:]), HandlerIndex: int32(handlerIndex)}
 		*t.debts = append(*t.debts, debt)
+	}
+	if handlerIndex == versionDebtIndex {
+		debt.Priority = bytes.Clone(c.priority)
 	}
 	if isExhausted(outcome) {
 		nanos <<= debt.DoublingCount

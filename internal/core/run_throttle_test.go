@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -141,4 +142,27 @@ func TestLoopingQueriesGetFewerAndFewerFullRuns(t *testing.T) {
 		require.Equal(t, []int{0, 3, 11, 27, 58, 121}, fullRunSeconds)
 		require.Empty(t, c.partitions[0].metadata.RunDebts, "a local query changed the replicated state")
 	}
+}
+
+func TestOneTransactionAtATimeCommitsBeyondTheBoundOfItsDebt(t *testing.T) {
+	c := newSendingCluster(t, 0, 1, 2)
+	c.deployReceiver("correct", 3)
+	// The first run is short, so that both commands are admitted.
+	newCommand := func(entityID string) *wire.Command {
+		script := "get:" + entityID + ":first" + strings.Repeat(" burn", 15)
+		for index := range 30 {
+			script += fmt.Sprintf(" add:%s:%d", entityID, index)
+		}
+		return c.newCommand(script, "a/1")
+	}
+	commands := []*wire.Command{newCommand("b/1"), newCommand("c/1")}
+	getFirst, getSecond := c.startCommand(commands[0]), c.startCommand(commands[1])
+	c.deliverAll()
+	require.ElementsMatch(t, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_OVERLOADED}, []wire.Code{getFirst().Code, getSecond().Code})
+	require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(newCommand("b/2")).Code)
+	c.advanceTime(time.Duration(maxDebtNanos))
+	for _, command := range commands {
+		require.Equal(t, "-"+strings.Repeat(" 1", 30), describeResult(c.execute(command)))
+	}
+	c.requireReplayMatches()
 }

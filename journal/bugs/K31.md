@@ -16,7 +16,7 @@
 | C8 | `check` | The help points to what it does not cover. |
 | C9 | A looping handler | One second is for the default fuel limit, a minute for the highest. |
 | C10 | A handler's error | The rule is for clients' commands; the page now gives that for sends. |
-| C11 | Placement and results | **Gap:** a transaction of over 16 x 10^9 fuel beside another module. |
+| C11 | Placement and results | A transaction of over 16 x 10^9 fuel [now commits](heavy_transaction_never_commits.md). |
 | C12 | `too_old` | A recorded ID gets its receipt. |
 | C13 | The loss of a zone | A small zone is no mass outage. |
 | C14 | A minority of disks | Restore, and force a recovery only without a backup. |

@@ -2454,6 +2454,8 @@ type RunDebt struct {
 	EndUnixNanos int64 `protobuf:"varint,3,opt,name=end_unix_nanos,json=endUnixNanos,proto3" json:"end_unix_nanos,omitempty"`
 	// The price of the next run that exhausts its fuel limit is doubled this many times.
 	DoublingCount uint32 `protobuf:"varint,4,opt,name=doubling_count,json=doublingCount,proto3" json:"doubling_count,omitempty"`
+	// From protocol 3, for a whole version: Attempt.priority of the last run that was charged, if it had one.
+	Priority      []byte `protobuf:"bytes,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2514,6 +2516,13 @@ func (x *RunDebt) GetDoublingCount() uint32 {
 		return x.DoublingCount
 	}
 	return 0
+}
+
+func (x *RunDebt) GetPriority() []byte {
+	if x != nil {
+		return x.Priority
+	}
+	return nil
 }
 
 type DedupCollection struct {
@@ -4033,12 +4042,13 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\tis_staged\x18\x02 \x01(\bR\bisStaged\x12\x1d\n" +
 	"\n" +
 	"sent_count\x18\x03 \x01(\rR\tsentCount\x12!\n" +
-	"\fnotice_count\x18\x04 \x01(\rR\vnoticeCount\"\x98\x01\n" +
+	"\fnotice_count\x18\x04 \x01(\rR\vnoticeCount\"\xb4\x01\n" +
 	"\aRunDebt\x12\x1b\n" +
 	"\tcode_hash\x18\x01 \x01(\fR\bcodeHash\x12#\n" +
 	"\rhandler_index\x18\x02 \x01(\x05R\fhandlerIndex\x12$\n" +
 	"\x0eend_unix_nanos\x18\x03 \x01(\x03R\fendUnixNanos\x12%\n" +
-	"\x0edoubling_count\x18\x04 \x01(\rR\rdoublingCount\"S\n" +
+	"\x0edoubling_count\x18\x04 \x01(\rR\rdoublingCount\x12\x1a\n" +
+	"\bpriority\x18\x05 \x01(\fR\bpriority\"S\n" +
 	"\x0fDedupCollection\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"H\n" +
