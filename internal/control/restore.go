@@ -55,8 +55,10 @@ func RestoreState(options RestoreOptions) error {
 	if err := m.checkDeployedBefore(options.Until); err != nil {
 		return err
 	}
+	stagedCounts := map[string]int{}
 	for _, partition := range options.Partitions {
 		for _, version := range partition.ListStagedVersions() {
+			stagedCounts[string(version.CodeHash)]++
 			version.DeployedUnixNanos = cmp.Or(version.DeployedUnixNanos, options.UnixNanos)
 			if m.addVersion(version); m.store.Get(getArtifactKey(version.CodeHash)) == nil {
 				m.storeArtifact(version.CodeHash, partition.ReadCompressedArtifact(version.CodeHash))
@@ -65,6 +67,15 @@ func RestoreState(options RestoreOptions) error {
 	}
 	for _, module := range m.catalog.Modules {
 		m.resumeNewestActivation(module, options.Partitions)
+	}
+	// A send may fall back on any version that was active on its sender.
+	for _, pending := range m.state.Pending {
+		for _, version := range m.findModule(pending.Module).Versions {
+			count := stagedCounts[string(version.CodeHash)]
+			if count > 0 && count < len(options.Partitions) && !bytes.Equal(version.CodeHash, pending.CodeHash) {
+				pending.MissingCodeHashes = append(pending.MissingCodeHashes, version.CodeHash)
+			}
+		}
 	}
 	m.sortCalleesFirst()
 	// The first leader records the new nodes.

@@ -36,3 +36,31 @@ func TestRecoveredCallerWaitsForItsCallee(t *testing.T) {
 	f.scheduler.RunFor(5 * time.Second)
 	require.Equal(t, []string{"callee"}, f.partitions[0].staged)
 }
+
+// deployedPartition has activated each of its code hashes in turn, all of one module.
+type deployedPartition []string
+
+func (p deployedPartition) ListStagedVersions() (versions []*wire.ModuleVersion) {
+	for _, codeHash := range p {
+		versions = append(versions, &wire.ModuleVersion{CodeHash: []byte(codeHash), Manifest: &wire.Manifest{Module: "counter"}})
+	}
+	return versions
+}
+
+func (p deployedPartition) GetActivation(string) *wire.ActivateModule {
+	return &wire.ActivateModule{CodeHash: []byte(p[len(p)-1]), ControlEpoch: 1, ControlIndex: uint64(100 + len(p))}
+}
+
+func (deployedPartition) ReadCompressedArtifact(codeHash []byte) []byte { return codeHash }
+
+func TestRestoreStagesIntermediateVersionsOnALaggingPartition(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, control.RestoreState(control.RestoreOptions{
+		Store: f.store, Partitions: []control.RestoredPartition{deployedPartition{"v1"}, deployedPartition{"v1", "v2", "v3"}},
+	}))
+	f.partitions[0].staged = []string{"v1"}
+	f.startLeader()
+	f.scheduler.RunFor(5 * time.Second)
+	require.Equal(t, []string{"v1", "v2", "v3"}, f.partitions[0].staged)
+	f.requireActive([]byte("v3"))
+}

@@ -38,9 +38,11 @@ const (
 
 // rollout stages one pending deployment on every partition, then activates it on every partition.
 type rollout struct {
-	control  *Control
-	pending  *controlpb.PendingDeployment
-	artifact []byte
+	control *Control
+	pending *controlpb.PendingDeployment
+	// codeHashes are the versions that remain, of which the last is activated. artifact is that of the first.
+	codeHashes [][]byte
+	artifact   []byte
 
 	isCancelled   bool
 	isActivating  bool
@@ -63,15 +65,19 @@ func (c *Control) advanceRollouts() {
 			c.machine.importsAny(pending, c.machine.state.Pending[:index]) {
 			continue
 		}
-		artifact := c.config.Store.Get(getArtifactKey(pending.CodeHash))
-		if c.config.Store.Err() != nil {
-			return
-		}
 		rolloutStartedStep.Record()
 		c.config.Logger.Info("deploying module", "module", pending.Module, "code_hash", hex.EncodeToString(pending.CodeHash))
-		started := &rollout{control: c, pending: pending, artifact: artifact, refusals: map[uint32]string{}}
+		started := &rollout{control: c, pending: pending, refusals: map[uint32]string{}}
 		c.rollouts = append(c.rollouts, started)
-		started.advance()
+		started.stageVersions(append(slices.Clone(pending.MissingCodeHashes), pending.CodeHash))
+	}
+}
+
+func (r *rollout) stageVersions(codeHashes [][]byte) {
+	store := r.control.config.Store
+	r.codeHashes, r.artifact, r.nextPartition = codeHashes, store.Get(getArtifactKey(codeHashes[0])), 0
+	if store.Err() == nil {
+		r.advance()
 	}
 }
 
@@ -81,6 +87,10 @@ func (r *rollout) advance() {
 		if r.isActivating {
 			rolloutCompletedStep.Record()
 			r.control.propose(&controlpb.Entry{Change: &controlpb.Entry_Complete{Complete: r.pending.OperationId}})
+			return
+		}
+		if len(r.codeHashes) > 1 {
+			r.stageVersions(r.codeHashes[1:])
 			return
 		}
 		r.isActivating, r.nextPartition = true, 0
@@ -110,9 +120,9 @@ func (r *rollout) send(partition int, step rolloutStep, retryCount int) {
 	request := &wire.Request{Group: uint32(partition)}
 	switch step {
 	case stepCompile:
-		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CodeHash: r.pending.CodeHash}}
+		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CodeHash: r.codeHashes[0]}}
 	case stepTransfer:
-		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.pending.CodeHash}}
+		request.Operation = &wire.Request_StageModule{StageModule: &wire.StageModule{CompressedArtifact: r.artifact, CodeHash: r.codeHashes[0]}}
 	case stepActivate:
 		request.Operation = &wire.Request_ActivateModule{ActivateModule: &wire.ActivateModule{
 			CodeHash: r.pending.CodeHash, ControlEpoch: r.pending.Epoch, ControlIndex: r.pending.LogIndex,

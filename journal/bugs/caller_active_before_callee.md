@@ -8,7 +8,7 @@
 
 **Fix.** A restore lists callees first, and a rollout waits for the earlier pending deployments that it imports.
 
-**Cost.** Those rollouts run in sequence. Intermediate versions are still not staged on a lagging partition, and a
+**Cost.** Those rollouts run in sequence. A
 callee does not wait for a caller that has dropped its import.
 
 **Test.** `TestRecoveredCallerWaitsForItsCallee` fails without the fix. The script passes.

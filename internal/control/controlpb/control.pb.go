@@ -286,10 +286,12 @@ type PendingDeployment struct {
 	Module      string                 `protobuf:"bytes,2,opt,name=module,proto3" json:"module,omitempty"`
 	CodeHash    []byte                 `protobuf:"bytes,3,opt,name=code_hash,json=codeHash,proto3" json:"code_hash,omitempty"`
 	// The position by which partitions order activations.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	LogIndex      uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch    uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LogIndex uint64 `protobuf:"varint,5,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	// After a restore: other versions of the module that some partitions lack. They are only staged.
+	MissingCodeHashes [][]byte `protobuf:"bytes,6,rep,name=missing_code_hashes,json=missingCodeHashes,proto3" json:"missing_code_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PendingDeployment) Reset() {
@@ -355,6 +357,13 @@ func (x *PendingDeployment) GetLogIndex() uint64 {
 		return x.LogIndex
 	}
 	return 0
+}
+
+func (x *PendingDeployment) GetMissingCodeHashes() [][]byte {
+	if x != nil {
+		return x.MissingCodeHashes
+	}
+	return nil
 }
 
 // Operation is the permanent record of an accepted DeployRequest.
@@ -432,13 +441,14 @@ const file_internal_control_controlpb_control_proto_rawDesc = "" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12?\n" +
-	"\apending\x18\x03 \x03(\v2%.quorate.control.v1.PendingDeploymentR\apending\"\x9e\x01\n" +
+	"\apending\x18\x03 \x03(\v2%.quorate.control.v1.PendingDeploymentR\apending\"\xce\x01\n" +
 	"\x11PendingDeployment\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12\x16\n" +
 	"\x06module\x18\x02 \x01(\tR\x06module\x12\x1b\n" +
 	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\"K\n" +
+	"\tlog_index\x18\x05 \x01(\x04R\blogIndex\x12.\n" +
+	"\x13missing_code_hashes\x18\x06 \x03(\fR\x11missingCodeHashes\"K\n" +
 	"\tOperation\x12!\n" +
 	"\frequest_hash\x18\x01 \x01(\fR\vrequestHash\x12\x1b\n" +
 	"\tcode_hash\x18\x02 \x01(\fR\bcodeHashB=Z;github.com/nivara-health/quorate/internal/control/controlpbb\x06proto3"
