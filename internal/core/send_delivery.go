@@ -132,7 +132,10 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 	}
 	if home := send.Command.Home; !m.locator.isLocal(home) {
 		stepForwardSend.Record()
-		send.Entity = ""
+		if send.Entity = ""; m.metadata.Version >= version.Third {
+			// A deployment may have ended its backoff.
+			send.DueUnixNanos = min(send.DueUnixNanos, m.metadata.LogUnixNanos)
+		}
 		message := &corepb.ChannelMessage{Body: &corepb.ChannelMessage_Send{Send: send}}
 		m.channels.sendMessage(m.locator.getPartition(home), message)
 		return

@@ -199,3 +199,12 @@ func TestSendsOfProtocolOneAreKeptOnlyAfterTheUpgrade(t *testing.T) {
 	require.Equal(t, "2", c.run("get:a/1:a", "a/1"))
 	c.requireNoSends()
 }
+
+func TestDeploymentEndsTheBackoffOfABlockedSendToAnotherHome(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	c.run("send:b/1:receiver:add.b/1.a", "a/1")
+	c.runSendsFor(time.Minute)
+	c.deployReceiver("correct", 3)
+	c.runSendsFor(time.Millisecond)
+	require.Equal(t, "1", c.run("get:b/1:a", "b/1"))
+}

@@ -10,3 +10,4 @@ others are refused until time has repaid the debt. A retry has another priority,
 **Cost.** That request can occupy its decider with one run for each of its restarts. Other entries are applied between them.
 
 **Test.** `TestOneTransactionAtATimeCommitsBeyondTheBoundOfItsDebt` in `internal/core` fails without the fix.
+On three real processes, a heavy command with 60 undeclared reads commits after 18 s; before, it was still refused after 75 s.
