@@ -168,6 +168,9 @@ func (d *Digester) AddUint64(field uint64) *Digester {
 // Sum returns the digest of the fields added since the last Sum.
 func (d *Digester) Sum() Hash {
 	sum := sha256.Sum256(d.buffer)
-	d.buffer = d.buffer[:0]
+	const maxReusedBytes = 256 << 10
+	if d.buffer = d.buffer[:0]; cap(d.buffer) > maxReusedBytes {
+		d.buffer = nil
+	}
 	return sum
 }

@@ -49,6 +49,7 @@ func newMachine(config Config) *Machine {
 	m.scrubber = Scrubber{metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry}
 	m.notes = NoteStore{metadata: m.metadata, store: &m.store, scrubber: &m.scrubber}
 	m.runner = handlerRunner{
+		memory: config.Memory,
 		loader: config.Loader, metadata: m.metadata, scratch: &m.scratch, store: &m.store, locator: &m.locator,
 		entry: &m.entry, modules: &m.modules, holds: &m.holds, referenceIndexes: m.references.indexes,
 	}

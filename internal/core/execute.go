@@ -53,6 +53,9 @@ type handlerRunner struct {
 	// lastReferenceReader is the last handler that accessed a reference table. Only its runs pay for a prefetch.
 	lastReferenceReader *schema.Handler
 
+	// memory is nil for a worker.
+	memory Memory
+
 	loader   execution.Loader
 	metadata *corepb.Metadata
 	scratch  *scratchSlot
@@ -63,10 +66,10 @@ type handlerRunner struct {
 	holds    *HoldTable
 }
 
-// runHandler runs a handler over the local rows and those in fetched. It changes
+// invokeHandler runs a handler over the local rows and those in fetched. It changes
 // nothing: the outcome holds the writes and intents of every partition.
 // Apart from its result and rejection, it is valid only until the next run.
-func (r *handlerRunner) runHandler(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
+func (r *handlerRunner) invokeHandler(c *call, fetched []*corepb.Read, unixNanos int64, seed audit.Hash) *corepb.Outcome {
 	if r.candidate != nil {
 		return r.runWithCandidate(*c, fetched, unixNanos, seed)
 	}

@@ -26,8 +26,9 @@ type Config struct {
 	Placement *placement.Table
 	Store     kv.Store
 	Loader    execution.Loader
-	// Workers may be nil. It changes speed, never results.
+	// Workers and Memory may be nil. They change speed, never results.
 	Workers Workers
+	Memory  Memory
 }
 
 // Result is what became of one item, attempt or query. With CODE_OK, exactly

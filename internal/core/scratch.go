@@ -41,6 +41,8 @@ func (s *scratchSlot) returnScratch(own *scratch) {
 	// The results of a run must not reach another partition, whose replicas would each see different ones.
 	s.workspace.resetForRun(nil, &call{}, nil)
 	s.planner.resolver.Reset()
+	s.keyBuffer, s.valueBuffer = resetBuffer(s.keyBuffer), resetBuffer(s.valueBuffer)
+	s.messageBuffer, s.checksumBuffer = resetBuffer(s.messageBuffer), resetBuffer(s.checksumBuffer)
 	scratchPool.Put(s.scratch)
 	s.scratch = own
 }

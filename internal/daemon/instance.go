@@ -60,6 +60,7 @@ type instance struct {
 	loader        *sandbox.Loader
 	restartMarker *restartmarker.Marker
 	store         *storage.Store
+	entryMemory   *storage.EntryMemory
 	transport     *transport.Transport
 	gatewayClient *httpgateway.Client
 	archive       *checkpoint.Archive
@@ -94,12 +95,12 @@ func (i *instance) run(ctx context.Context) (err error) {
 	}
 	defer stopWatching()
 	defer i.openRestartMarker()()
-	i.runtime = systemloop.New()
+	i.runtime, i.entryMemory = systemloop.New(), storage.NewEntryMemory()
 	// The store opens first: while it verifies its data, peers are refused at once instead of timing out.
 	if i.store, err = storage.Open(storage.Options{
 		Limits: storage.Limits{LogBytes: i.config.LogBytes}.ScaleCaches(i.config.GetCacheScale()),
 		Disk:   i.disk, Runtime: i.runtime, Logger: i.logger,
-		OnFault: i.reportFault, RestartMarker: i.restartMarker,
+		OnFault: i.reportFault, RestartMarker: i.restartMarker, EntryMemory: i.entryMemory,
 	}); err != nil {
 		i.runtime.Stop()
 		return err
@@ -294,7 +295,7 @@ func (i *instance) closeComponents(cause error) error {
 	}
 }
 
-// stopLoops also closes the loader, early if a loop is blocked in a compilation.
+// stopLoops also closes the loader, early if a loop is blocked in a compilation or waits for memory.
 func (i *instance) stopLoops() {
 	stopped := make(chan struct{})
 	go func() {
@@ -305,6 +306,7 @@ func (i *instance) stopLoops() {
 	case <-stopped:
 	case <-time.After(loadCancelDelay):
 	}
+	i.entryMemory.Close()
 	i.loader.Close()
 	<-stopped
 }

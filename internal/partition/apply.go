@@ -34,6 +34,7 @@ func (p *Partition) openMachine(store kv.Store, appliedIndex uint64) (*core.Mach
 		Placement: &p.config.Cluster.Placement,
 		Store:     store,
 		Loader:    p.config.Loader,
+		Memory:    p.config.Memory,
 		Workers:   cmp.Or[core.Workers](p.config.Workers, &p.workers),
 	}, appliedIndex)
 }

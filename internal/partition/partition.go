@@ -57,6 +57,8 @@ type Config struct {
 	ProcessorCount int
 	// Workers, if set, replaces the goroutines that execute handlers in parallel.
 	Workers core.Workers
+	// Memory may be nil. It belongs to Store.
+	Memory core.Memory
 	// Archive may be nil; the ledger then stays in Store.
 	Archive *checkpoint.Archive
 	// Exports may be nil; exports of tables are then refused.

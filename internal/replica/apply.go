@@ -22,9 +22,11 @@ type applier struct {
 	// speculator is application, or nil. executed are its uncommitted entries, each with a layer in the overlay.
 	speculator group.Speculator
 	executed   []group.Entry
-	watcher    *snapshot.Watcher
-	observer   Observer // May be nil.
-	status     atomic.Pointer[group.Status]
+	// skippedIndex is the last entry that was left for its commit, because the overlay was full.
+	skippedIndex uint64
+	watcher      *snapshot.Watcher
+	observer     Observer // May be nil.
+	status       atomic.Pointer[group.Status]
 	// isStateWrong is true from Rebuild until the state is replaced. Entries are skipped meanwhile.
 	isStateWrong bool
 	hasFailed    bool
@@ -166,16 +168,22 @@ func (a *applier) applyEntry(entry *raftpb.Entry) error {
 }
 
 // executeEntries executes uncommitted entries, which follow those that it has been given before.
-func (a *applier) executeEntries(entries []*raftpb.Entry) (digest uint64, isExecuted bool) {
+// It returns the last one that it has executed, or 0.
+func (a *applier) executeEntries(entries []*raftpb.Entry) (executedIndex, digest uint64) {
 	state := a.replica.config.State
 	for _, entry := range entries {
 		if !a.IsStateUsable() {
-			return 0, false
+			return 0, 0
 		}
 		appended := group.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Data: entry.Data}
-		if expected := state.GetApplied().Index + uint64(len(a.executed)) + 1; appended.Index != expected {
+		expected := state.GetApplied().Index + uint64(len(a.executed)) + 1
+		if state.GetOverlay().IsFull() || expected <= a.skippedIndex {
+			a.skippedIndex = entries[len(entries)-1].GetIndex()
+			break
+		}
+		if appended.Index != expected {
 			a.fail(fmt.Errorf("execute entry %d: expected index %d", appended.Index, expected))
-			return 0, false
+			return 0, 0
 		}
 		a.executed = append(a.executed, appended)
 		state.GetOverlay().AddLayer()
@@ -183,8 +191,13 @@ func (a *applier) executeEntries(entries []*raftpb.Entry) (digest uint64, isExec
 		if digest, err = a.speculator.Execute(appended); err != nil || state.Err() != nil {
 			a.fail(fmt.Errorf("execute entry %d: %w", appended.Index, errors.Join(err, state.Err())))
 		}
+		state.GetOverlay().FinishLayer()
+		executedIndex = appended.Index
 	}
-	return digest, a.IsStateUsable()
+	if !a.IsStateUsable() {
+		return 0, 0
+	}
+	return executedIndex, digest
 }
 
 // rollBack discards the uncommitted entries.
@@ -201,7 +214,7 @@ func (a *applier) rollBack() {
 }
 
 func (a *applier) dropExecuted() {
-	a.executed = nil
+	a.executed, a.skippedIndex = nil, 0
 	a.replica.config.State.GetOverlay().DropLayers()
 }
 

@@ -112,6 +112,7 @@ func (m *machine) startProcess() {
 	m.process, m.fault = process, nil
 	recordFault := func(err error) { m.fault = err }
 	options := storage.Options{Disk: m.disk, Runtime: process, Logger: logger, Limits: storage.GetSmallLimits(), OnFault: recordFault}
+	options.EntryMemory = storage.NewEntryMemory() // One group never waits for it.
 	if m.markerRegion != nil {
 		options.RestartMarker = restartmarker.Open(m.markerRegion, m.id.String())
 	}

@@ -98,8 +98,8 @@ func (r *Replica) executeAppended(m *member) {
 	}
 	s.postedIndex = postedIndex
 	r.config.ApplyLoop.Post(func() {
-		digest, isExecuted := r.applier.executeEntries(entries)
-		if isExecuted && isFollower && s.storeDigest(postedIndex, digest) {
+		executedIndex, digest := r.applier.executeEntries(entries)
+		if executedIndex != 0 && isFollower && s.storeDigest(executedIndex, digest) {
 			r.tasks.postInline(func() { r.sendLateDigest(m, s) })
 		}
 	})

@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/network"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
+	"github.com/nivara-health/quorate/internal/storage"
 )
 
 // digestRecorder is the Speculator of a leader that has not yet learned that it may execute on append.
@@ -42,4 +44,39 @@ func TestLeaderThatExecutesAtCommitGetsDigestsAfterTheirEntry(t *testing.T) {
 	c.proposeAndRead()
 	c.RunFor(time.Millisecond)
 	require.Equal(t, map[uint64]uint64{index: index}, recorder.appliedIndexes)
+}
+
+// largeWriter executes entries that each write 2 MiB.
+type largeWriter struct {
+	group.Speculator
+	overlay *storage.Overlay
+}
+
+func (w largeWriter) Execute(entry group.Entry) (uint64, error) {
+	w.overlay.Set([]byte("large"), make([]byte, 2<<20))
+	return entry.Index, nil
+}
+
+func (largeWriter) CommitExecuted() {}
+
+func TestEntriesBehindALargeUncommittedOneWaitForTheirCommit(t *testing.T) {
+	c, _ := startIdleCluster(t)
+	follower := c.machines[1]
+	a, state, applied := &follower.replica.applier, follower.replica.config.State, follower.application.applied
+	a.speculator = largeWriter{overlay: state.GetOverlay()}
+	var entries []*raftpb.Entry
+	for offset := range uint64(4) {
+		entries = append(entries, &raftpb.Entry{Index: new(applied.Index + 1 + offset), Term: &applied.Term})
+	}
+	requireExecuted := func(expectedIndex uint64, appended []*raftpb.Entry) {
+		index, digest := a.executeEntries(appended)
+		require.Equal(t, []uint64{expectedIndex, expectedIndex}, []uint64{index, digest})
+	}
+	requireExecuted(entries[0].GetIndex(), entries[:2])
+	a.applyEntries(entries[:1])
+	follower.application.applied.Index++
+	requireExecuted(0, entries[2:3])
+	a.applyEntries(entries[1:3])
+	require.Equal(t, entries[2].GetIndex(), follower.application.applied.Index)
+	requireExecuted(entries[3].GetIndex(), entries[3:])
 }

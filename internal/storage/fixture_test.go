@@ -35,6 +35,7 @@ type fixture struct {
 	directory     string
 	// markerRegion is nil unless the test uses a restart marker.
 	markerRegion []byte
+	entryMemory  *EntryMemory
 
 	process *simloop.Process
 	store   *Store
@@ -79,6 +80,7 @@ func (f *fixture) tryOpen() (err error) {
 	faults := make(chan error, 2)
 	f.process, f.faults = f.scheduler.NewProcess(), faults
 	options := Options{Disk: f.disk, Runtime: f.process, Limits: f.limits, OnFault: func(err error) { faults <- err }}
+	options.EntryMemory = f.entryMemory
 	if f.markerRegion != nil {
 		options.RestartMarker = restartmarker.Open(f.markerRegion, "test")
 	}

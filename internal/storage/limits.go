@@ -14,7 +14,7 @@ type Limits struct {
 	// EntryCacheBytes is the length of the log's tail that stays in memory.
 	EntryCacheBytes int
 	// A group's dirty keys are written when they reach DirtyBytes, and every DirtyInterval.
-	// NodeDirtyBytes bounds those of all groups together.
+	// NodeDirtyBytes bounds those of all groups together, and also those that are being written.
 	DirtyBytes, NodeDirtyBytes int
 	DirtyInterval              time.Duration
 	// FlushInterval is the period at which written state is made durable.

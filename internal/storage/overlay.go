@@ -45,8 +45,24 @@ var _ kv.Store = (*Overlay)(nil)
 // GetOverlay returns the State's only Overlay.
 func (s *State) GetOverlay() *Overlay { return &s.overlay }
 
-// AddLayer begins the writes of an uncommitted entry.
-func (o *Overlay) AddLayer() { o.layers = append(o.layers, spareLayers.Get().(*writeBuffer)) }
+// AddLayer begins the writes of an uncommitted entry. It requires that IsFull is false.
+func (o *Overlay) AddLayer() {
+	o.state.charge.writtenBytes = o.countLayerBytes()
+	o.layers = append(o.layers, spareLayers.Get().(*writeBuffer))
+}
+
+// FinishLayer ends those writes.
+func (o *Overlay) FinishLayer() { o.state.charge.releasePermit(o.countLayerBytes()) }
+
+// IsFull reports whether the layers are charged to the node's EntryMemory. That ends once all are merged or dropped.
+func (o *Overlay) IsFull() bool { return o.state.charge.uncommittedBytes > 0 }
+
+func (o *Overlay) countLayerBytes() (byteCount int) {
+	for _, layer := range o.layers {
+		byteCount += layer.size
+	}
+	return byteCount
+}
 
 // MergeOldestLayer writes that layer to the State. The caller then calls State.FinishEntry.
 func (o *Overlay) MergeOldestLayer() {
@@ -94,7 +110,10 @@ func (o *Overlay) mergeRows(layer *writeBuffer, rows []hashedRow) {
 func (o *Overlay) CountLayers() int { return len(o.layers) }
 
 // DropLayers discards the writes of every uncommitted entry.
-func (o *Overlay) DropLayers() { o.layers = nil }
+func (o *Overlay) DropLayers() {
+	o.layers = nil
+	o.state.charge.releaseAll()
+}
 
 // Get implements kv.Store.
 func (o *Overlay) Get(key []byte) []byte {
@@ -132,6 +151,7 @@ func (o *Overlay) scanLayers(layers []*writeBuffer, start, end []byte, visit vis
 
 // Set implements kv.Store.
 func (o *Overlay) Set(key, value []byte) {
+	o.state.charge.chargeWrite(len(key) + len(value) + dirtyRowOverheadBytes)
 	if len(o.layers) == 0 {
 		o.state.writeRow(key, value)
 		return

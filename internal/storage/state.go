@@ -41,6 +41,7 @@ type State struct {
 	filter     keyFilter
 	cache      readCache
 	overlay    Overlay
+	charge     MemoryCharge
 	// parallelReads is nil, or belongs to the last PrefetchKeys. uncachedIndexes is that method's buffer.
 	parallelReads   *parallelReads
 	uncachedIndexes []int
@@ -83,6 +84,7 @@ var _ kv.Store = (*State)(nil)
 
 func newState(store *Store, id group.ID) *State {
 	s := &State{
+		charge: MemoryCharge{memory: store.options.EntryMemory},
 		store:  store,
 		id:     id,
 		prefix: newStatePrefix(id, 0),

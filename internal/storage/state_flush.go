@@ -63,11 +63,13 @@ func (s *State) Close() {
 	s.cache.dropRows()
 	s.cancelParallelReads()
 	s.spare, s.deferredFlushes, s.overlay = nil, nil, Overlay{state: s}
+	s.charge.releaseAll()
 }
 
 // resetRows discards what memory holds of a generation that was replaced.
 func (s *State) resetRows() {
-	s.dirty, s.frozen, s.isInEntry, s.emptyEngineRanges = newWriteBuffer(), nil, false, emptyRanges{}
+	s.setFrozen(nil)
+	s.dirty, s.isInEntry, s.emptyEngineRanges = newWriteBuffer(), false, emptyRanges{}
 	s.reportDirtyBytes()
 	s.cache.dropRows()
 	s.cancelParallelReads()
@@ -80,6 +82,9 @@ func (s *State) FinishEntry(position Position) {
 	s.releaseMemory()
 	if s.isDirtyBufferFull() {
 		s.commitInBackground()
+	}
+	if len(s.overlay.layers) == 0 {
+		s.charge.releaseAll()
 	}
 	s.runDeferredFlushes()
 }
@@ -137,12 +142,26 @@ func (s *State) writeOldRows() {
 	}
 }
 
-// commitInBackground sorts and writes the dirty rows off the apply loop.
+// commitInBackground sorts and writes the dirty rows off the apply loop, unless Limits.NodeDirtyBytes already wait there.
 func (s *State) commitInBackground() {
 	s.freezeDirty()
+	isCommitLoopBehind := s.store.frozenBytes.Load()-int64(s.frozen.size) >= int64(s.store.limits.NodeDirtyBytes)
 	s.store.commitLoop.Post(s.commitFrozen)
 	if s.filter.needsLoad() {
 		s.replaceFullFilter()
+	}
+	if isCommitLoopBehind {
+		s.commitAll()
+	}
+}
+
+// setFrozen replaces the frozen buffer, and its part of Store.frozenBytes. buffer may be nil.
+func (s *State) setFrozen(buffer *writeBuffer) {
+	if s.frozen != nil {
+		s.store.frozenBytes.Add(-int64(s.frozen.size))
+	}
+	if s.frozen = buffer; buffer != nil {
+		s.store.frozenBytes.Add(int64(buffer.size))
 	}
 }
 
@@ -162,7 +181,8 @@ func (s *State) freezeDirty() {
 	s.releaseFrozen()
 	s.cancelParallelReads()
 	s.dirty.marker, s.frozenMarker = s.stateMarker, s.stateMarker
-	s.frozen, s.dirty, s.spare, s.keptIntervalCount = s.dirty, s.spare, nil, 0
+	s.setFrozen(s.dirty)
+	s.dirty, s.spare, s.keptIntervalCount = s.spare, nil, 0
 	if s.dirty == nil {
 		s.dirty = newWriteBuffer()
 	}
@@ -194,8 +214,9 @@ func (s *State) commitFrozen() {
 
 func (s *State) releaseFrozen() {
 	if s.frozen != nil && s.frozen.isCommitted.Load() {
-		s.frozen.reset()
-		s.frozen, s.spare, s.emptyEngineRanges = nil, s.frozen, emptyRanges{}
+		s.spare, s.emptyEngineRanges = s.frozen, emptyRanges{}
+		s.setFrozen(nil)
+		s.spare.reset()
 	}
 }
 

@@ -38,6 +38,8 @@ type Options struct {
 	// I/O error or corruption. It must not block or call the Store.
 	OnFault func(error)
 	Limits  Limits
+	// EntryMemory, if not nil, bounds the large entries that the groups execute at once.
+	EntryMemory *EntryMemory
 	// RestartMarker, if not nil, follows the log. Any fault invalidates it.
 	RestartMarker *restartmarker.Marker
 }
@@ -68,10 +70,10 @@ type Store struct {
 	missHistory missHistory
 	// keyCount estimates the keys of all groups, as of the last decision on a filter's size.
 	keyCount atomic.Int64
-	// filterBytes and dirtyBytes are sums over all groups.
-	filterBytes, dirtyBytes atomic.Int64
-	engineReadCount         atomic.Uint64
-	isReplacingFilter       atomic.Bool
+	// filterBytes, dirtyBytes and frozenBytes are sums over all groups.
+	filterBytes, dirtyBytes, frozenBytes atomic.Int64
+	engineReadCount                      atomic.Uint64
+	isReplacingFilter                    atomic.Bool
 
 	mutex sync.Mutex
 	// groups is sorted by ID, and is replaced on each change.

@@ -1,0 +1,41 @@
+package core
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/kv/kvtest"
+)
+
+// busyMemory grants a permit only through waitForPermit.
+type busyMemory struct{ waitForPermit func() error }
+
+func (busyMemory) TryAcquirePermit() bool { return false }
+
+func (m busyMemory) AcquirePermit() error { return m.waitForPermit() }
+
+func TestWaitForMemoryKeepsNoWritesAndChangesNoResult(t *testing.T) {
+	c := newTestCluster(t, 0)
+	partition, waitCount := c.partitions[0], 0
+	partition.runner.memory = busyMemory{func() error {
+		waitCount++
+		require.LessOrEqual(t, cap(partition.scratch.workspace.buffer), maxReusedBufferBytes)
+		return nil
+	}}
+	c.run("add:a/1:a", "a/1")
+	require.Zero(t, waitCount)
+	c.run("add:a/1:a "+formatFillScript("a/1", 4), "a/1")
+	require.Equal(t, 1, waitCount)
+	c.requireReplayMatches()
+
+	errStopped := errors.New("the node has stopped")
+	stopping := c.openMachine(0, kvtest.NewStore(), 0)
+	stopping.runner.memory = busyMemory{func() error { return errStopped }}
+	var err error
+	for _, entry := range partition.log {
+		_, err = stopping.Apply(entry)
+	}
+	require.ErrorIs(t, err, errStopped)
+}
