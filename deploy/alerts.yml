@@ -181,6 +181,13 @@ groups:
         annotations:
           summary: "The ledger of partition {{ $labels.group }} does not reach the archive."
           runbook: docs/operating/runbook.md#archive-lag
+      - alert: QuorateArchiveLeaseExpired
+        expr: min by (job) (quorate_archive_lease_held) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can read the archive, so no effect is sent."
+          runbook: docs/operating/runbook.md#archive-lag
       - alert: QuorateMixedBuilds
         expr: count by (job) (count by (job, version) (quorate_build_info)) > 1
         for: 6h

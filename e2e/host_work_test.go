@@ -210,21 +210,20 @@ func TestLoopingRequestsLeaveOtherModulesTheirLatency(t *testing.T) {
 	}
 }
 
-func waitForReadiness(t *testing.T, node *localcluster.Node, expectedStatus int) {
-	waitUntil(t, func() error {
-		if status := sendHTTP(t, http.MethodGet, node.URL+"/readyz", "").statusCode; status != expectedStatus {
-			return fmt.Errorf("/readyz has status %d, expected %d", status, expectedStatus)
-		}
-		return nil
-	})
-}
-
 func TestBlockedApplyLoopFailsReadiness(t *testing.T) {
 	cluster := startInboxCluster(t)
 	stuck := cluster.Nodes[2]
-	waitForReadiness(t, stuck, http.StatusOK)
+	waitForReadiness := func(expectedStatus int) {
+		waitUntil(t, func() error {
+			if status := sendHTTP(t, http.MethodGet, stuck.URL+"/readyz", "").statusCode; status != expectedStatus {
+				return fmt.Errorf("/readyz has status %d, expected %d", status, expectedStatus)
+			}
+			return nil
+		})
+	}
+	waitForReadiness(http.StatusOK)
 	require.NoError(t, stuck.SetDiskFault(faultdisk.FaultStuckState))
-	measureHolds(t, cluster, "stuck", func() { waitForReadiness(t, stuck, http.StatusServiceUnavailable) })
+	measureHolds(t, cluster, "stuck", func() { waitForReadiness(http.StatusServiceUnavailable) })
 	require.NoError(t, stuck.SetDiskFault(faultdisk.FaultNone))
-	waitForReadiness(t, stuck, http.StatusOK)
+	waitForReadiness(http.StatusOK)
 }

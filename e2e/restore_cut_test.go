@@ -176,7 +176,7 @@ func TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart(t *testing.T
 	n.requirePaid(8000)
 	node, err := config.ReadNode(n.old.Nodes[0].ConfigPath)
 	require.NoError(t, err)
-	assumeCurrent(node)
+	node.Archive.AssumeCurrentUntil = time.Now().Add(time.Hour)
 	require.NoError(t, node.Save(n.old.Nodes[0].ConfigPath))
 	hidePath(t, filepath.Join(n.directory, "archive"))
 	n.run(0, "cluster", "restart")

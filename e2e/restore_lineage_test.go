@@ -135,7 +135,7 @@ func waitForLogLine(t *testing.T, process *localcluster.Process, texts ...string
 const servingLogText = "msg=serving"
 
 func TestReturningOriginalDoesNotDisplaceItsSuccessor(t *testing.T) {
-	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2, ConfigureNode: assumeCurrent})
+	l := startLineageTest(t, localcluster.Options{NodeCount: 1, PartitionCount: 2})
 	original := l.old.Nodes[0]
 	l.waitUntilArchived()
 	firstBackup := l.createBackup(l.old.GetClusterFilePath())

@@ -59,6 +59,14 @@ func (b *BlobStore) Validate() error {
 	return nil
 }
 
+// These hold across releases, since a restored cluster and its original can have different builds.
+const (
+	// ArchiveLeaseDuration is how long a cluster may pay after the start of a check that found no later restore.
+	ArchiveLeaseDuration = 30 * time.Second
+	// PredecessorStopTime is how long a restored node waits between recording its restore and starting its replicas.
+	PredecessorStopTime = 11 * time.Second
+)
+
 // Archive configures the archiving of the audit ledger. All nodes must reach the same objects.
 type Archive struct {
 	BlobStore

@@ -66,9 +66,9 @@ type instance struct {
 	archive       *checkpoint.Archive
 	ledgerArchive *ledger.Archive
 	// recordFounded is set at a first start. It returns once the archive has the record, or is closed.
-	recordFounded         func()
-	getArchiveLeaseExpiry func() time.Duration
-	node                  *node.Node
+	recordFounded func()
+	successors    *successorWatch
+	node          *node.Node
 	// removedIDs is set before the node starts.
 	removedIDs []group.NodeID
 }
@@ -173,7 +173,8 @@ func (i *instance) startNode() error {
 		Loader: i.loader, VerifyArtifact: i.loader.Verify, GatewayClient: i.gatewayClient, Logger: i.logger, ProcessorCount: runtime.GOMAXPROCS(0),
 		SetPeers: func(peers []config.Peer) { i.transport.SetAddresses(i.listAddresses(peers)) },
 		Signer:   signer, Create: isFirstStart, OnCreated: func() { close(created) }, OnFault: i.reportFault, Archive: i.archive,
-		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(), GetArchiveLeaseExpiry: i.getArchiveLeaseExpiry,
+		ReadIdleShare: newIdleShareReader(), ReadCPUShares: newCPUSharesReader(),
+		GetArchiveLeaseExpiry: i.successors.leaseExpiry.getUptime, IsAwaitingArchiveCheck: i.successors.isAwaitingCheck,
 	}
 	i.configureClock(&nodeConfig)
 	i.configureRowFaults(&nodeConfig)

@@ -16,6 +16,7 @@ func (i *instance) collectHost(emit emitter, host *host, clientServer *server.Se
 	emit("build_info", "The build, and the newest protocol version that it implements.", 1,
 		"version", "newest_protocol_version", build.Version, strconv.Itoa(int(build.ProtocolVersions.Newest)))
 	emit("protocol_version", "The cluster's protocol version.", float64(host.GetProtocolVersion()))
+	emit("archive_lease_held", "0 while no node can read the archive, so that no effect is sent.", convertBool(i.node.HasArchiveLease()))
 
 	var statistics unix.Statfs_t
 	if unix.Statfs(i.config.DataDirectory, &statistics) == nil {

@@ -3,8 +3,9 @@ package daemon
 // A restored cluster has a new ID and new credentials, so the old cluster's nodes cannot
 // reach it. They can still reach each other, their clients and the gateway.
 // Each restored node therefore records its restore in the archive, and starts its replicas
-// only once the old nodes' archive lease has expired: each check that finds no later restore
-// renews that lease. A node that finds one stops, and never starts again.
+// only once the old nodes have had the time to find the record. A node that finds a later
+// restore than its own stops, and never starts again. One that has not tried for that long, as after
+// a pause, answers nothing until it has. Payments need more: a check that has succeeded.
 
 import (
 	"cmp"
@@ -29,12 +30,9 @@ import (
 
 const (
 	successorPollInterval = 5 * time.Second
-	// successorCheckTimeout bounds the delay of a start while the archive is unreachable.
+	// successorCheckTimeout bounds the delay of a start or of a request while the archive is unreachable.
+	// With the interval, it must stay well below config.PredecessorStopTime.
 	successorCheckTimeout = 3 * time.Second
-	// archiveLeaseDuration counts from the start of a check. A later release may not wait for less after a restore.
-	archiveLeaseDuration = 30 * time.Second
-	// predecessorStopTime adds a margin for the rates of two machines' clocks.
-	predecessorStopTime = archiveLeaseDuration + time.Second
 
 	// supersededSuffix extends the config's path. The file holds the ID of a cluster that must not run again.
 	supersededSuffix = ".superseded"
@@ -51,23 +49,29 @@ type successorWatch struct {
 	configPath string
 	logger     *slog.Logger
 	getUptime  func() time.Duration
-	// Both are uptimes.
-	leaseExpiry, nextLogUptime atomic.Int64
+	// lastCheckStart is that of the newest check that has ended, or has exceeded successorCheckTimeout.
+	lastCheckStart, leaseExpiry, nextLogTime latestUptime
+}
+
+// latestUptime never decreases, since checks end in any order. It is safe for concurrent use.
+type latestUptime struct{ nanos atomic.Int64 }
+
+func (l *latestUptime) getUptime() time.Duration { return time.Duration(l.nanos.Load()) }
+
+func (l *latestUptime) advanceTo(uptime time.Duration) {
+	for current := l.getUptime(); current < uptime; current = l.getUptime() {
+		l.nanos.CompareAndSwap(int64(current), int64(uptime))
+	}
 }
 
 func (w *successorWatch) getSupersededPath() string { return w.configPath + supersededSuffix }
 
-func (w *successorWatch) getLeaseExpiry() time.Duration { return time.Duration(w.leaseExpiry.Load()) }
-
-func (w *successorWatch) isRenewalOverdue() bool {
-	return w.getLeaseExpiry()-w.getUptime() < archiveLeaseDuration/2
+func (w *successorWatch) isAwaitingCheck() bool {
+	return w.getUptime()-w.lastCheckStart.getUptime() >= config.PredecessorStopTime
 }
 
-// extendLease never shortens the lease, since checks end in any order.
-func (w *successorWatch) extendLease(expiry time.Duration) {
-	for current := w.getLeaseExpiry(); current < expiry; current = w.getLeaseExpiry() {
-		w.leaseExpiry.CompareAndSwap(int64(current), int64(expiry))
-	}
+func (w *successorWatch) isRenewalOverdue() bool {
+	return w.leaseExpiry.getUptime()-w.getUptime() < config.ArchiveLeaseDuration/2
 }
 
 // applyAssumedLease extends the lease as far as archive.assume_current_until in the config file permits.
@@ -75,7 +79,7 @@ func (w *successorWatch) applyAssumedLease() error {
 	uptime := w.getUptime()
 	node, err := config.ReadNode(w.configPath)
 	if err == nil && !node.Archive.AssumeCurrentUntil.IsZero() {
-		w.extendLease(uptime + min(time.Until(node.Archive.AssumeCurrentUntil), archiveLeaseDuration))
+		w.leaseExpiry.advanceTo(uptime + min(time.Until(node.Archive.AssumeCurrentUntil), config.ArchiveLeaseDuration))
 	}
 	return err
 }
@@ -105,21 +109,24 @@ func (w *successorWatch) storeVerdict(verdict error) error {
 
 // check renews the lease, and returns only ErrSuperseded. A node must run while its archive is unreachable.
 func (w *successorWatch) check(ctx context.Context) error {
+	start := w.getUptime()
+	endCheck := func() { w.lastCheckStart.advanceTo(start) }
+	defer time.AfterFunc(successorCheckTimeout, endCheck).Stop()
 	var configErr error
 	if w.isRenewalOverdue() {
 		configErr = w.applyAssumedLease()
 	}
-	expiry := w.getUptime() + archiveLeaseDuration
 	switch err := w.archive.ConfirmCurrent(ctx, &w.node.Cluster); {
 	case errors.Is(err, ErrSuperseded):
 		return w.storeVerdict(err)
 	case err == nil:
-		w.extendLease(expiry)
-	case !errors.Is(err, context.Canceled) && w.getUptime() >= time.Duration(w.nextLogUptime.Load()):
-		w.nextLogUptime.Store(int64(w.getUptime() + archiveLeaseDuration))
-		w.logger.Warn("cannot renew the archive lease; the cluster stops serving unless another node can",
-			"lease_duration", archiveLeaseDuration, "error", errors.Join(err, configErr))
+		w.leaseExpiry.advanceTo(start + config.ArchiveLeaseDuration)
+	case !errors.Is(err, context.Canceled) && w.getUptime() >= w.nextLogTime.getUptime():
+		w.nextLogTime.advanceTo(w.getUptime() + config.ArchiveLeaseDuration)
+		w.logger.Warn("cannot renew the archive lease; the cluster stops sending effects unless another node can",
+			"lease_duration", config.ArchiveLeaseDuration, "error", errors.Join(err, configErr))
 	}
+	endCheck()
 	return nil
 }
 
@@ -138,8 +145,8 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", predecessorStopTime)
-	if !delay.SleepFor(ctx, predecessorStopTime) {
+	w.logger.Info("recorded the restore; waiting for the old cluster to stop", "duration", config.PredecessorStopTime)
+	if !delay.SleepFor(ctx, config.PredecessorStopTime) {
 		return ctx.Err()
 	}
 	err = w.retryRecord(ctx, func() error { return w.archive.RecordFounded(ctx, &w.node.Cluster, w.node.ID) })
@@ -193,7 +200,7 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 	watch := &successorWatch{
 		archive: ledger.NewArchive(store), node: i.config, configPath: i.configPath, logger: i.logger, getUptime: readUptime,
 	}
-	i.getArchiveLeaseExpiry = watch.getLeaseExpiry
+	i.successors = watch
 	ctx, cancel := context.WithCancel(ctx)
 	var poller sync.WaitGroup
 	stop = func() {
@@ -214,11 +221,11 @@ func (i *instance) watchForSuccessor(ctx context.Context) (stop func(), err erro
 func (w *successorWatch) poll(ctx context.Context, onFault func(error)) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	for sinceCheck := archiveRetryInterval; delay.SleepFor(ctx, archiveRetryInterval); sinceCheck += archiveRetryInterval {
-		if sinceCheck < successorPollInterval && !w.isRenewalOverdue() {
+	for lastStart := w.lastCheckStart.getUptime(); delay.SleepFor(ctx, archiveRetryInterval); {
+		if w.getUptime()-lastStart < successorPollInterval && !w.isRenewalOverdue() {
 			continue
 		}
-		sinceCheck = 0
+		lastStart = w.getUptime()
 		checks.Go(func() {
 			if err := w.check(ctx); err != nil {
 				onFault(err)

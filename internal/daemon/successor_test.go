@@ -55,17 +55,17 @@ func TestOnlyTheArchiveOrAnOperatorRenewsTheLease(t *testing.T) {
 		requireLease := func(expected time.Duration) {
 			t.Helper()
 			require.NoError(t, watch.check(t.Context()))
-			require.Equal(t, expected, max(watch.getLeaseExpiry()-watch.getUptime(), 0))
+			require.Equal(t, expected, max(watch.leaseExpiry.getUptime()-watch.getUptime(), 0))
 			time.Sleep(time.Minute)
 		}
 		requireLease(0) // The mount point is empty.
 		node.Archive.AssumeCurrentUntil = time.Now().Add(time.Minute + time.Second)
 		require.NoError(t, node.Save(configPath))
-		requireLease(archiveLeaseDuration)
+		requireLease(config.ArchiveLeaseDuration)
 		requireLease(time.Second)
 		requireLease(0)
 		require.NoError(t, archive.Initialize(t.Context(), &node.Cluster))
-		requireLease(archiveLeaseDuration)
+		requireLease(config.ArchiveLeaseDuration)
 	})
 }
 
@@ -74,11 +74,28 @@ func TestStalledCheckDoesNotDelayTheStop(t *testing.T) {
 		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
 		node := &config.Node{Cluster: config.Cluster{ID: "original"}}
 		watch := newTestWatch(archive, node, filepath.Join(t.TempDir(), "n1.json"))
-		watch.extendLease(time.Hour)
-		ctx, cancel := context.WithTimeout(t.Context(), 2*successorPollInterval+time.Second)
+		watch.leaseExpiry.advanceTo(time.Hour)
+		ctx, cancel := context.WithTimeout(t.Context(), config.PredecessorStopTime)
 		defer cancel()
 		var fault error
 		watch.poll(ctx, func(err error) { fault = err })
 		require.ErrorIs(t, fault, ErrSuperseded)
+	})
+}
+
+func TestResumedNodeAwaitsACheckButNoSilentArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		archive := ledger.NewArchive(blobstore.NewWithBackend(&stallingBackend{}, nil))
+		watch := newTestWatch(archive, &config.Node{Cluster: config.Cluster{ID: "original"}}, filepath.Join(t.TempDir(), "n1.json"))
+		time.Sleep(config.PredecessorStopTime)
+		go func() { _ = watch.check(t.Context()) }()
+		time.Sleep(successorCheckTimeout - time.Millisecond)
+		require.True(t, watch.isAwaitingCheck())
+		time.Sleep(2 * time.Millisecond)
+		require.False(t, watch.isAwaitingCheck())
+
+		time.Sleep(config.PredecessorStopTime)
+		require.ErrorIs(t, watch.check(t.Context()), ErrSuperseded)
+		require.True(t, watch.isAwaitingCheck())
 	})
 }

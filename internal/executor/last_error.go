@@ -5,6 +5,8 @@ import (
 	"net/http"
 )
 
+const archiveLeaseError = "no call is made without the archive lease: no node has read the archive recently"
+
 // CallError describes a call that gave no definite answer. Text never quotes the
 // gateway's response, which may contain patient data, nor a credential.
 type CallError struct {
@@ -17,6 +19,9 @@ func (e *Executor) GetLastError(gateway string) CallError {
 	if w := e.windows[gateway]; w != nil {
 		if w.scopes.isWaitingForUpgrade(e.outbox) {
 			return CallError{UnixNanos: e.loop.GetUnixNanos(), Text: firstScopeError}
+		}
+		if !e.hasArchiveLease() {
+			return CallError{UnixNanos: e.loop.GetUnixNanos(), Text: archiveLeaseError}
 		}
 		return w.lastError
 	}

@@ -24,8 +24,11 @@ type sendLease struct {
 
 // hasSendLease also requires the archive lease: a majority can confirm the leader of a cluster that a restore has replaced.
 func (e *Executor) hasSendLease() bool {
-	hasArchiveLease := e.dispatcher.config.HasArchiveLease
-	return e.now.getTimeUntil(e.lease.expiry) > 0 && (hasArchiveLease == nil || hasArchiveLease())
+	return e.now.getTimeUntil(e.lease.expiry) > 0 && e.hasArchiveLease()
+}
+
+func (e *Executor) hasArchiveLease() bool {
+	return e.dispatcher.config.HasArchiveLease == nil || e.dispatcher.config.HasArchiveLease()
 }
 
 // renewSendLease starts a round if one is due.

@@ -19,13 +19,21 @@ func TestSharedArchiveLeaseEndsOnTime(t *testing.T) {
 		c.scheduler.RunFor(10 * time.Second)
 	}
 	reader, other := c.machines[5], c.machines[1]
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, other.sendRequest(c.newCommand()).Code)
-
-	expiry := c.scheduler.GetElapsed() + leaseDuration
-	reader.archiveLeaseExpiry, c.addedDelay = reader.process.GetElapsed()+leaseDuration, 20*time.Millisecond
-	c.waitUntil(other.IsReady)
+	require.False(t, other.HasArchiveLease())
 	other.requireSuccess(c.newCommand())
-	c.scheduler.RunFor(expiry - c.scheduler.GetElapsed() - 2*c.addedDelay)
-	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, other.sendRequest(c.newCommand()).Code)
-	require.False(t, other.IsReady())
+
+	reader.archiveLeaseExpiry, c.addedDelay = reader.process.GetElapsed()+leaseDuration, 20*time.Millisecond
+	c.scheduler.RunFor(leaseDuration - time.Second)
+	require.True(t, other.HasArchiveLease())
+	c.scheduler.RunFor(time.Second)
+	require.False(t, other.HasArchiveLease())
+}
+
+func TestNodeThatAwaitsAnArchiveCheckIssuesNoReceipt(t *testing.T) {
+	c := startDeployedCluster(t, 1)
+	m := c.machines[1]
+	c.scheduler.Schedule(time.Microsecond, func() { m.isAwaitingArchiveCheck = true })
+	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, m.sendRequest(c.newCommand()).Code)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, m.sendRequest(c.newCommand()).Code)
+	require.False(t, m.IsReady())
 }

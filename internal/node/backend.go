@@ -38,8 +38,8 @@ func (n *Node) Handle(request *wire.Request, respond func(*wire.Response)) {
 			return
 		}
 	}
-	if needsArchiveLease(request) {
-		n.routeUnderArchiveLease(request, respond)
+	if needsArchiveCheck(request) {
+		n.routeAfterArchiveCheck(request, respond)
 		return
 	}
 	n.router.Handle(request, respond)
@@ -90,14 +90,14 @@ func (n *Node) GetCatalog() *catalog.Catalog { return n.catalogs.current.Load() 
 func (n *Node) RefreshCatalog(done func()) { n.catalogs.refresh(done) }
 
 // IsReady reports whether the hosted voters have caught up and apply entries, every group's
-// leader is known and past its fence, and the node has a catalog, a token lease and an archive lease.
+// leader is known and past its fence, and the node has a catalog and a token lease and awaits no check of the archive.
 func (n *Node) IsReady() bool {
 	for _, entry := range n.directory {
 		if !entry.isReady() {
 			return false
 		}
 	}
-	return n.GetCatalog() != nil && n.HasTokenLease() && n.HasArchiveLease() && !n.isStopping.Load()
+	return n.GetCatalog() != nil && n.HasTokenLease() && !n.isAwaitingArchiveCheck() && !n.isStopping.Load()
 }
 
 // maxReadyApplyDelay is several times the longest run under the default fuel limit.

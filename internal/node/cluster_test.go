@@ -48,7 +48,8 @@ type machine struct {
 	// isConnected is false before creation is durable, after a kill, and during an isolation.
 	isConnected, isCreated bool
 	// archiveLeaseExpiry is an uptime. If it is 0 at the start of the process, the node needs no lease.
-	archiveLeaseExpiry time.Duration
+	archiveLeaseExpiry     time.Duration
+	isAwaitingArchiveCheck bool
 }
 
 // testCluster has five nodes. Nodes 1 to 3 host partition 0, nodes 2 to 4 host
@@ -113,6 +114,7 @@ func (m *machine) startProcess() {
 		Loader: emptyModule{}, VerifyArtifact: func(*wire.Artifact) error { return nil },
 		Create: !m.isCreated, OnCreated: func() { m.isCreated, m.isConnected = true, true },
 		OnFault: func(err error) { c.t.Errorf("node %s: %v", m.id, err) }, GetArchiveLeaseExpiry: getArchiveLeaseExpiry,
+		IsAwaitingArchiveCheck: func() bool { return m.isAwaitingArchiveCheck },
 	})
 	require.NoError(c.t, err)
 	m.Start()

@@ -81,8 +81,10 @@ type Config struct {
 	WrapState func(group.ID, kv.Store) kv.Store
 	Archive   *checkpoint.Archive
 	// GetArchiveLeaseExpiry returns the uptime until which this node's own checks of the
-	// archive exclude that a restored cluster serves. Without it, the node needs no such lease.
+	// archive exclude that a restored cluster pays. Without it, the node needs no such lease.
 	GetArchiveLeaseExpiry func() time.Duration
+	// IsAwaitingArchiveCheck makes the node refuse commands and reads while it returns true.
+	IsAwaitingArchiveCheck func() bool
 	// WrapOutbox, if set, lets a simulation intercept each executor's calls to its partition.
 	WrapOutbox func(executor.Outbox) executor.Outbox
 }

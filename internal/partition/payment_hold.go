@@ -3,7 +3,6 @@ package partition
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/matching"
@@ -54,8 +53,8 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 	return holds
 }
 
-// supersededStopTime is the time within which a node of the old cluster stops after a restore.
-const supersededStopTime = 5 * time.Second
+// supersededStopTime is what can remain of the old cluster's archive lease when a restored replica starts.
+const supersededStopTime = config.ArchiveLeaseDuration - config.PredecessorStopTime
 
 // replace reports whether the held gateways have changed.
 func (h *paymentHolds) replace(holds []*wire.PaymentHold) bool {

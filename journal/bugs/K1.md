@@ -1,25 +1,38 @@
-# An original that could not see the archive ran on after a restore
+# An original that cannot see the archive runs on after a restore (partly open)
 
 `K1`. **Found by:** The journal, by reasoning.
 
-**Symptom.** On real processes, an original without its archive mount issued a receipt while its restored successor
-served. It also paid, after the successor had matched the gateway's listing.
+**Symptom.** On real processes, an original without its archive mount issued a receipt and paid while its restored successor served.
 
 **Cause.** The archive is the only channel from a restored cluster to its original, and an unreadable archive, an empty
 mount point and a pause all counted as "no restore".
 
-**Fix.** A lease. A check that finds this cluster's archive without a later restore grants 30 s from its start, on a clock
-that includes suspension. Clock replies pass the remainder on, counted from the request. Without the lease a node starts no
-gateway call, and answers no command, query, receipt look-up or feed read; it checks again before each response. A restored node waits
-31 s after its marker. A call that starts at the lease's end is covered by the hold's settling time.
+## Payments (fixed)
 
-A lease for payments alone was rejected: a command that the original acknowledges after the restored cluster's fence runs again
-there. Such an original sees exactly what it sees in an archive outage, so it must stop in both. A longer lease
-would delay every restore by as much.
+A check that finds this cluster's archive without a later restore grants a lease of 30 s from its start, on a clock that includes
+suspension. Clock replies pass the remainder on, counted from the request. Without the lease no leader starts a gateway call.
+A restored cluster's hold, and the period that it matches, end after the lease and the last call's `Not-After`.
 
-**Cost.** If no node reads the archive for 30 s, the cluster stops serving until one does. An operator who can rule out a restore
-sets `archive.assume_current_until`, which expires so that it cannot be forgotten. A restore serves 20 s later. Each check also reads the
-archive's identity. Nodes of the released builds have no lease, and a restore onto another copy of the archive fences nothing (K5).
+**Cost.** If no node reads the archive for 30 s, intents queue until one does. An operator who can rule out a restore sets
+`archive.assume_current_until`, which expires so that it cannot be forgotten. Payments resume 14 s later after a restore; a longer
+lease would add as much. Each check also reads the archive's identity. The released builds need no lease, and a restore onto
+another copy of the archive fences nothing (K5).
 
-**Test.** `TestRestoreStopsAnOriginalWithoutItsArchive` and `TestOneNodeWithTheArchiveRenewsTheLeaseOfAll` (e2e/archive_lease_test.go),
-`TestOnlyTheArchiveOrAnOperatorRenewsTheLease` in `internal/daemon`, and `TestSharedArchiveLeaseEndsOnTime` in `internal/node`.
+**Tests.** `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod` and `TestOneNodeWithTheArchiveRenewsTheLeaseOfAll` (e2e/archive_lease_test.go),
+`TestOnlyTheArchiveOrAnOperatorRenewsTheLease` and `TestSharedArchiveLeaseEndsOnTime`.
+
+## Receipts after a pause (fixed)
+
+A node that has begun no check for 11 s, the time that a restored node waits, refuses commands and reads until one has ended or taken 3 s.
+It asks again before each response. **Cost:** a command in flight across such a pause ends as `outcome_unknown`.
+`TestResumedNodeAwaitsACheckButNoSilentArchive` and `TestNodeThatAwaitsAnArchiveCheckIssuesNoReceipt` show it.
+
+## Receipts without the archive (open)
+
+Commit f3c1964 put commands, reads and readiness under the lease too, and the original then issued no receipt. It was narrowed again.
+An original that reaches its clients, but neither the archive nor the restored nodes, sees exactly what it sees in an archive outage, and
+the released runbook promises that commands continue through one. An outage of 30 s stopped the whole cluster. The restored
+cluster cannot tell that original from a destroyed one, and must start.
+
+The original's later commands are lost, and a retry of one on the restored cluster runs there. Only that run pays.
+The first test above has this as an expected failure.
