@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -21,16 +22,48 @@ import (
 // path, so the first must keep no lock and touch no file.
 type engineFileSystem struct {
 	vfs.FS
-	pacer *compactionPacer
+	faults *faultReporter
+	pacer  *compactionPacer
 }
 
+// maxAbandonedOperationCount lets an abandoned engine's background work fail, after which its pending Close frees its memory.
+// Later operations block, because Pebble retries an error for ever unless Close has begun.
+const maxAbandonedOperationCount = 10_000
+
+var errAbandoned = errors.New("the engine was abandoned after a fault")
+
 func newEngineFileSystem(faults *faultReporter, pacer *compactionPacer) vfs.FS {
+	var refusedCount atomic.Int64
 	return engineFileSystem{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
-		if faults.isAbandoned.Load() {
-			select {} // Pebble would retry an error for ever.
+		if !faults.isAbandoned.Load() {
+			return nil
 		}
-		return nil
-	})), pacer}
+		if refusedCount.Add(1) > maxAbandonedOperationCount {
+			select {}
+		}
+		return errAbandoned
+	})), faults, pacer}
+}
+
+func (fs engineFileSystem) OpenDir(name string) (vfs.File, error) {
+	directory, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return directoryFile{directory, fs.faults}, nil
+}
+
+// directoryFile returns no error from Sync, on which Pebble would panic, also on its own goroutines.
+type directoryFile struct {
+	vfs.File
+	faults *faultReporter
+}
+
+func (f directoryFile) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.faults.Fatalf("sync directory: %v", err)
+	}
+	return nil
 }
 
 // Lock takes no lock: the Disk holds one on the whole data directory.
