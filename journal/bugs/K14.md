@@ -12,6 +12,14 @@ A partition that has kept its epoch learns of the loss only from the other's fir
 Until that message, partition 0 has the same state and inputs as when partition 1 is merely down, in which case it must go on serving. No rule can separate the two, short of
 stopping all partitions whenever one is unreachable. What it returns was acknowledged, but the restore that follows the halt may discard it.
 
+Refusing in both executions was considered, and not built:
+
+- **A lease from each peer** leaves the bug for the lease's duration, since the disks can be replaced just after a renewal.
+- **A confirmation by each peer for each answer** closes it. But any partition without a leader, even during an election, would then stop every other that has ever had a transaction with it,
+  which under the standard workload is all of them. That breaks the promise that other partitions continue, after an ordinary fault.
+
+Neither would save the lost half. The loss is not silent: both partitions halt once they have exchanged a message.
+
 ## Test
 
 `TestKnownBugPartitionServesItsHalfOfALostTransaction` is an expected failure.
