@@ -213,7 +213,7 @@ func (t *ChannelTable) IsMismatch(batch *corepb.ChannelBatch) bool {
 }
 
 // applyChannelBatch calls applyMessage with each message of batch that is next in sequence.
-func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessage func(encoded []byte)) {
+func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessage func(encoded []byte, sender uint32)) {
 	peer := group.ID(batch.Sender)
 	channel := t.changeChannel(peer)
 	if batch.SenderEpoch < channel.PeerEpoch || channel.Mismatch {
@@ -243,7 +243,7 @@ func (t *ChannelTable) applyChannelBatch(batch *corepb.ChannelBatch, applyMessag
 			continue
 		}
 		channel.Received = t.advanceCursor(channel.Received, encoded)
-		applyMessage(encoded)
+		applyMessage(encoded, batch.Sender)
 	}
 	t.mergePositions(batch.Positions)
 }

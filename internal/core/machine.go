@@ -197,6 +197,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.entry.budget.deferredMessage = nil
 	m.resumeWaiters()
 	m.deliverDueSends()
+	m.reportSendBacklogs()
 }
 
 // applyItem requires planned if item is a command, and intent if it is an effect result.
@@ -299,7 +300,7 @@ func newRefusal(code wire.Code, format string, arguments ...any) Result {
 // GetProtocolVersion returns the version of the last entry, or 0 before the first.
 func (m *Machine) GetProtocolVersion() uint32 { return m.metadata.Version }
 
-func (m *Machine) applyMessage(encoded []byte) {
+func (m *Machine) applyMessage(encoded []byte, sender uint32) {
 	message := &corepb.ChannelMessage{}
 	err := message.UnmarshalVTUnsafe(encoded)
 	m.advanceRunClock(getWriteTime(message))
@@ -308,7 +309,9 @@ func (m *Machine) applyMessage(encoded []byte) {
 	case err == nil && (message.GetPrepare() != nil || message.GetOutcome() != nil):
 		m.applyWithinBudget(message)
 	case err == nil && isSent(message.GetSend().GetCommand().GetId()):
-		m.sends.queueSend(message.GetSend())
+		m.sends.queueForwardedSend(message.GetSend(), sender)
+	case err == nil && message.GetSendBacklog() != nil:
+		m.sends.recordPeerBacklog(message.GetSendBacklog())
 	case err == nil && message.GetReferenceUpdate() != nil:
 		m.references.applyUpdate(message.GetReferenceUpdate())
 	case err == nil && message.GetReferenceNotice() != corepb.ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED:

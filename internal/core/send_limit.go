@@ -24,17 +24,27 @@ func (q *SendQueue) isAnySendShareFull(c *call) bool {
 		})
 }
 
-// isSendQueueFull counts the sends of senderModule, and those of protocol 1, whose sender is unknown.
-func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) bool {
+// countQueuedBytes counts the sends of senderModule, and those of protocol 1, whose sender is unknown.
+func (q *SendQueue) countQueuedBytes(senderModule string) uint64 {
 	queuedBytes := q.metadata.Sends.GetQueuedBytes()
 	for _, summary := range q.metadata.Sends.GetSubqueues() {
 		if summary.SenderModule != senderModule && summary.SenderModule != "" {
 			queuedBytes -= summary.QueuedBytes
 		}
 	}
+	return queuedBytes
+}
+
+func (q *SendQueue) isSendQueueFull(command *wire.Command, senderModule string) bool {
+	queuedBytes := q.countQueuedBytes(senderModule)
 	for _, forwarded := range q.metadata.ForwardedSends {
 		if forwarded.SenderModule == senderModule {
 			queuedBytes += forwarded.ByteCount
+		}
+	}
+	for _, backlog := range q.metadata.PeerBacklogs {
+		if backlog.SenderModule == senderModule {
+			queuedBytes = max(queuedBytes, backlog.ByteCount)
 		}
 	}
 	return queuedBytes >= maxQueuedSendBytes || queuedBytes >= maxQueuedSendBytesForClients && !isSent(command.Id)

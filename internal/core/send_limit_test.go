@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -68,4 +69,30 @@ func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {
 	require.Equal(t, [2]uint64{0, 1}, getCounts())
 	require.Equal(t, "- 1", c.run("get:a/2:discarded get:a/2:kept", "a/2"))
 	c.requireNoSends()
+}
+
+func TestFullShareOfAHomeLimitsThePartitionsThatForwardToIt(t *testing.T) {
+	c := newSendingCluster(t, 0, 1, 2)
+	queue := changeSendQueue(c.partitions[0].metadata)
+	queue.QueuedBytes += maxQueuedSendBytesForClients
+	const script = "send:a/1:script:add.a/1.a"
+	c.run(script, "b/1")
+	c.reopen(1)
+	refused := c.newCommand(script, "b/1")
+	require.Equal(t, wire.Code_CODE_OVERLOADED, c.execute(refused).Code)
+	require.Equal(t, "1", c.run("add:b/1:a", "b/1"))
+	c.run("send:c/1:script:add.c/1.a", "c/1")
+
+	sent := &wire.Command{Id: makeSentID(audit.Hash{}, c.unixNanos)}
+	require.False(t, c.partitions[1].sends.isSendQueueFull(sent, "script"))
+	queue.QueuedBytes += maxQueuedSendBytes - maxQueuedSendBytesForClients
+	c.runSendsFor(0)
+	require.True(t, c.partitions[1].sends.isSendQueueFull(sent, "script"))
+	require.False(t, c.partitions[1].sends.isSendQueueFull(sent, "other"))
+
+	queue.QueuedBytes -= maxQueuedSendBytes
+	c.runSendsFor(0)
+	c.formatResult(c.execute(refused))
+	require.Equal(t, "2", c.run("get:a/1:a", "a/1"))
+	require.Empty(t, append(c.partitions[0].metadata.ReportedBacklogs, c.partitions[1].metadata.PeerBacklogs...))
 }

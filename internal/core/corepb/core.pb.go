@@ -1047,6 +1047,7 @@ type ChannelMessage struct {
 	//	*ChannelMessage_Send
 	//	*ChannelMessage_ReferenceUpdate
 	//	*ChannelMessage_ReferenceNotice
+	//	*ChannelMessage_SendBacklog
 	Body isChannelMessage_Body `protobuf_oneof:"body"`
 	// The version of the reference tables that is active on the sender.
 	ReferenceVersion uint64 `protobuf:"varint,82,opt,name=reference_version,json=referenceVersion,proto3" json:"reference_version,omitempty"`
@@ -1136,6 +1137,15 @@ func (x *ChannelMessage) GetReferenceNotice() ReferenceNotice {
 	return ReferenceNotice_REFERENCE_NOTICE_UNSPECIFIED
 }
 
+func (x *ChannelMessage) GetSendBacklog() *SendBacklog {
+	if x != nil {
+		if x, ok := x.Body.(*ChannelMessage_SendBacklog); ok {
+			return x.SendBacklog
+		}
+	}
+	return nil
+}
+
 func (x *ChannelMessage) GetReferenceVersion() uint64 {
 	if x != nil {
 		return x.ReferenceVersion
@@ -1169,6 +1179,11 @@ type ChannelMessage_ReferenceNotice struct {
 	ReferenceNotice ReferenceNotice `protobuf:"varint,81,opt,name=reference_notice,json=referenceNotice,proto3,enum=quorate.core.v1.ReferenceNotice,oneof"`
 }
 
+type ChannelMessage_SendBacklog struct {
+	// From protocol 3.
+	SendBacklog *SendBacklog `protobuf:"bytes,220,opt,name=send_backlog,json=sendBacklog,proto3,oneof"`
+}
+
 func (*ChannelMessage_Prepare) isChannelMessage_Body() {}
 
 func (*ChannelMessage_Outcome) isChannelMessage_Body() {}
@@ -1178,6 +1193,8 @@ func (*ChannelMessage_Send) isChannelMessage_Body() {}
 func (*ChannelMessage_ReferenceUpdate) isChannelMessage_Body() {}
 
 func (*ChannelMessage_ReferenceNotice) isChannelMessage_Body() {}
+
+func (*ChannelMessage_SendBacklog) isChannelMessage_Body() {}
 
 // ReferenceUpdate takes the reference tables from the previous version to version.
 type ReferenceUpdate struct {
@@ -2095,9 +2112,12 @@ type Metadata struct {
 	// From protocol 3: a bound of the fences of the cold starts that peers have reported.
 	PeerFenceUnixNanos int64 `protobuf:"varint,220,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
 	// From protocol 3: the time of the next handler run.
-	RunUnixNanos  int64 `protobuf:"varint,221,opt,name=run_unix_nanos,json=runUnixNanos,proto3" json:"run_unix_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RunUnixNanos int64 `protobuf:"varint,221,opt,name=run_unix_nanos,json=runUnixNanos,proto3" json:"run_unix_nanos,omitempty"`
+	// From protocol 3: the last reports to peers and from peers, unless their byte_count was 0.
+	ReportedBacklogs []*SendBacklog `protobuf:"bytes,222,rep,name=reported_backlogs,json=reportedBacklogs,proto3" json:"reported_backlogs,omitempty"`
+	PeerBacklogs     []*SendBacklog `protobuf:"bytes,223,rep,name=peer_backlogs,json=peerBacklogs,proto3" json:"peer_backlogs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Metadata) Reset() {
@@ -2312,6 +2332,82 @@ func (x *Metadata) GetRunUnixNanos() int64 {
 	return 0
 }
 
+func (x *Metadata) GetReportedBacklogs() []*SendBacklog {
+	if x != nil {
+		return x.ReportedBacklogs
+	}
+	return nil
+}
+
+func (x *Metadata) GetPeerBacklogs() []*SendBacklog {
+	if x != nil {
+		return x.PeerBacklogs
+	}
+	return nil
+}
+
+// SendBacklog reports a module's share of a home's send queue, rounded down to 0 or to one of its limits.
+type SendBacklog struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SenderModule string                 `protobuf:"bytes,1,opt,name=sender_module,json=senderModule,proto3" json:"sender_module,omitempty"`
+	// The other end of the channel. In a message, that is its sender.
+	Peer          uint32 `protobuf:"varint,2,opt,name=peer,proto3" json:"peer,omitempty"`
+	ByteCount     uint64 `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SendBacklog) Reset() {
+	*x = SendBacklog{}
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SendBacklog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SendBacklog) ProtoMessage() {}
+
+func (x *SendBacklog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SendBacklog.ProtoReflect.Descriptor instead.
+func (*SendBacklog) Descriptor() ([]byte, []int) {
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *SendBacklog) GetSenderModule() string {
+	if x != nil {
+		return x.SenderModule
+	}
+	return ""
+}
+
+func (x *SendBacklog) GetPeer() uint32 {
+	if x != nil {
+		return x.Peer
+	}
+	return 0
+}
+
+func (x *SendBacklog) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
 // ForwardedSends counts the sends of one module that wait in channels for their acknowledgement.
 type ForwardedSends struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2324,7 +2420,7 @@ type ForwardedSends struct {
 
 func (x *ForwardedSends) Reset() {
 	*x = ForwardedSends{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2432,7 @@ func (x *ForwardedSends) String() string {
 func (*ForwardedSends) ProtoMessage() {}
 
 func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[17]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2445,7 @@ func (x *ForwardedSends) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedSends.ProtoReflect.Descriptor instead.
 func (*ForwardedSends) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForwardedSends) GetSenderModule() string {
@@ -2389,7 +2485,7 @@ type ReferenceState struct {
 
 func (x *ReferenceState) Reset() {
 	*x = ReferenceState{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2497,7 @@ func (x *ReferenceState) String() string {
 func (*ReferenceState) ProtoMessage() {}
 
 func (x *ReferenceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[18]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2510,7 @@ func (x *ReferenceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReferenceState.ProtoReflect.Descriptor instead.
 func (*ReferenceState) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReferenceState) GetVersion() uint64 {
@@ -2462,7 +2558,7 @@ type RunDebt struct {
 
 func (x *RunDebt) Reset() {
 	*x = RunDebt{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2570,7 @@ func (x *RunDebt) String() string {
 func (*RunDebt) ProtoMessage() {}
 
 func (x *RunDebt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[19]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2583,7 @@ func (x *RunDebt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunDebt.ProtoReflect.Descriptor instead.
 func (*RunDebt) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RunDebt) GetCodeHash() []byte {
@@ -2536,7 +2632,7 @@ type DedupCollection struct {
 
 func (x *DedupCollection) Reset() {
 	*x = DedupCollection{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2548,7 +2644,7 @@ func (x *DedupCollection) String() string {
 func (*DedupCollection) ProtoMessage() {}
 
 func (x *DedupCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[20]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2561,7 +2657,7 @@ func (x *DedupCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupCollection.ProtoReflect.Descriptor instead.
 func (*DedupCollection) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DedupCollection) GetStartUnixNanos() int64 {
@@ -2589,7 +2685,7 @@ type ScrubProgress struct {
 
 func (x *ScrubProgress) Reset() {
 	*x = ScrubProgress{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2697,7 @@ func (x *ScrubProgress) String() string {
 func (*ScrubProgress) ProtoMessage() {}
 
 func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[21]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2710,7 @@ func (x *ScrubProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubProgress.ProtoReflect.Descriptor instead.
 func (*ScrubProgress) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScrubProgress) GetStepCount() uint64 {
@@ -2640,7 +2736,7 @@ type ScrubStep struct {
 
 func (x *ScrubStep) Reset() {
 	*x = ScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2748,7 @@ func (x *ScrubStep) String() string {
 func (*ScrubStep) ProtoMessage() {}
 
 func (x *ScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[22]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2761,7 @@ func (x *ScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubStep.ProtoReflect.Descriptor instead.
 func (*ScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
 }
 
 // FullScrubStep hashes the next keys of a FullScrub into the output digest.
@@ -2677,7 +2773,7 @@ type FullScrubStep struct {
 
 func (x *FullScrubStep) Reset() {
 	*x = FullScrubStep{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2785,7 @@ func (x *FullScrubStep) String() string {
 func (*FullScrubStep) ProtoMessage() {}
 
 func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[23]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2798,7 @@ func (x *FullScrubStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrubStep.ProtoReflect.Descriptor instead.
 func (*FullScrubStep) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
 }
 
 // FullScrub is a pass over the whole state, which precedes the installation of a snapshot.
@@ -2718,7 +2814,7 @@ type FullScrub struct {
 
 func (x *FullScrub) Reset() {
 	*x = FullScrub{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2826,7 @@ func (x *FullScrub) String() string {
 func (*FullScrub) ProtoMessage() {}
 
 func (x *FullScrub) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[24]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2839,7 @@ func (x *FullScrub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FullScrub.ProtoReflect.Descriptor instead.
 func (*FullScrub) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FullScrub) GetFirstIndex() uint64 {
@@ -2784,7 +2880,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2892,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[25]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2905,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Epoch) GetId() uint64 {
@@ -2873,7 +2969,7 @@ type EndedTerm struct {
 
 func (x *EndedTerm) Reset() {
 	*x = EndedTerm{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2981,7 @@ func (x *EndedTerm) String() string {
 func (*EndedTerm) ProtoMessage() {}
 
 func (x *EndedTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[26]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2994,7 @@ func (x *EndedTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedTerm.ProtoReflect.Descriptor instead.
 func (*EndedTerm) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *EndedTerm) GetEpoch() uint64 {
@@ -2936,7 +3032,7 @@ type DedupRecord struct {
 
 func (x *DedupRecord) Reset() {
 	*x = DedupRecord{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2948,7 +3044,7 @@ func (x *DedupRecord) String() string {
 func (*DedupRecord) ProtoMessage() {}
 
 func (x *DedupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[27]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2961,7 +3057,7 @@ func (x *DedupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DedupRecord.ProtoReflect.Descriptor instead.
 func (*DedupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DedupRecord) GetRequestHash() []byte {
@@ -3008,7 +3104,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3116,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[28]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3129,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hold) GetAttempt() *Attempt {
@@ -3082,7 +3178,7 @@ type Waiter struct {
 
 func (x *Waiter) Reset() {
 	*x = Waiter{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3190,7 @@ func (x *Waiter) String() string {
 func (*Waiter) ProtoMessage() {}
 
 func (x *Waiter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[29]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3203,7 @@ func (x *Waiter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Waiter.ProtoReflect.Descriptor instead.
 func (*Waiter) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Waiter) GetHome() uint32 {
@@ -3179,7 +3275,7 @@ type Channel struct {
 
 func (x *Channel) Reset() {
 	*x = Channel{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3287,7 @@ func (x *Channel) String() string {
 func (*Channel) ProtoMessage() {}
 
 func (x *Channel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[30]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3300,7 @@ func (x *Channel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Channel.ProtoReflect.Descriptor instead.
 func (*Channel) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Channel) GetPeer() uint32 {
@@ -3276,7 +3372,7 @@ type StoredMessage struct {
 
 func (x *StoredMessage) Reset() {
 	*x = StoredMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3384,7 @@ func (x *StoredMessage) String() string {
 func (*StoredMessage) ProtoMessage() {}
 
 func (x *StoredMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[31]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3397,7 @@ func (x *StoredMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMessage.ProtoReflect.Descriptor instead.
 func (*StoredMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StoredMessage) GetHash() []byte {
@@ -3353,7 +3449,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3461,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[32]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3474,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PeerMessage) GetChannelBatch() *ChannelBatch {
@@ -3490,7 +3586,7 @@ type ReadSet struct {
 
 func (x *ReadSet) Reset() {
 	*x = ReadSet{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3502,7 +3598,7 @@ func (x *ReadSet) String() string {
 func (*ReadSet) ProtoMessage() {}
 
 func (x *ReadSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[33]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3515,7 +3611,7 @@ func (x *ReadSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadSet.ProtoReflect.Descriptor instead.
 func (*ReadSet) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadSet) GetReads() []*Read {
@@ -3545,7 +3641,7 @@ type ReadCheckRequest struct {
 
 func (x *ReadCheckRequest) Reset() {
 	*x = ReadCheckRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3653,7 @@ func (x *ReadCheckRequest) String() string {
 func (*ReadCheckRequest) ProtoMessage() {}
 
 func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[34]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3666,7 @@ func (x *ReadCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckRequest.ProtoReflect.Descriptor instead.
 func (*ReadCheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadCheckRequest) GetId() uint64 {
@@ -3613,7 +3709,7 @@ type ReadCheckReply struct {
 
 func (x *ReadCheckReply) Reset() {
 	*x = ReadCheckReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3721,7 @@ func (x *ReadCheckReply) String() string {
 func (*ReadCheckReply) ProtoMessage() {}
 
 func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[35]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3734,7 @@ func (x *ReadCheckReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCheckReply.ProtoReflect.Descriptor instead.
 func (*ReadCheckReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadCheckReply) GetId() uint64 {
@@ -3672,7 +3768,7 @@ type SignatureRequest struct {
 
 func (x *SignatureRequest) Reset() {
 	*x = SignatureRequest{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3780,7 @@ func (x *SignatureRequest) String() string {
 func (*SignatureRequest) ProtoMessage() {}
 
 func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[36]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3793,7 @@ func (x *SignatureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureRequest.ProtoReflect.Descriptor instead.
 func (*SignatureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SignatureRequest) GetText() string {
@@ -3719,7 +3815,7 @@ type SignatureReply struct {
 
 func (x *SignatureReply) Reset() {
 	*x = SignatureReply{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3731,7 +3827,7 @@ func (x *SignatureReply) String() string {
 func (*SignatureReply) ProtoMessage() {}
 
 func (x *SignatureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[37]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3744,7 +3840,7 @@ func (x *SignatureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignatureReply.ProtoReflect.Descriptor instead.
 func (*SignatureReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SignatureReply) GetVerifierKey() string {
@@ -3780,7 +3876,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3888,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_corepb_core_proto_msgTypes[38]
+	mi := &file_internal_core_corepb_core_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3901,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_corepb_core_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DigestReport) GetEpoch() uint64 {
@@ -3905,13 +4001,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x15logged_receiver_epoch\x18\t \x01(\x04R\x13loggedReceiverEpoch\x121\n" +
 	"\x14comparison_requested\x18\n" +
 	" \x01(\bR\x13comparisonRequested\x12,\n" +
-	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xfc\x02\n" +
+	"\x12all_channels_agree\x18\v \x01(\bR\x10allChannelsAgree\"\xc0\x03\n" +
 	"\x0eChannelMessage\x124\n" +
 	"\aprepare\x18\x01 \x01(\v2\x18.quorate.core.v1.AttemptH\x00R\aprepare\x124\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x18.quorate.core.v1.OutcomeH\x00R\aoutcome\x12+\n" +
 	"\x04send\x18\x03 \x01(\v2\x15.quorate.core.v1.SendH\x00R\x04send\x12M\n" +
 	"\x10reference_update\x18P \x01(\v2 .quorate.core.v1.ReferenceUpdateH\x00R\x0freferenceUpdate\x12M\n" +
-	"\x10reference_notice\x18Q \x01(\x0e2 .quorate.core.v1.ReferenceNoticeH\x00R\x0freferenceNotice\x12+\n" +
+	"\x10reference_notice\x18Q \x01(\x0e2 .quorate.core.v1.ReferenceNoticeH\x00R\x0freferenceNotice\x12B\n" +
+	"\fsend_backlog\x18\xdc\x01 \x01(\v2\x1c.quorate.core.v1.SendBacklogH\x00R\vsendBacklog\x12+\n" +
 	"\x11reference_version\x18R \x01(\x04R\x10referenceVersionB\x06\n" +
 	"\x04body\"\xad\x02\n" +
 	"\x0fReferenceUpdate\x12\x18\n" +
@@ -4001,7 +4098,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12callee_code_hashes\x18F \x01(\fR\x10calleeCodeHashes\x12+\n" +
 	"\x11reference_version\x18P \x01(\x04R\x10referenceVersion\x12$\n" +
 	"\rretains_locks\x18\xca\x01 \x01(\bR\fretainsLocks\x12&\n" +
-	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduledJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\xbd\t\n" +
+	"\x0eis_rescheduled\x18\xcb\x01 \x01(\bR\risRescheduledJ\x06\b\xc8\x01\x10\xc9\x01J\x06\b\xc9\x01\x10\xca\x01\"\xcd\n" +
+	"\n" +
 	"\bMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12$\n" +
 	"\x0elog_unix_nanos\x18\x02 \x01(\x03R\flogUnixNanos\x12(\n" +
@@ -4031,7 +4129,14 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x0fforwarded_sends\x18[ \x03(\v2\x1f.quorate.core.v1.ForwardedSendsR\x0eforwardedSends\x12!\n" +
 	"\fcommand_seed\x18\\ \x01(\fR\vcommandSeed\x122\n" +
 	"\x15peer_fence_unix_nanos\x18\xdc\x01 \x01(\x03R\x12peerFenceUnixNanos\x12%\n" +
-	"\x0erun_unix_nanos\x18\xdd\x01 \x01(\x03R\frunUnixNanos\"h\n" +
+	"\x0erun_unix_nanos\x18\xdd\x01 \x01(\x03R\frunUnixNanos\x12J\n" +
+	"\x11reported_backlogs\x18\xde\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\x10reportedBacklogs\x12B\n" +
+	"\rpeer_backlogs\x18\xdf\x01 \x03(\v2\x1c.quorate.core.v1.SendBacklogR\fpeerBacklogs\"e\n" +
+	"\vSendBacklog\x12#\n" +
+	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x03 \x01(\x04R\tbyteCount\"h\n" +
 	"\x0eForwardedSends\x12#\n" +
 	"\rsender_module\x18\x01 \x01(\tR\fsenderModule\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x1d\n" +
@@ -4186,7 +4291,7 @@ func file_internal_core_corepb_core_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_corepb_core_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_core_corepb_core_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_core_corepb_core_proto_goTypes = []any{
 	(ReferenceNotice)(0),         // 0: quorate.core.v1.ReferenceNotice
 	(OutcomeStatus)(0),           // 1: quorate.core.v1.OutcomeStatus
@@ -4208,58 +4313,59 @@ var file_internal_core_corepb_core_proto_goTypes = []any{
 	(*Row)(nil),                  // 17: quorate.core.v1.Row
 	(*Outcome)(nil),              // 18: quorate.core.v1.Outcome
 	(*Metadata)(nil),             // 19: quorate.core.v1.Metadata
-	(*ForwardedSends)(nil),       // 20: quorate.core.v1.ForwardedSends
-	(*ReferenceState)(nil),       // 21: quorate.core.v1.ReferenceState
-	(*RunDebt)(nil),              // 22: quorate.core.v1.RunDebt
-	(*DedupCollection)(nil),      // 23: quorate.core.v1.DedupCollection
-	(*ScrubProgress)(nil),        // 24: quorate.core.v1.ScrubProgress
-	(*ScrubStep)(nil),            // 25: quorate.core.v1.ScrubStep
-	(*FullScrubStep)(nil),        // 26: quorate.core.v1.FullScrubStep
-	(*FullScrub)(nil),            // 27: quorate.core.v1.FullScrub
-	(*Epoch)(nil),                // 28: quorate.core.v1.Epoch
-	(*EndedTerm)(nil),            // 29: quorate.core.v1.EndedTerm
-	(*DedupRecord)(nil),          // 30: quorate.core.v1.DedupRecord
-	(*Hold)(nil),                 // 31: quorate.core.v1.Hold
-	(*Waiter)(nil),               // 32: quorate.core.v1.Waiter
-	(*Channel)(nil),              // 33: quorate.core.v1.Channel
-	(*StoredMessage)(nil),        // 34: quorate.core.v1.StoredMessage
-	(*PeerMessage)(nil),          // 35: quorate.core.v1.PeerMessage
-	(*ReadSet)(nil),              // 36: quorate.core.v1.ReadSet
-	(*ReadCheckRequest)(nil),     // 37: quorate.core.v1.ReadCheckRequest
-	(*ReadCheckReply)(nil),       // 38: quorate.core.v1.ReadCheckReply
-	(*SignatureRequest)(nil),     // 39: quorate.core.v1.SignatureRequest
-	(*SignatureReply)(nil),       // 40: quorate.core.v1.SignatureReply
-	(*DigestReport)(nil),         // 41: quorate.core.v1.DigestReport
-	(*wire.Command)(nil),         // 42: quorate.v1.Command
-	(*wire.Query)(nil),           // 43: quorate.v1.Query
-	(*wire.EffectResult)(nil),    // 44: quorate.v1.EffectResult
-	(*wire.EffectOperation)(nil), // 45: quorate.v1.EffectOperation
-	(*wire.StageModule)(nil),     // 46: quorate.v1.StageModule
-	(*wire.ActivateModule)(nil),  // 47: quorate.v1.ActivateModule
-	(*wire.ScopeChange)(nil),     // 48: quorate.v1.ScopeChange
-	(*wire.SendFailure)(nil),     // 49: quorate.v1.SendFailure
-	(*wire.CausePeriod)(nil),     // 50: quorate.v1.CausePeriod
-	(*wire.Rejection)(nil),       // 51: quorate.v1.Rejection
-	(*wire.Intent)(nil),          // 52: quorate.v1.Intent
-	(*wire.SendQueueState)(nil),  // 53: quorate.v1.SendQueueState
-	(*wire.ArchiveState)(nil),    // 54: quorate.v1.ArchiveState
-	(*wire.Receipt)(nil),         // 55: quorate.v1.Receipt
+	(*SendBacklog)(nil),          // 20: quorate.core.v1.SendBacklog
+	(*ForwardedSends)(nil),       // 21: quorate.core.v1.ForwardedSends
+	(*ReferenceState)(nil),       // 22: quorate.core.v1.ReferenceState
+	(*RunDebt)(nil),              // 23: quorate.core.v1.RunDebt
+	(*DedupCollection)(nil),      // 24: quorate.core.v1.DedupCollection
+	(*ScrubProgress)(nil),        // 25: quorate.core.v1.ScrubProgress
+	(*ScrubStep)(nil),            // 26: quorate.core.v1.ScrubStep
+	(*FullScrubStep)(nil),        // 27: quorate.core.v1.FullScrubStep
+	(*FullScrub)(nil),            // 28: quorate.core.v1.FullScrub
+	(*Epoch)(nil),                // 29: quorate.core.v1.Epoch
+	(*EndedTerm)(nil),            // 30: quorate.core.v1.EndedTerm
+	(*DedupRecord)(nil),          // 31: quorate.core.v1.DedupRecord
+	(*Hold)(nil),                 // 32: quorate.core.v1.Hold
+	(*Waiter)(nil),               // 33: quorate.core.v1.Waiter
+	(*Channel)(nil),              // 34: quorate.core.v1.Channel
+	(*StoredMessage)(nil),        // 35: quorate.core.v1.StoredMessage
+	(*PeerMessage)(nil),          // 36: quorate.core.v1.PeerMessage
+	(*ReadSet)(nil),              // 37: quorate.core.v1.ReadSet
+	(*ReadCheckRequest)(nil),     // 38: quorate.core.v1.ReadCheckRequest
+	(*ReadCheckReply)(nil),       // 39: quorate.core.v1.ReadCheckReply
+	(*SignatureRequest)(nil),     // 40: quorate.core.v1.SignatureRequest
+	(*SignatureReply)(nil),       // 41: quorate.core.v1.SignatureReply
+	(*DigestReport)(nil),         // 42: quorate.core.v1.DigestReport
+	(*wire.Command)(nil),         // 43: quorate.v1.Command
+	(*wire.Query)(nil),           // 44: quorate.v1.Query
+	(*wire.EffectResult)(nil),    // 45: quorate.v1.EffectResult
+	(*wire.EffectOperation)(nil), // 46: quorate.v1.EffectOperation
+	(*wire.StageModule)(nil),     // 47: quorate.v1.StageModule
+	(*wire.ActivateModule)(nil),  // 48: quorate.v1.ActivateModule
+	(*wire.ScopeChange)(nil),     // 49: quorate.v1.ScopeChange
+	(*wire.SendFailure)(nil),     // 50: quorate.v1.SendFailure
+	(*wire.CausePeriod)(nil),     // 51: quorate.v1.CausePeriod
+	(*wire.Rejection)(nil),       // 52: quorate.v1.Rejection
+	(*wire.Intent)(nil),          // 53: quorate.v1.Intent
+	(*wire.SendQueueState)(nil),  // 54: quorate.v1.SendQueueState
+	(*wire.ArchiveState)(nil),    // 55: quorate.v1.ArchiveState
+	(*wire.Receipt)(nil),         // 56: quorate.v1.Receipt
 }
 var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	4,  // 0: quorate.core.v1.Entry.items:type_name -> quorate.core.v1.Item
-	42, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
-	43, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
+	43, // 1: quorate.core.v1.Item.command:type_name -> quorate.v1.Command
+	44, // 2: quorate.core.v1.Item.query:type_name -> quorate.v1.Query
 	9,  // 3: quorate.core.v1.Item.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	44, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
-	45, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
-	46, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
-	47, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
+	45, // 4: quorate.core.v1.Item.effect_result:type_name -> quorate.v1.EffectResult
+	46, // 5: quorate.core.v1.Item.effect_operation:type_name -> quorate.v1.EffectOperation
+	47, // 6: quorate.core.v1.Item.stage_module:type_name -> quorate.v1.StageModule
+	48, // 7: quorate.core.v1.Item.activate_module:type_name -> quorate.v1.ActivateModule
 	7,  // 8: quorate.core.v1.Item.reservation:type_name -> quorate.core.v1.Reservation
-	48, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
+	49, // 9: quorate.core.v1.Item.scope_change:type_name -> quorate.v1.ScopeChange
 	6,  // 10: quorate.core.v1.Item.signed_note:type_name -> quorate.core.v1.SignedNote
 	5,  // 11: quorate.core.v1.Item.archive_mark:type_name -> quorate.core.v1.ArchiveMark
-	26, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
-	25, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
+	27, // 12: quorate.core.v1.Item.full_scrub_step:type_name -> quorate.core.v1.FullScrubStep
+	26, // 13: quorate.core.v1.Item.scrub_step:type_name -> quorate.core.v1.ScrubStep
 	16, // 14: quorate.core.v1.Item.discovered:type_name -> quorate.core.v1.Read
 	8,  // 15: quorate.core.v1.ChannelBatch.start:type_name -> quorate.core.v1.ChannelCursor
 	8,  // 16: quorate.core.v1.ChannelBatch.received:type_name -> quorate.core.v1.ChannelCursor
@@ -4268,53 +4374,56 @@ var file_internal_core_corepb_core_proto_depIdxs = []int32{
 	12, // 19: quorate.core.v1.ChannelMessage.send:type_name -> quorate.core.v1.Send
 	11, // 20: quorate.core.v1.ChannelMessage.reference_update:type_name -> quorate.core.v1.ReferenceUpdate
 	0,  // 21: quorate.core.v1.ChannelMessage.reference_notice:type_name -> quorate.core.v1.ReferenceNotice
-	17, // 22: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
-	42, // 23: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
-	49, // 24: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
-	12, // 25: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
-	13, // 26: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
-	50, // 27: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
-	42, // 28: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
-	16, // 29: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
-	16, // 30: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
-	15, // 31: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
-	12, // 32: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
-	14, // 33: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
-	17, // 34: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
-	1,  // 35: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
-	16, // 36: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
-	51, // 37: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
-	17, // 38: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
-	52, // 39: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
-	15, // 40: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
-	12, // 41: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
-	53, // 42: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
-	54, // 43: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
-	22, // 44: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
-	23, // 45: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
-	21, // 46: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
-	20, // 47: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
-	55, // 48: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
-	51, // 49: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
-	13, // 50: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
-	10, // 51: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
-	8,  // 52: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 53: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
-	8,  // 54: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
-	9,  // 55: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
-	2,  // 56: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
-	41, // 57: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
-	39, // 58: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
-	40, // 59: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
-	37, // 60: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
-	38, // 61: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
-	16, // 62: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
-	36, // 63: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	20, // 22: quorate.core.v1.ChannelMessage.send_backlog:type_name -> quorate.core.v1.SendBacklog
+	17, // 23: quorate.core.v1.ReferenceUpdate.rows:type_name -> quorate.core.v1.Row
+	43, // 24: quorate.core.v1.Send.command:type_name -> quorate.v1.Command
+	50, // 25: quorate.core.v1.Send.failure:type_name -> quorate.v1.SendFailure
+	12, // 26: quorate.core.v1.Send.rejection_notice:type_name -> quorate.core.v1.Send
+	13, // 27: quorate.core.v1.Send.throttled_attempt:type_name -> quorate.core.v1.Attempt
+	51, // 28: quorate.core.v1.Send.cause_periods:type_name -> quorate.v1.CausePeriod
+	43, // 29: quorate.core.v1.Attempt.command:type_name -> quorate.v1.Command
+	16, // 30: quorate.core.v1.Attempt.discovered:type_name -> quorate.core.v1.Read
+	16, // 31: quorate.core.v1.Attempt.fetched:type_name -> quorate.core.v1.Read
+	15, // 32: quorate.core.v1.Attempt.first_run:type_name -> quorate.core.v1.RunInputs
+	12, // 33: quorate.core.v1.Attempt.send:type_name -> quorate.core.v1.Send
+	14, // 34: quorate.core.v1.Attempt.lock_retention:type_name -> quorate.core.v1.LockRetention
+	17, // 35: quorate.core.v1.Read.rows:type_name -> quorate.core.v1.Row
+	1,  // 36: quorate.core.v1.Outcome.status:type_name -> quorate.core.v1.OutcomeStatus
+	16, // 37: quorate.core.v1.Outcome.missing_read:type_name -> quorate.core.v1.Read
+	52, // 38: quorate.core.v1.Outcome.rejection:type_name -> quorate.v1.Rejection
+	17, // 39: quorate.core.v1.Outcome.writes:type_name -> quorate.core.v1.Row
+	53, // 40: quorate.core.v1.Outcome.intents:type_name -> quorate.v1.Intent
+	15, // 41: quorate.core.v1.Outcome.missing_read_run:type_name -> quorate.core.v1.RunInputs
+	12, // 42: quorate.core.v1.Outcome.sends:type_name -> quorate.core.v1.Send
+	54, // 43: quorate.core.v1.Metadata.sends:type_name -> quorate.v1.SendQueueState
+	55, // 44: quorate.core.v1.Metadata.archive:type_name -> quorate.v1.ArchiveState
+	23, // 45: quorate.core.v1.Metadata.run_debts:type_name -> quorate.core.v1.RunDebt
+	24, // 46: quorate.core.v1.Metadata.dedup_collection:type_name -> quorate.core.v1.DedupCollection
+	22, // 47: quorate.core.v1.Metadata.references:type_name -> quorate.core.v1.ReferenceState
+	21, // 48: quorate.core.v1.Metadata.forwarded_sends:type_name -> quorate.core.v1.ForwardedSends
+	20, // 49: quorate.core.v1.Metadata.reported_backlogs:type_name -> quorate.core.v1.SendBacklog
+	20, // 50: quorate.core.v1.Metadata.peer_backlogs:type_name -> quorate.core.v1.SendBacklog
+	56, // 51: quorate.core.v1.DedupRecord.receipt:type_name -> quorate.v1.Receipt
+	52, // 52: quorate.core.v1.DedupRecord.rejection:type_name -> quorate.v1.Rejection
+	13, // 53: quorate.core.v1.Hold.attempt:type_name -> quorate.core.v1.Attempt
+	10, // 54: quorate.core.v1.Waiter.message:type_name -> quorate.core.v1.ChannelMessage
+	8,  // 55: quorate.core.v1.Channel.sent:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 56: quorate.core.v1.Channel.acknowledged:type_name -> quorate.core.v1.ChannelCursor
+	8,  // 57: quorate.core.v1.Channel.received:type_name -> quorate.core.v1.ChannelCursor
+	9,  // 58: quorate.core.v1.PeerMessage.channel_batch:type_name -> quorate.core.v1.ChannelBatch
+	2,  // 59: quorate.core.v1.PeerMessage.hop:type_name -> quorate.core.v1.Hop
+	42, // 60: quorate.core.v1.PeerMessage.digest_report:type_name -> quorate.core.v1.DigestReport
+	40, // 61: quorate.core.v1.PeerMessage.signature_request:type_name -> quorate.core.v1.SignatureRequest
+	41, // 62: quorate.core.v1.PeerMessage.signature_reply:type_name -> quorate.core.v1.SignatureReply
+	38, // 63: quorate.core.v1.PeerMessage.read_check_request:type_name -> quorate.core.v1.ReadCheckRequest
+	39, // 64: quorate.core.v1.PeerMessage.read_check_reply:type_name -> quorate.core.v1.ReadCheckReply
+	16, // 65: quorate.core.v1.ReadSet.reads:type_name -> quorate.core.v1.Read
+	37, // 66: quorate.core.v1.ReadCheckRequest.read_set:type_name -> quorate.core.v1.ReadSet
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_corepb_core_proto_init() }
@@ -4343,6 +4452,7 @@ func file_internal_core_corepb_core_proto_init() {
 		(*ChannelMessage_Send)(nil),
 		(*ChannelMessage_ReferenceUpdate)(nil),
 		(*ChannelMessage_ReferenceNotice)(nil),
+		(*ChannelMessage_SendBacklog)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -4350,7 +4460,7 @@ func file_internal_core_corepb_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_corepb_core_proto_rawDesc), len(file_internal_core_corepb_core_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,60 @@
+package core
+
+// A home must queue every forwarded send: the send has committed, and leaving it in the channel would block transactions.
+// From protocol 3, a home whose share for a module is full therefore tells each partition that forwards it more.
+// That partition treats its own share as equally full, until the home reports otherwise.
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/version"
+)
+
+func matchBacklog(peer uint32, senderModule string) func(*corepb.SendBacklog) bool {
+	return func(backlog *corepb.SendBacklog) bool {
+		return backlog.Peer == peer && backlog.SenderModule == senderModule
+	}
+}
+
+// measureBacklog returns SendBacklog.byte_count for senderModule.
+func (q *SendQueue) measureBacklog(senderModule string) uint64 {
+	switch queuedBytes := q.countQueuedBytes(senderModule); {
+	case queuedBytes >= maxQueuedSendBytes:
+		return maxQueuedSendBytes
+	case queuedBytes >= maxQueuedSendBytesForClients:
+		return maxQueuedSendBytesForClients
+	}
+	return 0
+}
+
+func (q *SendQueue) queueForwardedSend(send *corepb.Send, peer uint32) {
+	q.queueSend(send)
+	reported := &q.metadata.ReportedBacklogs
+	if q.metadata.Version >= version.Third && q.measureBacklog(send.SenderModule) > 0 &&
+		!slices.ContainsFunc(*reported, matchBacklog(peer, send.SenderModule)) {
+		*reported = append(*reported, &corepb.SendBacklog{SenderModule: strings.Clone(send.SenderModule), Peer: peer})
+	}
+}
+
+// reportSendBacklogs runs at the end of each entry.
+func (m *Machine) reportSendBacklogs() {
+	m.metadata.ReportedBacklogs = slices.DeleteFunc(m.metadata.ReportedBacklogs, func(reported *corepb.SendBacklog) bool {
+		if byteCount := m.sends.measureBacklog(reported.SenderModule); byteCount != reported.ByteCount {
+			reported.ByteCount = byteCount
+			backlog := &corepb.SendBacklog{SenderModule: reported.SenderModule, Peer: uint32(m.partition), ByteCount: byteCount}
+			m.channels.sendMessage(group.ID(reported.Peer), &corepb.ChannelMessage{Body: &corepb.ChannelMessage_SendBacklog{SendBacklog: backlog}})
+		}
+		return reported.ByteCount == 0
+	})
+}
+
+func (q *SendQueue) recordPeerBacklog(backlog *corepb.SendBacklog) {
+	q.metadata.PeerBacklogs = slices.DeleteFunc(q.metadata.PeerBacklogs, matchBacklog(backlog.Peer, backlog.SenderModule))
+	if backlog.ByteCount > 0 {
+		q.metadata.PeerBacklogs = append(q.metadata.PeerBacklogs,
+			&corepb.SendBacklog{SenderModule: strings.Clone(backlog.SenderModule), Peer: backlog.Peer, ByteCount: backlog.ByteCount})
+	}
+}
