@@ -24,8 +24,9 @@ const (
 	recordBytes    = 8 + 16 + 16 + 4
 	maxHeaderBytes = 512
 	sectorBytes    = 512
-	// unusedFlag is the bit of the encoded line number that holds idRecord.isUnused.
-	unusedFlag = 1 << 63
+	// These bits of the encoded line number hold idRecord.isUnused and idRecord.isInvalid.
+	unusedFlag  = 1 << 63
+	invalidFlag = 1 << 62
 )
 
 // syncFile is a variable so that a test can make it fail.
@@ -38,6 +39,8 @@ type idRecord struct {
 	commandID  client.CommandID
 	// isUnused is true if no attempt with commandID has been or will be executed.
 	isUnused bool
+	// isInvalid is true if the line has been reported as invalid. A deployment may make it valid, but it must never run.
+	isInvalid bool
 }
 
 func hashLine(text []byte) [16]byte {
@@ -50,6 +53,9 @@ func (r idRecord) appendEncoded(buffer []byte) []byte {
 	if r.isUnused {
 		number |= unusedFlag
 	}
+	if r.isInvalid {
+		number |= invalidFlag
+	}
 	buffer = append(append(binary.BigEndian.AppendUint64(buffer, number), r.lineHash[:]...), r.commandID[:]...)
 	return binary.BigEndian.AppendUint32(buffer, crc32.ChecksumIEEE(buffer[start:]))
 }
@@ -57,7 +63,7 @@ func (r idRecord) appendEncoded(buffer []byte) []byte {
 func decodeRecord(encoded *[recordBytes]byte) (record idRecord, isValid bool) {
 	number := binary.BigEndian.Uint64(encoded[:])
 	record = idRecord{
-		lineNumber: int(number &^ unusedFlag), isUnused: number&unusedFlag != 0,
+		lineNumber: int(number &^ (unusedFlag | invalidFlag)), isUnused: number&unusedFlag != 0, isInvalid: number&invalidFlag != 0,
 		lineHash: [16]byte(encoded[8:]), commandID: client.CommandID(encoded[24:40]),
 	}
 	return record, crc32.ChecksumIEEE(encoded[:40]) == binary.BigEndian.Uint32(encoded[40:])

@@ -39,7 +39,8 @@ type JobOptions struct {
 // A line's command ID is durable before the line is sent, and the cluster
 // deduplicates a repeat. The results file is therefore only a cache: it holds
 // the final answers of a prefix of the lines, which a later run need not send.
-// An ID is replaced only while every attempt with it was definitely refused.
+// An ID is replaced only while every attempt with it was definitely refused. The cluster
+// has no record of an invalid line, so the log of IDs gets one before the line is reported.
 type Job struct {
 	// RequestCount is the number of lines that are not blank.
 	RequestCount int
@@ -147,6 +148,13 @@ func (j *Job) Run(ctx context.Context, observe func(Answer)) error {
 }
 
 func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*client.Result, error)) {
+	if line.record.isInvalid {
+		done(nil, &client.Error{
+			Code: client.CodeInvalidRequest, CommandID: line.record.commandID,
+			Message: "an earlier run reported the line as invalid; submit it in a new file",
+		})
+		return
+	}
 	var command client.Command
 	if line.isRenewable {
 		command.IDStore = client.IDStoreFunc(func(id client.CommandID) error {
@@ -159,11 +167,24 @@ func (j *Job) sendCommand(ctx context.Context, line numberedLine, done func(*cli
 		j.options.Send(command, line.text, done)
 	}
 	sendUntilAdmitted(ctx, send, func(result *client.Result, err error) {
+		if client.GetCode(err) == client.CodeInvalidRequest {
+			go func() { done(nil, j.markInvalid(line, err)) }()
+			return
+		}
 		if client.GetCode(err) != client.CodeOutcomeUnknown && (Answer{Err: err}).stopsJob() {
 			j.markUnused(line)
 		}
 		done(result, err)
 	})
+}
+
+// markInvalid returns refusal once it is durable, or else an error that stops the job.
+func (j *Job) markInvalid(line numberedLine, refusal error) error {
+	line.record.isInvalid = true
+	if err := j.log.replacer.replaceRecords(replacement{line.recordIndex, line.record}); err != nil {
+		return &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
+	}
+	return refusal
 }
 
 func (j *Job) writeAnswer(output io.Writer, answer Answer) error {

@@ -149,7 +149,7 @@ func TestJobStoresOnlyFinalAnswers(t *testing.T) {
 
 	require.NoError(t, os.Remove(cluster.ResultsPath))
 	require.NoError(t, os.WriteFile(cluster.InputPath, []byte("\uFEFF"+strings.ReplaceAll(formatLines(25), "\n", "\r\n")), 0o600))
-	cluster.requireCompletion(t, Counts{Rejected: 25})
+	cluster.requireCompletion(t, Counts{Rejected: 24, Failed: 1})
 }
 
 func TestInterruptedJobKeepsOnlyTheIDsThatItSent(t *testing.T) {
@@ -215,4 +215,20 @@ func FuzzOpenJob(f *testing.F) {
 			require.Zero(t, cluster.sendCount)
 		}
 	})
+}
+
+func TestLineThatWasReportedAsInvalidNeverRuns(t *testing.T) {
+	c := newFakeCluster(t, formatLines(3))
+	c.intercept = func(line string) error {
+		if line == "request 2" {
+			return &client.Error{Code: client.CodeInvalidRequest, Message: "field limit: is unknown"}
+		}
+		return nil
+	}
+	c.requireCompletion(t, Counts{Rejected: 2, Failed: 1})
+
+	c.intercept, c.sendCount = func(string) error { return nil }, 0
+	require.NoError(t, os.Remove(c.ResultsPath))
+	c.requireCompletion(t, Counts{Rejected: 2, Failed: 1})
+	require.Equal(t, 2, c.sendCount)
 }

@@ -119,7 +119,7 @@ func (r *recordReplacer) repairTornRecords() error {
 		}
 		_, isStoredValid := decodeRecord(&stored)
 		_, isRedoValid := decodeRecord((*[recordBytes]byte)(entry[8:]))
-		// A replacement keeps the line's number, but for its flag in the first byte, and the line's hash.
+		// A replacement keeps the line's number, but for its flags in the first byte, and the line's hash.
 		if isStoredValid || !isRedoValid || !bytes.Equal(stored[1:24], entry[8:][1:24]) {
 			continue
 		}
