@@ -105,7 +105,10 @@ func (c *call) markSent() *wire.Request {
 	c.isSent = true
 	request := c.request
 	if c.history.attemptCount > 0 {
-		request = &wire.Request{SessionToken: request.SessionToken, BatchPriority: request.BatchPriority, Operation: request.Operation}
+		request = &wire.Request{
+			SessionToken: request.SessionToken, BatchPriority: request.BatchPriority,
+			EncodingCodeHash: request.EncodingCodeHash, Operation: request.Operation,
+		}
 	}
 	// An abandoned attempt does not clear this: its late refusal would still permit a new ID.
 	request.HasRenewableId = c.renewal.isAllowed && !c.history.hasUnknownOutcome
@@ -119,6 +122,10 @@ func (c *call) handleResponse(response *wire.Response) {
 	}
 	if !response.AtCapacity {
 		c.getBacklog().recordAnswer()
+	}
+	if response.IsEncodingUnknown {
+		c.reloadCatalog(newError(CodeUnavailable, "%s", response.Message))
+		return
 	}
 	if response.Code != wire.Code_CODE_OK {
 		c.failAttempt(&Error{
@@ -142,6 +149,24 @@ func (c *call) handleResponse(response *wire.Response) {
 	}
 }
 
+// reloadCatalog ends the attempt with failure. If the reloaded catalog lacks the version that encoded the
+// request, no retry can succeed, so the call ends too. Its caller's retry is encoded again.
+func (c *call) reloadCatalog(failure *Error) {
+	finishAttempt := func() {
+		_ = c.client.refreshTopology(c.client.lifetime) // The next attempt repeats a failed reload.
+		if c.client.router.topology.Load().catalog.GetVersion(c.request.EncodingCodeHash) == nil {
+			failure.isEncodingLost = true
+		}
+		c.failAttempt(failure)
+	}
+	c.mutex.Lock()
+	c.isSent = false
+	c.mutex.Unlock()
+	if !c.client.startGoroutine(finishAttempt) {
+		c.failAttempt(failure)
+	}
+}
+
 func (c *call) mergeSession(response *wire.Response) error {
 	if c.session == nil {
 		return nil
@@ -159,7 +184,7 @@ func (c *call) failAttempt(failure *Error) {
 	if cause == nil && failure.Code.IsRetryable() && c.mustEndEarly() {
 		cause = context.DeadlineExceeded
 	}
-	isLast := (c.client.config.DisableRetries || !failure.Code.IsRetryable() || cause != nil) && c.markFinished()
+	isLast := (c.client.config.DisableRetries || !failure.Code.IsRetryable() || failure.isEncodingLost || cause != nil) && c.markFinished()
 	shouldRetry := !c.isFinished
 	c.mutex.Unlock()
 	c.observeAttempt(history.attemptCount, failure.Code)

@@ -57,6 +57,8 @@ type Error struct {
 	isAtCapacity bool
 	// retryDelay is wire.Response.RetryDelayMillis.
 	retryDelay time.Duration
+	// isEncodingLost ends a call whose request was encoded with a version that the cluster has lost.
+	isEncodingLost bool
 	// isAbandoned is true if the attempt's node may still answer it. See abandonedAttempt.
 	isAbandoned bool
 }

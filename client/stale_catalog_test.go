@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/client"
+	"github.com/nivara-health/quorate/internal/catalog"
 	"github.com/nivara-health/quorate/internal/schema/schematest"
 	"github.com/nivara-health/quorate/internal/server/servertest"
 )
@@ -60,4 +62,35 @@ func TestNodeWithAnUnconfirmedCatalogAnswersUnavailable(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expected, response.StatusCode, route)
 	}
+}
+
+// connectAfterDeployment returns a client and a node that know a second version, and the catalog that lacks it.
+func connectAfterDeployment(t *testing.T) (cluster *servertest.Cluster, connection *client.Client, earlier *catalog.Catalog) {
+	cluster = servertest.StartCluster(t, 1)
+	earlier = cluster.Catalog.Load()
+	deployAddedCommand(t, cluster)
+	cluster.Nodes[0].Catalog.Store(cluster.Catalog.Load())
+	return cluster, newClient(t, cluster, client.Config{}), earlier
+}
+
+func TestRequestOfALostVersionIsNotExecuted(t *testing.T) {
+	cluster, connection, earlier := connectAfterDeployment(t)
+	source := earlier.GetWireCatalog().CloneVT()
+	source.Epoch++
+	restored, err := catalog.Compile(source)
+	require.NoError(t, err)
+	cluster.Catalog.Store(restored)
+	cluster.Nodes[0].Catalog.Store(restored)
+
+	_, err = connection.Submit(t.Context(), sampleCommand)
+	require.Equal(t, client.CodeUnavailable, client.GetCode(err), err)
+	require.ErrorContains(t, err, "was encoded for module version")
+	require.NotErrorIs(t, err, context.DeadlineExceeded)
+	mustSubmit(t, connection, sampleCommand)
+}
+
+func TestNodeWithAnEarlierCatalogExecutesARequestOfALaterVersion(t *testing.T) {
+	cluster, connection, earlier := connectAfterDeployment(t)
+	cluster.Nodes[0].Catalog.Store(earlier)
+	mustSubmit(t, connection, sampleCommand)
 }

@@ -94,9 +94,10 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Re
 		return
 	}
 	c.startCall(ctx, pending, command.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
-		built, err := modules.BuildCommand(pending.history.id[:], command.Module, command.Name, text)
+		built, codeHash, err := modules.EncodeCommand(pending.history.id[:], command.Module, command.Name, text)
 		pending.request, pending.commandOperation.Command = &pending.commandRequest, built
 		pending.request.BatchPriority, pending.request.Operation = command.BatchPriority, &pending.commandOperation
+		pending.request.EncodingCodeHash = codeHash
 		return built.GetHome(), err
 	})
 }
@@ -105,12 +106,12 @@ func (c *Client) SubmitAsync(ctx context.Context, command Command, done func(*Re
 func (c *Client) QueryAsync(ctx context.Context, query Query, done func(*Result, error)) {
 	pending := &call{client: c, handler: query.Name, session: query.Session, done: done}
 	c.startCall(ctx, pending, query.Request, func(modules *catalog.Catalog, text []byte) (string, error) {
-		built, err := modules.BuildQuery(query.Module, query.Name, text)
+		built, codeHash, err := modules.EncodeQuery(query.Module, query.Name, text)
 		if err != nil {
 			return "", err
 		}
 		built.SessionConsistency = query.Consistency == ConsistencySession
-		pending.request = &wire.Request{Operation: &wire.Request_Query{Query: built}}
+		pending.request = &wire.Request{EncodingCodeHash: codeHash, Operation: &wire.Request_Query{Query: built}}
 		return built.Home, nil
 	})
 }

@@ -202,7 +202,10 @@ func (c *Client) publishTopology(description *wire.ClusterDescription) *Error {
 	}
 	next.isCatalogUnconfirmed = description.IsCatalogUnconfirmed
 	if previous := c.router.topology.Load(); previous != nil {
-		next.catalog, next.pacers = previous.catalog, previous.pacers
+		// The catalogs of two restores of one backup have no order.
+		if next.pacers = previous.pacers; next.clusterID == previous.clusterID {
+			next.catalog = previous.catalog
+		}
 	}
 	if len(next.pacers) < len(next.leaders) {
 		next.pacers = make([]partitionPacer, len(next.leaders))

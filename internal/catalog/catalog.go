@@ -34,16 +34,21 @@ type Catalog struct {
 	source *wire.Catalog
 	// modules lists each module's versions, the active one first and the rest
 	// newest first. The list is empty until a version is active.
-	modules map[string][]*schema.Module
+	modules map[string][]moduleVersion
 	// versions is indexed by code hash.
 	versions map[string]*schema.Module
 }
 
+type moduleVersion struct {
+	*schema.Module
+	codeHash []byte
+}
+
 // Compile validates source, which must not change afterwards.
 func Compile(source *wire.Catalog) (*Catalog, error) {
-	catalog := &Catalog{source: source, modules: map[string][]*schema.Module{}, versions: map[string]*schema.Module{}}
+	catalog := &Catalog{source: source, modules: map[string][]moduleVersion{}, versions: map[string]*schema.Module{}}
 	for _, module := range source.GetModules() {
-		var versions []*schema.Module
+		var versions []moduleVersion
 		for _, version := range slices.Backward(module.Versions) {
 			compiled, err := schema.Compile(version.Manifest)
 			if err != nil {
@@ -51,9 +56,9 @@ func Compile(source *wire.Catalog) (*Catalog, error) {
 			}
 			catalog.versions[string(version.CodeHash)] = compiled
 			if bytes.Equal(version.CodeHash, module.ActiveCodeHash) {
-				versions = slices.Insert(versions, 0, compiled)
+				versions = slices.Insert(versions, 0, moduleVersion{compiled, version.CodeHash})
 			} else if len(module.ActiveCodeHash) > 0 {
-				versions = append(versions, compiled)
+				versions = append(versions, moduleVersion{compiled, version.CodeHash})
 			}
 		}
 		catalog.modules[module.Name] = versions
@@ -89,33 +94,47 @@ func (c *Catalog) GetVersion(codeHash []byte) *schema.Module {
 // deployment, so any version that accepts the request serves: all encode it
 // identically. The partition then applies its own active version's rules.
 func (c *Catalog) BuildCommand(id []byte, module, handler string, json []byte) (*wire.Command, error) {
-	request, err := c.encodeWithAnyVersion(module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
-	if err != nil {
-		return nil, err
+	command, _, err := c.EncodeCommand(id, module, handler, json)
+	return command, err
+}
+
+// EncodeCommand is BuildCommand with the value of wire.Request.EncodingCodeHash.
+func (c *Catalog) EncodeCommand(id []byte, module, handler string, json []byte) (command *wire.Command, codeHash []byte, err error) {
+	request, refusal := c.encodeWithAnyVersion(module, wire.HandlerKind_HANDLER_KIND_COMMAND, handler, json)
+	if refusal != nil {
+		return nil, nil, refusal
 	}
-	return &wire.Command{Id: id, Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, nil
+	command = &wire.Command{Id: id, Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}
+	return command, request.codeHash, nil
 }
 
 // BuildQuery is BuildCommand for a query.
 func (c *Catalog) BuildQuery(module, handler string, json []byte) (*wire.Query, error) {
-	request, err := c.encodeWithAnyVersion(module, wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
-	if err != nil {
-		return nil, err
+	query, _, err := c.EncodeQuery(module, handler, json)
+	return query, err
+}
+
+// EncodeQuery is EncodeCommand for a query.
+func (c *Catalog) EncodeQuery(module, handler string, json []byte) (query *wire.Query, codeHash []byte, err error) {
+	request, refusal := c.encodeWithAnyVersion(module, wire.HandlerKind_HANDLER_KIND_QUERY, handler, json)
+	if refusal != nil {
+		return nil, nil, refusal
 	}
-	return &wire.Query{Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, nil
+	return &wire.Query{Module: module, Handler: handler, Payload: request.payload, Home: request.home, FieldPresence: request.presence}, request.codeHash, nil
 }
 
 type encodedRequest struct {
-	payload, presence []byte
-	home              string
+	payload, presence, codeHash []byte
+	home                        string
 }
 
 // encodeWithAnyVersion returns the active version's error if no version accepts json.
 func (c *Catalog) encodeWithAnyVersion(module string, kind wire.HandlerKind, handler string, json []byte) (encodedRequest, *Error) {
 	versions, firstErr := c.getVersions(module)
 	for _, version := range versions {
-		request, err := encodeRequest(version, kind, handler, json)
+		request, err := encodeRequest(version.Module, kind, handler, json)
 		if err == nil {
+			request.codeHash = version.codeHash
 			return request, nil
 		}
 		firstErr = cmp.Or(firstErr, err)
@@ -140,7 +159,7 @@ func (c *Catalog) DecodeResult(codeHash []byte, handler string, result []byte) (
 	return json, nil
 }
 
-func (c *Catalog) getVersions(module string) ([]*schema.Module, *Error) {
+func (c *Catalog) getVersions(module string) ([]moduleVersion, *Error) {
 	if c == nil || c.source == nil {
 		return nil, newError(wire.Code_CODE_UNAVAILABLE, "the module catalog is not loaded yet")
 	}
@@ -183,5 +202,5 @@ func encodeRequest(version *schema.Module, kind wire.HandlerKind, name string, j
 	if err != nil {
 		return encodedRequest{}, newError(wire.Code_CODE_INVALID_REQUEST, "%v", err)
 	}
-	return encodedRequest{payload, presence, accesses[0].Entity}, nil
+	return encodedRequest{payload: payload, presence: presence, home: accesses[0].Entity}, nil
 }

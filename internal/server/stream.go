@@ -120,7 +120,28 @@ func (s *stream) handleRequest(credential *wire.Credential, hasLease bool, reque
 		respond(refusal)
 		return
 	}
-	s.server.backend.Handle(request, respond)
+	codeHash := request.EncodingCodeHash
+	request.EncodingCodeHash = nil
+	backend := s.server.backend
+	if len(codeHash) == 0 || backend.GetCatalog().GetVersion(codeHash) != nil {
+		backend.Handle(request, respond)
+		return
+	}
+	backend.RefreshCatalog(func() {
+		if backend.GetCatalog().GetVersion(codeHash) != nil {
+			backend.Handle(request, respond)
+		} else {
+			respond(s.refuseEncoding(codeHash))
+		}
+	})
+}
+
+// refuseEncoding is not final, since this node's catalog may be the stale one.
+func (s *stream) refuseEncoding(codeHash []byte) *wire.Response {
+	refusal := wire.NewErrorResponse(wire.Code_CODE_UNAVAILABLE,
+		"the request was encoded for module version %.32x, which node %v does not know; send it again", codeHash, s.server.nodeID)
+	refusal.IsEncodingUnknown = true
+	return refusal
 }
 
 // admitRequest counts the request even if it refuses it; queueResponse reverses that.

@@ -122,6 +122,9 @@ type Request struct {
 	// The sender may give the command a new ID once every delivery was refused. A leader
 	// therefore refuses an ID before a fence with CODE_UNAVAILABLE instead of CODE_TOO_OLD.
 	HasRenewableId bool `protobuf:"varint,120,opt,name=has_renewable_id,json=hasRenewableId,proto3" json:"has_renewable_id,omitempty"`
+	// On a client's stream: the version whose manifest encoded the command or query. A restore can lose a version, and
+	// its field numbers can then get another meaning, so a node refuses a version that its catalog lacks.
+	EncodingCodeHash []byte `protobuf:"bytes,5,opt,name=encoding_code_hash,json=encodingCodeHash,proto3" json:"encoding_code_hash,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Request_Command
@@ -208,6 +211,13 @@ func (x *Request) GetHasRenewableId() bool {
 		return x.HasRenewableId
 	}
 	return false
+}
+
+func (x *Request) GetEncodingCodeHash() []byte {
+	if x != nil {
+		return x.EncodingCodeHash
+	}
+	return nil
 }
 
 func (x *Request) GetOperation() isRequest_Operation {
@@ -1042,6 +1052,8 @@ type Response struct {
 	AtCapacity bool `protobuf:"varint,11,opt,name=at_capacity,json=atCapacity,proto3" json:"at_capacity,omitempty"`
 	// With at_capacity: how long the requests that wait are expected to take.
 	RetryDelayMillis uint32 `protobuf:"varint,60,opt,name=retry_delay_millis,json=retryDelayMillis,proto3" json:"retry_delay_millis,omitempty"`
+	// With CODE_UNAVAILABLE: the node's catalog lacks encoding_code_hash. The sender should reload its own.
+	IsEncodingUnknown bool `protobuf:"varint,61,opt,name=is_encoding_unknown,json=isEncodingUnknown,proto3" json:"is_encoding_unknown,omitempty"`
 	// With the status of the control group: the position of its catalog. Earlier releases leave both 0.
 	CatalogEpoch    uint64 `protobuf:"varint,120,opt,name=catalog_epoch,json=catalogEpoch,proto3" json:"catalog_epoch,omitempty"`
 	CatalogLogIndex uint64 `protobuf:"varint,121,opt,name=catalog_log_index,json=catalogLogIndex,proto3" json:"catalog_log_index,omitempty"`
@@ -1172,6 +1184,13 @@ func (x *Response) GetRetryDelayMillis() uint32 {
 		return x.RetryDelayMillis
 	}
 	return 0
+}
+
+func (x *Response) GetIsEncodingUnknown() bool {
+	if x != nil {
+		return x.IsEncodingUnknown
+	}
+	return false
 }
 
 func (x *Response) GetCatalogEpoch() uint64 {
@@ -2757,13 +2776,14 @@ var File_internal_wire_api_proto protoreflect.FileDescriptor
 const file_internal_wire_api_proto_rawDesc = "" +
 	"\n" +
 	"\x17internal/wire/api.proto\x12\n" +
-	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/feed.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\x9d\t\n" +
+	"quorate.v1\x1a\"internal/wire/administration.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/feed.proto\x1a\x1einternal/wire/inspection.proto\x1a\x1ainternal/wire/module.proto\x1a\x18internal/wire/send.proto\x1a\x1cinternal/wire/topology.proto\"\xcb\t\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12#\n" +
 	"\rsession_token\x18\x03 \x01(\fR\fsessionToken\x12%\n" +
 	"\x0ebatch_priority\x18\x04 \x01(\bR\rbatchPriority\x12(\n" +
-	"\x10has_renewable_id\x18x \x01(\bR\x0ehasRenewableId\x12/\n" +
+	"\x10has_renewable_id\x18x \x01(\bR\x0ehasRenewableId\x12,\n" +
+	"\x12encoding_code_hash\x18\x05 \x01(\fR\x10encodingCodeHash\x12/\n" +
 	"\acommand\x18\n" +
 	" \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\v \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x120\n" +
@@ -2820,7 +2840,7 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"\rDeployRequest\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\fR\voperationId\x12/\n" +
 	"\x13compressed_artifact\x18\x02 \x01(\fR\x12compressedArtifact\x12\x1b\n" +
-	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xce\a\n" +
+	"\tcode_hash\x18\x03 \x01(\fR\bcodeHash\"\xfe\a\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12$\n" +
 	"\x04code\x18\x02 \x01(\x0e2\x10.quorate.v1.CodeR\x04code\x12\x18\n" +
@@ -2836,7 +2856,8 @@ const file_internal_wire_api_proto_rawDesc = "" +
 	"leaderNode\x12\x1f\n" +
 	"\vat_capacity\x18\v \x01(\bR\n" +
 	"atCapacity\x12,\n" +
-	"\x12retry_delay_millis\x18< \x01(\rR\x10retryDelayMillis\x12#\n" +
+	"\x12retry_delay_millis\x18< \x01(\rR\x10retryDelayMillis\x12.\n" +
+	"\x13is_encoding_unknown\x18= \x01(\bR\x11isEncodingUnknown\x12#\n" +
 	"\rcatalog_epoch\x18x \x01(\x04R\fcatalogEpoch\x12*\n" +
 	"\x11catalog_log_index\x18y \x01(\x04R\x0fcatalogLogIndex\x12)\n" +
 	"\x05proof\x18\x14 \x01(\v2\x11.quorate.v1.ProofH\x00R\x05proof\x12&\n" +

@@ -34,6 +34,11 @@ func (m *Request) CloneVT() *Request {
 		copy(tmpBytes, rhs)
 		r.SessionToken = tmpBytes
 	}
+	if rhs := m.EncodingCodeHash; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EncodingCodeHash = tmpBytes
+	}
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isRequest_Operation }).CloneVT()
 	}
@@ -425,6 +430,7 @@ func (m *Response) CloneVT() *Response {
 	r.LeaderNode = m.LeaderNode
 	r.AtCapacity = m.AtCapacity
 	r.RetryDelayMillis = m.RetryDelayMillis
+	r.IsEncodingUnknown = m.IsEncodingUnknown
 	r.CatalogEpoch = m.CatalogEpoch
 	r.CatalogLogIndex = m.CatalogLogIndex
 	if rhs := m.Result; rhs != nil {
@@ -1123,6 +1129,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.EncodingCodeHash) > 0 {
+		i -= len(m.EncodingCodeHash)
+		copy(dAtA[i:], m.EncodingCodeHash)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EncodingCodeHash)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if m.BatchPriority {
 		i--
@@ -2015,6 +2028,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.IsEncodingUnknown {
+		i--
+		if m.IsEncodingUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.RetryDelayMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMillis))
@@ -3639,6 +3664,10 @@ func (m *Request) SizeVT() (n int) {
 	if m.BatchPriority {
 		n += 2
 	}
+	l = len(m.EncodingCodeHash)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if vtmsg, ok := m.Operation.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
@@ -4081,6 +4110,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.RetryDelayMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMillis))
+	}
+	if m.IsEncodingUnknown {
+		n += 3
 	}
 	if m.CatalogEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CatalogEpoch))
@@ -4867,6 +4899,40 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BatchPriority = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingCodeHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodingCodeHash = append(m.EncodingCodeHash[:0], dAtA[iNdEx:postIndex]...)
+			if m.EncodingCodeHash == nil {
+				m.EncodingCodeHash = []byte{}
+			}
+			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
@@ -7449,6 +7515,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEncodingUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEncodingUnknown = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
@@ -11402,6 +11488,37 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.BatchPriority = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EncodingCodeHash", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EncodingCodeHash = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
@@ -13971,6 +14088,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsEncodingUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsEncodingUnknown = bool(v != 0)
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Feed", wireType)
