@@ -114,6 +114,9 @@ func (i *instance) run(ctx context.Context) (err error) {
 	// The connections of a replaced credential can double their count for a while.
 	i.gatewayClient.GetUnixNanos, i.gatewayClient.MaxConnectionCount = i.runtime.GetUnixNanos, getConnectionLimit()/4
 	defer func() { err = i.closeComponents(err) }()
+	if err := i.checkPlacement(); err != nil {
+		return err
+	}
 	if err := i.gatewayClient.AddGateways(i.config.Cluster.Gateways, i.logger); err != nil {
 		return err
 	}
@@ -133,7 +136,8 @@ func (i *instance) run(ctx context.Context) (err error) {
 
 func (i *instance) createTransport() *transport.Transport {
 	transportConfig := transport.Config{
-		ClusterID: i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
+		PlacementDigest: i.config.Cluster.Placement.ComputeDigest(),
+		ClusterID:       i.config.Cluster.ID, NodeID: i.config.ID, Secret: i.config.ClusterSecret, Addresses: i.listAddresses(i.config.Cluster.Nodes), Logger: i.logger,
 	}
 	transportConfig.OnFault, transportConfig.Runtime = i.reportFault, i.runtime
 	transportConfig.AreAddressesCurrent = func() bool { return i.node.ArePeersCurrent() }

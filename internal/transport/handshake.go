@@ -98,7 +98,7 @@ func (t *Transport) requestUpgrade(connection net.Conn, peer *peer, exchange *ha
 	query := url.Values{
 		"cluster": {exchange.clusterID}, "nonce": {exchange.dialerNonce}, "versions": {t.getVersions().String()},
 		"from": {strconv.Itoa(int(exchange.from))}, "to": {strconv.Itoa(int(exchange.to))},
-		"lane": {strconv.Itoa(int(exchange.lane))}, "process": {t.processID},
+		"lane": {strconv.Itoa(int(exchange.lane))}, "process": {t.processID}, "placement": {t.config.PlacementDigest},
 	}
 	request := &http.Request{
 		Method: http.MethodGet,
@@ -135,6 +135,8 @@ func (t *Transport) parseUpgradeRequest(request *http.Request) (*handshake, erro
 		return nil, fmt.Errorf("header Upgrade is not %s", upgradeProtocol)
 	case query.Get("cluster") != t.config.ClusterID:
 		return nil, errors.New("this node belongs to a different cluster")
+	case query.Has("placement") && query.Get("placement") != t.config.PlacementDigest:
+		return nil, errors.New("this node's config has a different cluster.placement")
 	case query.Get("to") != strconv.Itoa(int(t.config.NodeID)):
 		return nil, fmt.Errorf("this node is %s, not the one in parameter to", t.config.NodeID)
 	case fromErr != nil || t.getPeers()[group.NodeID(from)] == nil:

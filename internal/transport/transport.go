@@ -44,6 +44,8 @@ type Config struct {
 	ClusterID string
 	NodeID    group.NodeID
 	Secret    []byte
+	// PlacementDigest must equal that of each peer, unless the peer is of an earlier release, which sends none.
+	PlacementDigest string
 	// Addresses gives the host:port to dial for each peer.
 	Addresses map[group.NodeID]string
 	// GetProtocolVersion returns the cluster's version, which a peer's build must implement. It may be nil.

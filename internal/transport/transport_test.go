@@ -171,10 +171,11 @@ func TestStuckLaneIsBoundedAndRedialledAndBlocksNoOther(t *testing.T) {
 
 func TestRefusesWrongIdentity(t *testing.T) {
 	for expectedError, configure := range map[string]func(*Config){
-		"different cluster_secret": func(config *Config) { config.Secret = []byte("other") },
-		"different cluster":        func(config *Config) { config.ClusterID = "other" },
-		"not a peer's node ID":     func(config *Config) { config.NodeID = 7 },
-		"this node is n2":          func(config *Config) { config.Addresses = map[group.NodeID]string{5: config.Addresses[2]} },
+		"different cluster_secret":    func(config *Config) { config.Secret = []byte("other") },
+		"different cluster":           func(config *Config) { config.ClusterID = "other" },
+		"different cluster.placement": func(config *Config) { config.PlacementDigest = "other" },
+		"not a peer's node ID":        func(config *Config) { config.NodeID = 7 },
+		"this node is n2":             func(config *Config) { config.Addresses = map[group.NodeID]string{5: config.Addresses[2]} },
 	} {
 		t.Run(expectedError, func(t *testing.T) {
 			first, _ := startPair(t, configure)

@@ -1,0 +1,31 @@
+package daemon
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+func TestRefusesAnEditedPlacement(t *testing.T) {
+	node := createNodes(t, 1, nil)[0]
+	startNodes(node)
+	node.stop()
+	nodeConfig, err := config.ReadNode(node.ConfigPath)
+	require.NoError(t, err)
+	originalGroups := nodeConfig.Cluster.Placement.NamedGroups
+	writeGroups := func(groups map[string]group.ID) {
+		nodeConfig.Cluster.Placement.NamedGroups = groups
+		require.NoError(t, config.WriteJSONFile(node.ConfigPath, nodeConfig))
+	}
+
+	writeGroups(map[string]group.ID{"edited": 1})
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, node.run(ctx), "cluster.placement differs")
+	writeGroups(originalGroups)
+	startNodes(node)
+}
