@@ -22,7 +22,9 @@ import (
 	"github.com/nivara-health/quorate/internal/daemon"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/ledger/ledgerpb"
 	"github.com/nivara-health/quorate/internal/localcluster"
+	"github.com/nivara-health/quorate/internal/wire"
 )
 
 // lineageTest has an original cluster that reaches its archive through a symbolic link, which stands for a mount.
@@ -32,7 +34,7 @@ type lineageTest struct {
 	providerCount int
 }
 
-// restoredNode is a restored cluster of one node.
+// restoredNode is a node of a restored cluster.
 type restoredNode struct {
 	*localcluster.Process
 	client          *client.Client
@@ -95,19 +97,26 @@ func (l *lineageTest) createBackup(clusterFilePath string) (name string) {
 
 // restoreToNode does not start the node.
 func (l *lineageTest) restoreToNode(flags ...string) *restoredNode {
-	directory := filepath.Join(l.TempDir(), "restored")
-	l.runRestore(0, directory, append(flags, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", reserveBasePort(l.T)))...)
-	restored := &restoredNode{clusterFilePath: filepath.Join(directory, localcluster.ClusterFileName)}
-	file, err := client.LoadClusterFile(restored.clusterFilePath)
+	return l.restoreToNodes(1, flags...)[0]
+}
+
+func (l *lineageTest) restoreToNodes(nodeCount int, flags ...string) (nodes []*restoredNode) {
+	directory, addresses := filepath.Join(l.TempDir(), "restored"), listLoopbackAddresses(reserveBasePort(l.T), nodeCount)
+	l.runRestore(0, directory, append(flags, "--node-url", "http://"+strings.Join(addresses, ",http://"))...)
+	clusterFilePath := filepath.Join(directory, localcluster.ClusterFileName)
+	file, err := client.LoadClusterFile(clusterFilePath)
 	require.NoError(l, err)
-	restored.Process = &localcluster.Process{Name: "restored", Command: file.Nodes[0].Command, LogPath: directory + ".log"}
-	l.Cleanup(restored.Kill)
-	restored.client, err = client.New(file.GetConfig())
+	connection, err := client.New(file.GetConfig())
 	require.NoError(l, err)
-	l.Cleanup(restored.client.Close)
-	restored.report, err = backup.ReadReport(directory)
+	l.Cleanup(connection.Close)
+	report, err := backup.ReadReport(directory)
 	require.NoError(l, err)
-	return restored
+	for _, node := range file.Nodes {
+		process := &localcluster.Process{Name: "restored", Command: node.Command, LogPath: directory + node.ID + ".log"}
+		l.Cleanup(process.Kill)
+		nodes = append(nodes, &restoredNode{process, connection, clusterFilePath, report})
+	}
+	return nodes
 }
 
 func (l *lineageTest) requireKept(report *backup.Report, receipts ...client.Receipt) {
@@ -236,6 +245,19 @@ func TestRestoreWithoutRollForwardConsultsTheArchive(t *testing.T) {
 	require.True(t, report.Partitions[0].DiscardedIsIncomplete)
 }
 
+// downgradeLineages removes the fields that the first two releases do not write.
+func (l *lineageTest) downgradeLineages(partition int) {
+	names, err := l.store.List(l.Context(), fmt.Sprintf("ledger/%05d/epochs/", partition))
+	require.NoError(l, err)
+	for _, name := range names {
+		record := &ledgerpb.Lineage{}
+		encoded, err := l.store.Read(l.Context(), name)
+		require.NoError(l, errors.Join(err, record.UnmarshalVT(encoded)))
+		record.ClusterId, record.FirstUnconfirmedEpoch = "", 0
+		require.NoError(l, l.store.Write(l.Context(), name, wire.Marshal(record)))
+	}
+}
+
 // Each partition has one node. Partition 1 returns with an old disk and halts with 0, while 2 goes on.
 func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 	l := startLineageTest(t, localcluster.Options{
@@ -261,6 +283,9 @@ func TestRestoreAfterAHaltKeepsTheArchivedHistory(t *testing.T) {
 	receipts = append(receipts, l.registerAndArchive(l.old.Client, 2))
 	localcluster.KillNodes(l.old.Nodes...)
 
+	l.requireKept(l.restoreToNode("--name", firstBackup).report, receipts...)
+	l.requireKept(l.restoreToNode().report, receipts...)
+	l.downgradeLineages(1)
 	l.requireKept(l.restoreToNode("--name", firstBackup).report, receipts...)
 	restored := l.restoreToNode()
 	l.requireKept(restored.report, receipts...)
@@ -288,6 +313,10 @@ func TestSecondRestoreKeepsTheCutOfAnUnarchivedFirst(t *testing.T) {
 	first.Kill()
 	ledgerPath := l.location.URL + "/ledger"
 	require.NoError(t, errors.Join(os.RemoveAll(ledgerPath), os.Rename(copyPath+"/ledger", ledgerPath)))
+	abandoned := l.restoreToNode("--name", firstBackup)
+	require.NoError(t, abandoned.Start())
+	waitForLogLine(t, abandoned.Process, "recorded the restore")
+	abandoned.Kill()
 	require.Equal(t, first.report.Partitions[0].AuditRoot, l.restoreToNode("--name", firstBackup).report.Partitions[0].AuditRoot)
 	require.Contains(t, l.runRestore(1, filepath.Join(t.TempDir(), "second"), "--dry-run").stderr, "an earlier backup")
 }

@@ -220,6 +220,7 @@ func (i *instance) serve(ctx context.Context, listener net.Listener) error {
 	defer stopWatching()
 	go i.watchURLs(watchContext)
 	go i.recordKeyScopes(watchContext)
+	go i.recordServing(watchContext)
 	self, _ := i.config.Cluster.GetPeer(i.config.ID)
 	var clientServer *server.Server
 	clientServer = server.New(server.Config{

@@ -51,6 +51,8 @@ type successorWatch struct {
 	getUptime  func() time.Duration
 	// lastCheckStart is that of the newest check that has ended, or has exceeded successorCheckTimeout.
 	lastCheckStart, leaseExpiry, nextLogTime latestUptime
+	// isUnserved is true until recordServing has succeeded.
+	isUnserved atomic.Bool
 }
 
 // latestUptime never decreases, since checks end in any order. It is safe for concurrent use.
@@ -67,7 +69,7 @@ func (l *latestUptime) advanceTo(uptime time.Duration) {
 func (w *successorWatch) getSupersededPath() string { return w.configPath + supersededSuffix }
 
 func (w *successorWatch) isAwaitingCheck() bool {
-	return w.getUptime()-w.lastCheckStart.getUptime() >= config.PredecessorStopTime
+	return w.isUnserved.Load() || w.getUptime()-w.lastCheckStart.getUptime() >= config.PredecessorStopTime
 }
 
 func (w *successorWatch) isRenewalOverdue() bool {
@@ -149,10 +151,6 @@ func (w *successorWatch) fencePredecessors(ctx context.Context) error {
 	if !delay.SleepFor(ctx, config.PredecessorStopTime) {
 		return ctx.Err()
 	}
-	err = w.retryRecord(ctx, func() error { return w.archive.RecordFounded(ctx, &w.node.Cluster, w.node.ID) })
-	if err != nil {
-		return err
-	}
 	if err := os.Remove(path); err != nil {
 		return err
 	}
@@ -186,6 +184,7 @@ func (w *successorWatch) permitStart(ctx context.Context) error {
 	if err := w.fencePredecessors(ctx); err != nil {
 		return err
 	}
+	w.isUnserved.Store(needsServingRecord(w.configPath, &w.node.Cluster))
 	ctx, cancel := context.WithTimeout(ctx, successorCheckTimeout)
 	defer cancel()
 	return w.check(ctx)

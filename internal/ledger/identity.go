@@ -57,14 +57,18 @@ func getFoundedName(cluster *config.Cluster, node group.NodeID) string {
 	return getVotePrefix(cluster) + node.String() + ".founded"
 }
 
-// RecordFounded records that node has created its groups, or starts its restored ones.
-// Its vote does not show that: the start may have failed.
+// RecordFounded records that node has created its groups. Its vote does not show that: the start may have failed.
 func (a *Archive) RecordFounded(ctx context.Context, cluster *config.Cluster, node group.NodeID) error {
+	return a.writeOwned(ctx, cluster, getFoundedName(cluster, node))
+}
+
+// writeOwned writes an empty object, unless the location fails CheckOwner.
+func (a *Archive) writeOwned(ctx context.Context, cluster *config.Cluster, name string) error {
 	return a.usePinned(ctx, func(pinned *Archive) error {
 		if err := pinned.CheckOwner(ctx, cluster); err != nil {
 			return err
 		}
-		return pinned.store.Write(ctx, getFoundedName(cluster, node), nil)
+		return pinned.store.Write(ctx, name, nil)
 	})
 }
 

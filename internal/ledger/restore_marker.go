@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nivara-health/quorate/internal/config"
-	"github.com/nivara-health/quorate/internal/group"
 )
 
 const restoreMarkerPrefix = "restores/"
@@ -78,48 +77,51 @@ type KeptEpoch struct {
 type Restore struct {
 	// KeptEpochs is indexed by partition, and begins with the oldest. It is empty if the cut is unknown.
 	KeptEpochs [][]KeptEpoch `json:"kept_epochs"`
-	// Replicas lists the restored nodes of each partition.
-	Replicas [][]group.NodeID `json:"replicas"`
 	// Time is in the marker's name.
 	Time int64 `json:"-"`
 }
 
-// ReadLastRestore returns the marker of ReadLastRestoreTime, or a zero Restore. It omits KeptEpochs if that
-// cluster cannot have served: a restore that was abandoned has stopped its original, but has discarded nothing.
-func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, err error) {
-	if restore.Time, err = a.ReadLastRestoreTime(ctx, clusterID); restore.Time == 0 || err != nil {
-		return restore, err
-	}
+func getServingName(clusterID string) string { return FounderPrefix + clusterID + "/serving" }
+
+// RecordServing precedes the first answer and the first segment of a restored cluster, and makes its cut final.
+func (a *Archive) RecordServing(ctx context.Context, cluster *config.Cluster) error {
+	return a.writeOwned(ctx, cluster, getServingName(cluster.ID))
+}
+
+// HasServed reports whether RecordServing was called for clusterID.
+func (a *Archive) HasServed(ctx context.Context, clusterID string) (bool, error) {
+	names, err := a.store.List(ctx, getServingName(clusterID))
+	return slices.Contains(names, getServingName(clusterID)), err
+}
+
+// ReadLastRestore returns the newest marker of clusterID's original whose cluster has served, or a zero
+// Restore. A restore that was abandoned has stopped its predecessor, but has discarded nothing.
+// Older releases recorded no cut, so only their lineages count.
+func (a *Archive) ReadLastRestore(ctx context.Context, clusterID string) (restore Restore, _ error) {
 	originalID, _ := config.SplitClusterID(clusterID)
-	restoredID := config.MakeSuccessorID(originalID, time.UnixMicro(restore.Time))
-	content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
-	// The marker of an older release holds only the ID.
-	if err == nil && string(content) != restoredID {
-		err = json.Unmarshal(content, &restore)
-	}
+	restoreTimes, err := a.listRestoreTimes(ctx, originalID+"-")
 	if err != nil {
 		return restore, err
 	}
-	restored := &config.Cluster{ID: restoredID}
-	names, err := a.store.List(ctx, getVotePrefix(restored))
-	// No partition serves before each has had a cold start, which needs all of its replicas or more than a majority.
-	for _, nodes := range restore.Replicas {
-		startedCount := 0
-		for _, node := range nodes {
-			if slices.Contains(names, getFoundedName(restored, node)) {
-				startedCount++
-			}
+	slices.Sort(restoreTimes)
+	for _, restoreTime := range slices.Backward(restoreTimes) {
+		restoredID := config.MakeSuccessorID(originalID, time.UnixMicro(restoreTime))
+		if hasServed, err := a.HasServed(ctx, restoredID); err != nil {
+			return restore, err
+		} else if !hasServed {
+			continue
 		}
-		if majority := len(nodes)/2 + 1; startedCount < min(majority+1, len(nodes)) {
-			restore.KeptEpochs = nil
+		content, err := a.store.Read(ctx, restoreMarkerPrefix+restoredID)
+		if restore.Time = restoreTime; err == nil {
+			err = json.Unmarshal(content, &restore)
 		}
+		return restore, err
 	}
-	return restore, err
+	return restore, nil
 }
 
 // RecordRestore supersedes the predecessors of cluster. It writes nothing to a location that fails CheckOwner.
 func (a *Archive) RecordRestore(ctx context.Context, cluster *config.Cluster, restore Restore) error {
-	restore.Replicas = cluster.PartitionReplicas
 	content, err := json.Marshal(restore)
 	if err != nil {
 		return err

@@ -65,6 +65,9 @@ func (a *Archive) selectLineage(ctx context.Context, partition group.ID) (*Linea
 	var selected *Lineage
 	var skippedIDs []uint64
 	for _, lineage := range lineages {
+		if err := a.inferUnconfirmedEpoch(ctx, partition, lineage, selected); err != nil {
+			return nil, err
+		}
 		if selected == nil || !lineage.isUnconfirmedTruncationOf(selected) {
 			selected = lineage
 			continue

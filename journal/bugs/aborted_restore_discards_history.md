@@ -7,8 +7,7 @@ deposits.
 
 **Cause.** The marker, which one node writes first, bound the cut.
 
-**Fix.** Each restored node writes a second record after its wait, before it starts replicas. The cut binds only if most
-replicas of every partition have one, without which nothing can have served.
+**Fix.** A second record, which precedes the cluster's first answer, binds the cut (aborted_restore_hides_earlier_cut.md).
 
 **Cost.** A restored node needs the archive at the end of its wait too. A stale restore that is started in full still
 discards what followed its cut.

@@ -7,7 +7,7 @@
 
 **Cause:** The cut was bound at a bare majority of started nodes, but a cold start needs one more, or all.
 
-**Fix:** It is bound at the cold start's quorum. A restored cluster that serves only by a forced recovery, and is lost before it archives, therefore
-binds no cut, as in `fc25118`.
+**Fix:** It was first bound at the cold start's quorum, which missed forced recoveries. A record of serving has replaced the count; see
+aborted_restore_hides_earlier_cut.md.
 
-**Test:** `TestRestoreBindsItsCutOnceAColdStartQuorumHasStarted` in `internal/ledger`.
+**Test:** `TestRestoreCountsExactlyIfItHasServed` (e2e/restore_serving_test.go).

@@ -12,7 +12,8 @@ readers skip it if it lacks archived entries of its own cluster. A third partiti
 comparison and gone on serving; the roll-forward accepts such a batch if it has no message and agrees. Archiving only
 after the comparison was rejected: one lost partition would keep every cold-started one from archiving.
 
-**Cost.** None at run time. An epoch that an older release archived has no such record, and counts as confirmed.
+**Cost.** None at run time. An epoch that an older release archived has no such record, so if it has lost archived entries, readers
+read its own: it counts if every peer confirmed it and work followed. One that stayed idle is therefore skipped too.
 
 **Test.** `TestRestoreAfterAHaltKeepsTheArchivedHistory` (e2e/restore_lineage_test.go) fails without the fix;
 `TestTruncatedHistoryIsCurrentOnlyOnceItIsConfirmed` covers the rule. The script loses 0 of 40.

@@ -1,0 +1,79 @@
+package daemon
+
+// A later restore must keep the cut of a restored cluster that has answered, and ignore one that was abandoned. So a
+// restored node neither answers nor archives until the archive says that its cluster serves. No partition can serve before
+// each has had a cold start, so the first node that knows a leader of each writes that record.
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core"
+	"github.com/nivara-health/quorate/internal/delay"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
+	"github.com/nivara-health/quorate/internal/version"
+)
+
+const (
+	// servedSuffix extends the config's path. The file holds the ID of a cluster whose record the archive has.
+	servedSuffix = ".served"
+	// servingPollInterval is that of the checks in memory.
+	servingPollInterval = 20 * time.Millisecond
+)
+
+// needsServingRecord is false for a cluster that an older release has restored, since its marker has no cut.
+func needsServingRecord(configPath string, cluster *config.Cluster) bool {
+	content, _ := os.ReadFile(configPath + servedSuffix) // Without a valid file, the record is repeated.
+	return cluster.IsRestored && cluster.ProtocolVersion >= version.Third && string(content) != cluster.ID
+}
+
+func (i *instance) knowsAllLeaders() bool {
+	for partition := range group.ID(i.config.Cluster.Placement.PartitionCount) {
+		if i.node.GetLeader(partition) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// recordServing returns once this node or another has written the record, or when ctx ends.
+func (i *instance) recordServing(ctx context.Context) {
+	watch, cluster := i.successors, &i.config.Cluster
+	if !watch.isUnserved.Load() {
+		return
+	}
+	var lastReadTime time.Time
+	for hasServed := false; !hasServed && !i.knowsAllLeaders(); {
+		if !delay.SleepFor(ctx, servingPollInterval) {
+			return
+		}
+		if time.Since(lastReadTime) >= archiveRetryInterval {
+			hasServed, _ = watch.archive.HasServed(ctx, cluster.ID) // The periodic check logs an outage.
+			lastReadTime = time.Now()
+		}
+	}
+	if watch.retryRecord(ctx, func() error { return watch.archive.RecordServing(ctx, cluster) }) == nil {
+		_ = config.WriteFileAtomically(i.configPath+servedSuffix, []byte(cluster.ID)) // See needsServingRecord.
+		watch.isUnserved.Store(false)
+	}
+}
+
+// servedArchive delays segments until the record: the lineage of a restored cluster outranks its original's.
+type servedArchive struct {
+	checkpoint.ArchiveClient
+	instance *instance
+}
+
+// WriteSegment implements checkpoint.ArchiveClient.
+func (a servedArchive) WriteSegment(ctx context.Context, segment *core.Segment, cluster *config.Cluster) error {
+	for a.instance.successors.isUnserved.Load() {
+		if !delay.SleepFor(ctx, servingPollInterval) {
+			return errors.New("a restored cluster archives nothing until each partition has had a leader")
+		}
+	}
+	return a.ArchiveClient.WriteSegment(ctx, segment, cluster)
+}
