@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/kv"
+	"github.com/nivara-health/quorate/internal/loop/simloop"
 	"github.com/nivara-health/quorate/internal/replica/replicapb"
 	"github.com/nivara-health/quorate/internal/storage"
 	"github.com/nivara-health/quorate/internal/storage/wal"
@@ -91,11 +92,42 @@ func TestComparisonRebuildsTheReplicaThatDiffers(t *testing.T) {
 
 func TestWitnessWhoseAdmissionCannotCommitConfirmsAfterAColdStart(t *testing.T) {
 	c, _, _ := startLaggingCluster(t, 3, 1)
+	c.machines[1].restartWithoutLastEntries()
 	c.healNetwork()
-	c.machines[1].killProcess()
-	c.machines[1].startProcess()
 	c.waitUntilHealthy()
 	require.Len(t, c.history.epochs, 2)
+}
+
+// restartWithoutLastEntries restarts the machine from a disk that lacks a few committed entries.
+func (m *machine) restartWithoutLastEntries() {
+	oldDisk := m.disk.Clone()
+	m.cluster.waitForCommit()
+	m.replaceDisk(oldDisk)
+	m.startProcess()
+}
+
+func TestRebootedWitnessConfirmsASnapshotWithoutAColdStart(t *testing.T) {
+	for _, hashDelay := range []time.Duration{0, 10 * time.Second} {
+		c, _, _ := startLaggingCluster(t, 3, 1)
+		restartMachines(c.machines[1])
+		c.GetTaskDelay = func(_ *simloop.Process, loopName string) (delay time.Duration) {
+			if loopName == "digest" {
+				delay, hashDelay = hashDelay, 0
+			}
+			return delay
+		}
+		c.healNetwork()
+		c.waitUntilHealthy()
+		require.Len(t, c.history.epochs, 1)
+	}
+}
+
+func TestRebootedWitnessConfirmsNoSnapshotOfADivergedLeader(t *testing.T) {
+	c, leader, receiver := startLaggingCluster(t, 3, 1)
+	leader.corruptState()
+	restartMachines(c.machines[1])
+	c.healNetwork()
+	c.requireNoInstall(receiver)
 }
 
 func TestLastCopyOfTheStateIsSentWithoutAWitness(t *testing.T) {

@@ -36,31 +36,37 @@ type dispatchQueue struct {
 // dispatchEntries hands committed entries to the apply loop. Configuration
 // changes take effect here, without waiting for the application.
 func (r *Replica) dispatchEntries(m *member, request *raftpb.Message) {
-	q, entries := &r.dispatches, request.Entries
-	last := entries[len(entries)-1]
-	r.dispatched = storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
-	batch, hasOwnEntry := dispatchedBatch{node: m.node, position: r.dispatched, responses: request.Responses}, false
-	for _, entry := range entries {
-		batch.byteCount += entryOverheadBytes + len(entry.Data)
-		hasOwnEntry = hasOwnEntry || entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0
-	}
-	q.batches, q.byteCount = append(q.batches, batch), q.byteCount+batch.byteCount
-	// Changes of configuration wait for the replica's own entries, a handover for all,
-	// and Raft holds back committed entries once it has reached maxApplyingBytes.
-	isAwaited := hasOwnEntry || m.leadership != nil && m.leadership.handover != nil ||
-		q.byteCount >= maxApplyingBytes || r.dispatched.Index < m.commitIndex
-	r.config.ApplyLoop.Post(func() {
-		r.applier.applyEntries(entries)
-		if q.appliedCount.Add(1); isAwaited {
-			r.tasks.post(r.queueReady)
-		}
-	})
+	entries := request.Entries
+	// A handover waits for all entries, and Raft may be holding back further ones.
+	isAwaited := m.leadership != nil && m.leadership.handover != nil || entries[len(entries)-1].GetIndex() < m.commitIndex
+	r.postBatch(dispatchedBatch{node: m.node, responses: request.Responses}, entries, isAwaited)
 	r.postDigests(m, true) // After the entries, which the leader may not have executed on append.
 	for _, entry := range entries {
 		if entry.GetType() != raftpb.EntryNormal && entry.GetIndex() > m.configuration.Index && m.node != nil {
 			r.applyConfiguration(m, entry)
 		}
 	}
+}
+
+// postBatch completes batch from entries, and applies them. If isAwaited, the raft loop learns of that at once.
+func (r *Replica) postBatch(batch dispatchedBatch, entries []*raftpb.Entry, isAwaited bool) {
+	q, last := &r.dispatches, entries[len(entries)-1]
+	r.dispatched = storage.Position{Index: last.GetIndex(), Term: last.GetTerm()}
+	batch.position = r.dispatched
+	for _, entry := range entries {
+		batch.byteCount += entryOverheadBytes + len(entry.Data)
+		// Changes of configuration wait for the replica's own entries.
+		isAwaited = isAwaited || entry.GetType() != raftpb.EntryNormal || len(entry.Data) == 0
+	}
+	q.batches, q.byteCount = append(q.batches, batch), q.byteCount+batch.byteCount
+	// Raft holds back committed entries once it has reached maxApplyingBytes.
+	mustReport := isAwaited || q.byteCount >= maxApplyingBytes
+	r.config.ApplyLoop.Post(func() {
+		r.applier.applyEntries(entries)
+		if q.appliedCount.Add(1); mustReport {
+			r.tasks.post(r.queueReady)
+		}
+	})
 }
 
 // collectApplied advances r.applied. The caller then drains the RawNode, if there is one.

@@ -49,9 +49,9 @@ func TestKnownBugRunningMajorityWaitsForASecondWitness(t *testing.T) {
 	})
 }
 
-func TestKnownBugRebootOfTheOnlyWitnessCausesAColdStart(t *testing.T) {
+func TestKnownBugOldDiskOfTheOnlyWitnessCausesAColdStart(t *testing.T) {
 	c, _, _ := startLaggingCluster(t, 3, 1)
-	restartMachines(c.machines[1])
+	c.machines[1].restartWithoutLastEntries()
 	c.healNetwork()
 	c.waitUntilHealthy()
 	knownbug.ExpectFailure(t, "K20", func() error {

@@ -17,3 +17,9 @@ count 1 after count 2, before and after these changes.
 No fix exists with majority quorums. n2 and n3 have the same memory, disks and messages as in a run in which n2 was only paused and n1 died before the command, and in that run
 they must serve. Dropping the marker would not help, because a snapshot of a running machine restores the process too.
 `TestKnownBugRevertedMemoryLosesAnAcknowledgedEntry` shows it.
+
+Refusing in both runs would mean that three replicas survive no failure of a leader while a follower lags.
+
+A revert by a long time could still be detected, as the marker's lifetime of 2 minutes does for a process that starts. A running process could compare its peers' uptimes with
+its own before it takes any Raft message from a new connection, or read the hypervisor's generation ID. Neither was built: whether they work depends on what a hypervisor
+does to a restored guest's clocks, which no test here can show.

@@ -123,6 +123,9 @@ func (r *Recovery) isRecovering() bool {
 	return !r.isStopped && r.promise == nil && !r.host.GetStatus().IsMember
 }
 
+// IsAwaitingAdmission reports whether the replica is no member, is not frozen, and will not resume.
+func (r *Recovery) IsAwaitingAdmission() bool { return r.isRecovering() && r.resumable == nil }
+
 // discardIdentity ends the current Raft ID for good, with every promise made under it.
 func (r *Recovery) discardIdentity() {
 	r.host.EndMembership()

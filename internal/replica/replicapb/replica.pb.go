@@ -1128,6 +1128,8 @@ type DigestReport struct {
 	Status DigestReport_Status `protobuf:"varint,4,opt,name=status,proto3,enum=quorate.replica.v1.DigestReport_Status" json:"status,omitempty"`
 	// Set with STATUS_HASHED.
 	Digest uint64 `protobuf:"fixed64,5,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender is no member, but its own log reaches the position.
+	NeedsNoAdmission bool `protobuf:"varint,10,opt,name=needs_no_admission,json=needsNoAdmission,proto3" json:"needs_no_admission,omitempty"`
 	// The receiver should take part in the comparison, and reply.
 	IsRequest     bool `protobuf:"varint,6,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1197,6 +1199,13 @@ func (x *DigestReport) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
+}
+
+func (x *DigestReport) GetNeedsNoAdmission() bool {
+	if x != nil {
+		return x.NeedsNoAdmission
+	}
+	return false
 }
 
 func (x *DigestReport) GetIsRequest() bool {
@@ -2098,13 +2107,15 @@ const file_internal_replica_replicapb_replica_proto_rawDesc = "" +
 	"\bprobe_id\x18\t \x01(\x04R\aprobeId\x12!\n" +
 	"\fstate_digest\x18\n" +
 	" \x01(\x06R\vstateDigest\x12.\n" +
-	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\"\x99\x02\n" +
+	"\x13estimated_key_count\x18\v \x01(\rR\x11estimatedKeyCount\"\xc7\x02\n" +
 	"\fDigestReport\x12#\n" +
 	"\rcomparison_id\x18\x01 \x01(\x06R\fcomparisonId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x06R\x04term\x12?\n" +
 	"\x06status\x18\x04 \x01(\x0e2'.quorate.replica.v1.DigestReport.StatusR\x06status\x12\x16\n" +
-	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12\x1d\n" +
+	"\x06digest\x18\x05 \x01(\x06R\x06digest\x12,\n" +
+	"\x12needs_no_admission\x18\n" +
+	" \x01(\bR\x10needsNoAdmission\x12\x1d\n" +
 	"\n" +
 	"is_request\x18\x06 \x01(\bR\tisRequest\"B\n" +
 	"\x06Status\x12\x12\n" +

@@ -313,6 +313,7 @@ func (m *DigestReport) CloneVT() *DigestReport {
 	r.Term = m.Term
 	r.Status = m.Status
 	r.Digest = m.Digest
+	r.NeedsNoAdmission = m.NeedsNoAdmission
 	r.IsRequest = m.IsRequest
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1543,6 +1544,16 @@ func (m *DigestReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsNoAdmission {
+		i--
+		if m.NeedsNoAdmission {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsRequest {
 		i--
 		if m.IsRequest {
@@ -2689,6 +2700,9 @@ func (m *DigestReport) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsRequest {
+		n += 2
+	}
+	if m.NeedsNoAdmission {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5437,6 +5451,26 @@ func (m *DigestReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRequest = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNoAdmission", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNoAdmission = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9414,6 +9448,26 @@ func (m *DigestReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRequest = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsNoAdmission", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsNoAdmission = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -85,7 +85,8 @@ type digestReport struct {
 	raftID uint64
 	tick   int
 	// laterRaftID sent the node's last report after its digest, or is 0.
-	laterRaftID uint64
+	laterRaftID      uint64
+	needsNoAdmission bool
 }
 
 func (d digestReport) agreesWith(other digestReport) bool {
@@ -173,7 +174,7 @@ func (r *Comparer) announcePosition(c *comparison) {
 func (r *Comparer) sendDigestReport(c *comparison, node group.NodeID, lane network.Lane, isRequest bool) {
 	r.config.Host.Send(node, lane, &replicapb.Envelope{DigestReport: &replicapb.DigestReport{
 		ComparisonId: c.id, Index: c.position.Index, Term: c.position.Term,
-		Status: c.own.status, Digest: c.own.digest, IsRequest: isRequest,
+		Status: c.own.status, Digest: c.own.digest, IsRequest: isRequest, NeedsNoAdmission: c.own.needsNoAdmission,
 	}})
 }
 
@@ -221,6 +222,7 @@ func (r *Comparer) HandleReport(from uint64, message *replicapb.DigestReport) {
 	} else {
 		c.reports[node] = digestReport{
 			status: message.Status, digest: message.Digest, raftID: from, tick: r.config.Host.GetTickCount(),
+			needsNoAdmission: message.NeedsNoAdmission,
 		}
 		r.reviewComparison(c)
 	}
@@ -262,6 +264,8 @@ func (r *Comparer) Tick() {
 			r.removeComparison(c)
 			continue
 		}
+		c.own.needsNoAdmission = c.own.status == statusPending && c.position.Index != 0 &&
+			r.config.Host.ApplyWithoutMembership(c.position)
 		isDisputed := slices.ContainsFunc(r.config.Host.GetVoters(), func(node group.NodeID) bool {
 			return c.reports[node].differsFrom(c.own)
 		})

@@ -81,7 +81,7 @@ func (s *Sender) findRemedy(configuration *replicapb.Configuration, c *compariso
 			!membership.HasRaftID(configuration, report.laterRaftID):
 			// It has left the group since its dissent, as an outvoted replica does, and is rebuilt only after its admission.
 			restartedNode = node
-		case node == s.config.NodeID, report.status == statusHashed,
+		case node == s.config.NodeID, report.status == statusHashed, report.needsNoAdmission,
 			report.status == statusPending && membership.HasRaftID(configuration, report.raftID):
 			witnessCount++
 		case membership.IsVoter(configuration, report.raftID):
