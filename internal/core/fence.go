@@ -40,6 +40,17 @@ func (m *Machine) finalizeFence(unixNanos int64) {
 	}
 }
 
+// GetFenceBase returns the time until which lost history may have run commands.
+func (m *Machine) GetFenceBase() int64 { return getFenceBase(m.metadata) }
+
+// correctFence follows finalizeFence.
+func (m *Machine) correctFence(entry *corepb.Entry) {
+	if entry.CorrectedEpochUnixNanos != 0 {
+		m.raiseFence(min(entry.CorrectedEpochUnixNanos, entry.UnixNanos-1))
+		m.outboxes.isChanged = true // PossibleLoss.UntilUnixNanos has changed.
+	}
+}
+
 // IsIDBefore reports whether id has the length of a command ID, and is stamped before unixNanos.
 func IsIDBefore(id []byte, unixNanos int64) bool {
 	return len(id) == commandIDBytes && isStampedBefore(id, unixNanos)

@@ -166,6 +166,7 @@ func (m *Machine) applyItems(data []byte) {
 	m.ledger.recordEntry(ledgerItemsSuffix, data)
 	m.boundFirstReconciliation(entry)
 	m.finalizeFence(entry.UnixNanos)
+	m.correctFence(entry)
 	m.renewCommandSeed(entry)
 	m.entry.budget = newEntryBudget(m.metadata.Version, entry)
 	m.metadata.LogUnixNanos = max(m.metadata.LogUnixNanos, entry.UnixNanos)

@@ -29,10 +29,8 @@ func (c *testCluster) rebootAll(clockError time.Duration) {
 	c.scheduler.RunFor(10 * time.Second)
 }
 
-// retryLostCommand restores all disks to a minute before an acknowledged command. It boots
-// them with clockError, corrects and confirms the clocks, and returns the code of a retry.
-func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
-	c := startThirdProtocolCluster(t)
+// loseCommand restores all disks to a minute before an acknowledged command, and boots them with clockError.
+func (c *testCluster) loseCommand(clockError time.Duration) *wire.Request {
 	c.machines[1].requireSuccess(c.newCommand())
 	c.scheduler.RunFor(time.Minute)
 	oldDisks := map[*machine]*simdisk.Disk{}
@@ -46,11 +44,19 @@ func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
 		m.disk = disk
 	}
 	c.rebootAll(clockError)
+	return lost
+}
+
+// retryLostCommand corrects and confirms the clocks after loseCommand, and returns the code of a retry.
+func retryLostCommand(t *testing.T, clockError time.Duration) wire.Code {
+	c := startThirdProtocolCluster(t)
+	lost := c.loseCommand(clockError)
 	for _, m := range c.machines[1:] {
 		m.process.WallOffset = 0
 		require.NoError(t, m.ConfirmClock())
 	}
 	c.scheduler.RunFor(10 * time.Second)
+	c.machines[1].requireSuccess(c.newCommand())
 	return c.machines[1].sendRequest(lost).Code
 }
 
@@ -75,8 +81,15 @@ func TestFutureLogTimeOfOnePartitionDoesNotBlockAColdStart(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, leader.sendRequest(c.newCommand()).Code)
 }
 
-func TestKnownBugCommonClockErrorWithinLostHistoryAdmitsASecondRun(t *testing.T) {
-	code := retryLostCommand(t, -time.Minute)
+func TestCorrectionOfSlowClocksRaisesTheFence(t *testing.T) {
+	require.Equal(t, wire.Code_CODE_TOO_OLD, retryLostCommand(t, -time.Minute))
+}
+
+func TestKnownBugSlowClocksThatAreNeverCorrectedAdmitASecondRun(t *testing.T) {
+	c := startThirdProtocolCluster(t)
+	lost := c.loseCommand(-time.Minute)
+	c.scheduler.RunFor(time.Minute)
+	code := c.machines[1].sendRequest(lost).Code
 	knownbug.ExpectFailure(t, "K4", func() error {
 		if code == wire.Code_CODE_OK {
 			return fmt.Errorf("the retry of a lost command got %s, expected %s", code, wire.Code_CODE_TOO_OLD)

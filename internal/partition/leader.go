@@ -188,6 +188,7 @@ func (l *leader) proposeEntry() bool {
 
 	if entry.Version >= version.Third {
 		entry.IsArchiveBacklogFull = l.isArchiveBacklogFull()
+		entry.CorrectedEpochUnixNanos = l.getCorrectedEpochTime()
 		entry.OverduePeers, entry.AwaitedEntities = l.channels.ListOverduePeers(), l.listAwaitedEntities()
 	}
 
@@ -267,7 +268,7 @@ func (l *leader) proposeHousekeeping() {
 	// The partition's protocol version rises only with an entry.
 	isUpgradeDue := l.getProtocolVersion() > max(l.machine.GetProtocolVersion(), version.First)
 	unixNanos, _ := l.config.ReadTrustedClock() // proposeEntry requires the trust.
-	isFenceDue := l.machine.CanFinalizeFence(unixNanos)
+	isFenceDue := l.machine.CanFinalizeFence(unixNanos) || l.getCorrectedEpochTime() != 0
 	if len(l.proposals) == 0 && (isUpgradeDue || isFenceDue || isCollectionDue || l.machine.GetDedup().IsCollectingDedupRecords()) {
 		l.proposeEntry()
 	}

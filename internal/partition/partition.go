@@ -110,6 +110,7 @@ type Partition struct {
 	// sessionWaiters wait for this replica to reach their session's position.
 	sessionWaiters []*request
 
+	epochClock  epochClock
 	readChecker readChecker
 	readWitness readWitness
 
@@ -209,6 +210,8 @@ func (p *Partition) Receive(from group.NodeID, payload []byte) {
 			p.leaveEpoch(message.EndedEpoch)
 		case message.DigestReport != nil:
 			p.digests.receiveDigestReport(from, message.DigestReport, message.ReplyRequested)
+		case message.CorrectedEpochUnixNanos != 0:
+			p.receiveCorrectedEpochTime(message.CorrectedEpochUnixNanos)
 		case message.ReadCheckRequest != nil:
 			p.readWitness.receiveRequest(from, message.ReadCheckRequest)
 		case message.ReadCheckReply != nil:

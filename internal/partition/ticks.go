@@ -91,6 +91,7 @@ func (p *Partition) runIdleTick() {
 	if p.machine == nil {
 		return
 	}
+	p.reportCorrectedEpochTime()
 	p.digests.pollDigests(p.digests.tracker.ListDifferingPeers()) // A diverged peer then polls the others.
 	if p.status.CaughtUp && p.machine != nil {
 		p.verifier.AnnounceKey(p.status.Leader)

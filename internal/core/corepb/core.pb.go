@@ -233,8 +233,10 @@ type Entry struct {
 	OverduePeers []uint32 `protobuf:"varint,200,rep,packed,name=overdue_peers,json=overduePeers,proto3" json:"overdue_peers,omitempty"`
 	// From protocol 3: the entities that a send has locked while clients wait. No new attempt of a send locks them.
 	AwaitedEntities []string `protobuf:"bytes,201,rep,name=awaited_entities,json=awaitedEntities,proto3" json:"awaited_entities,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From protocol 3: the time of the last cold start by clocks that have stepped forward since, or 0. It raises the fence.
+	CorrectedEpochUnixNanos int64 `protobuf:"varint,250,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -342,6 +344,13 @@ func (x *Entry) GetAwaitedEntities() []string {
 		return x.AwaitedEntities
 	}
 	return nil
+}
+
+func (x *Entry) GetCorrectedEpochUnixNanos() int64 {
+	if x != nil {
+		return x.CorrectedEpochUnixNanos
+	}
+	return 0
 }
 
 type Item struct {
@@ -3443,8 +3452,10 @@ type PeerMessage struct {
 	CommitRequested  bool              `protobuf:"varint,35,opt,name=commit_requested,json=commitRequested,proto3" json:"commit_requested,omitempty"`
 	ReadCheckRequest *ReadCheckRequest `protobuf:"bytes,50,opt,name=read_check_request,json=readCheckRequest,proto3" json:"read_check_request,omitempty"`
 	ReadCheckReply   *ReadCheckReply   `protobuf:"bytes,51,opt,name=read_check_reply,json=readCheckReply,proto3" json:"read_check_reply,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A follower's value for Entry.corrected_epoch_unix_nanos.
+	CorrectedEpochUnixNanos int64 `protobuf:"varint,52,opt,name=corrected_epoch_unix_nanos,json=correctedEpochUnixNanos,proto3" json:"corrected_epoch_unix_nanos,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *PeerMessage) Reset() {
@@ -3573,6 +3584,13 @@ func (x *PeerMessage) GetReadCheckReply() *ReadCheckReply {
 		return x.ReadCheckReply
 	}
 	return nil
+}
+
+func (x *PeerMessage) GetCorrectedEpochUnixNanos() int64 {
+	if x != nil {
+		return x.CorrectedEpochUnixNanos
+	}
+	return 0
 }
 
 // ReadSet lists reads of a partition's store, without their rows, and has a digest of what they returned.
@@ -3929,7 +3947,7 @@ var File_internal_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xa6\x03\n" +
+	"\x1finternal/core/corepb/core.proto\x12\x0fquorate.core.v1\x1a\x17internal/wire/api.proto\x1a\x1binternal/wire/archive.proto\x1a\x1ainternal/wire/effect.proto\x1a\x18internal/wire/send.proto\"\xe4\x03\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -3942,7 +3960,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\x12created_unix_nanos\x18\xaa\x01 \x01(\x03R\x10createdUnixNanos\x125\n" +
 	"\x17is_archive_backlog_full\x18Z \x01(\bR\x14isArchiveBacklogFull\x12$\n" +
 	"\roverdue_peers\x18\xc8\x01 \x03(\rR\foverduePeers\x12*\n" +
-	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\"\x8b\b\n" +
+	"\x10awaited_entities\x18\xc9\x01 \x03(\tR\x0fawaitedEntities\x12<\n" +
+	"\x1acorrected_epoch_unix_nanos\x18\xfa\x01 \x01(\x03R\x17correctedEpochUnixNanos\"\x8b\b\n" +
 	"\x04Item\x12/\n" +
 	"\acommand\x18\x01 \x01(\v2\x13.quorate.v1.CommandH\x00R\acommand\x12)\n" +
 	"\x05query\x18\x02 \x01(\v2\x11.quorate.v1.QueryH\x00R\x05query\x12D\n" +
@@ -4215,7 +4234,7 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"\rStoredMessage\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12#\n" +
-	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\x86\x06\n" +
+	"\rsender_module\x18Z \x01(\tR\fsenderModule\"\xc3\x06\n" +
 	"\vPeerMessage\x12B\n" +
 	"\rchannel_batch\x18\x01 \x01(\v2\x1d.quorate.core.v1.ChannelBatchR\fchannelBatch\x12%\n" +
 	"\x0ereceiver_epoch\x18\x02 \x01(\x04R\rreceiverEpoch\x12'\n" +
@@ -4232,7 +4251,8 @@ const file_internal_core_corepb_core_proto_rawDesc = "" +
 	"endedEpoch\x12)\n" +
 	"\x10commit_requested\x18# \x01(\bR\x0fcommitRequested\x12O\n" +
 	"\x12read_check_request\x182 \x01(\v2!.quorate.core.v1.ReadCheckRequestR\x10readCheckRequest\x12I\n" +
-	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\"N\n" +
+	"\x10read_check_reply\x183 \x01(\v2\x1f.quorate.core.v1.ReadCheckReplyR\x0ereadCheckReply\x12;\n" +
+	"\x1acorrected_epoch_unix_nanos\x184 \x01(\x03R\x17correctedEpochUnixNanos\"N\n" +
 	"\aReadSet\x12+\n" +
 	"\x05reads\x18\x01 \x03(\v2\x15.quorate.core.v1.ReadR\x05reads\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x83\x01\n" +

@@ -34,6 +34,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Term = m.Term
 	r.CreatedUnixNanos = m.CreatedUnixNanos
 	r.IsArchiveBacklogFull = m.IsArchiveBacklogFull
+	r.CorrectedEpochUnixNanos = m.CorrectedEpochUnixNanos
 	if rhs := m.Seed; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1313,6 +1314,7 @@ func (m *PeerMessage) CloneVT() *PeerMessage {
 	r.CommitRequested = m.CommitRequested
 	r.ReadCheckRequest = m.ReadCheckRequest.CloneVT()
 	r.ReadCheckReply = m.ReadCheckReply.CloneVT()
+	r.CorrectedEpochUnixNanos = m.CorrectedEpochUnixNanos
 	if rhs := m.PreloadRequest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1489,6 +1491,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CorrectedEpochUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorrectedEpochUnixNanos))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.AwaitedEntities) > 0 {
 		for iNdEx := len(m.AwaitedEntities) - 1; iNdEx >= 0; iNdEx-- {
@@ -4690,6 +4699,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CorrectedEpochUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CorrectedEpochUnixNanos))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ReadCheckReply != nil {
 		size, err := m.ReadCheckReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5180,6 +5196,9 @@ func (m *Entry) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CorrectedEpochUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CorrectedEpochUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6577,6 +6596,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 		l = m.ReadCheckReply.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CorrectedEpochUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CorrectedEpochUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7037,6 +7059,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AwaitedEntities = append(m.AwaitedEntities, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedEpochUnixNanos", wireType)
+			}
+			m.CorrectedEpochUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorrectedEpochUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15011,6 +15052,25 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedEpochUnixNanos", wireType)
+			}
+			m.CorrectedEpochUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorrectedEpochUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16079,6 +16139,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AwaitedEntities = append(m.AwaitedEntities, stringValue)
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedEpochUnixNanos", wireType)
+			}
+			m.CorrectedEpochUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorrectedEpochUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23985,6 +24064,25 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CorrectedEpochUnixNanos", wireType)
+			}
+			m.CorrectedEpochUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CorrectedEpochUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
