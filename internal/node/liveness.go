@@ -15,6 +15,13 @@ import (
 // TokenLease is how long a node that cannot learn of revocations goes on trusting its tokens.
 const TokenLease = 30 * time.Second
 
+// A gap of maxRenewalGap in the lease's renewals may hide a change of the topology. The heartbeats that
+// arrive next may be older than that change, so the topology counts as current only after minRenewalDuration.
+const (
+	maxRenewalGap      = time.Second
+	minRenewalDuration = 2 * time.Second
+)
+
 // livenessTracker runs on the gossiper's loop. Any goroutine may read its atomic fields.
 type livenessTracker struct {
 	nodeID group.NodeID
@@ -24,6 +31,8 @@ type livenessTracker struct {
 	isUp atomic.Pointer[map[group.NodeID]bool]
 	// leaseExpiry is the elapsed time at which the token lease ends. It is 0 at the start, so a restart extends nothing.
 	leaseExpiry atomic.Int64
+	// firstRenewalTime is that of the first renewal since the last gap.
+	firstRenewalTime atomic.Int64
 }
 
 type contact struct {
@@ -110,6 +119,22 @@ func (t *livenessTracker) hasQuorumContact(controlReplicas []group.NodeID) bool 
 // hasLease is safe for concurrent use.
 func (t *livenessTracker) hasLease(now time.Duration) bool { return int64(now) < t.leaseExpiry.Load() }
 
+func (t *livenessTracker) getLastRenewalTime() time.Duration {
+	return time.Duration(t.leaseExpiry.Load()) - TokenLease
+}
+
+func (t *livenessTracker) renewLease(now time.Duration) {
+	if now-t.getLastRenewalTime() >= maxRenewalGap {
+		t.firstRenewalTime.Store(int64(now))
+	}
+	t.leaseExpiry.Store(int64(now + TokenLease))
+}
+
+// isRenewedContinuously is safe for concurrent use.
+func (t *livenessTracker) isRenewedContinuously(now time.Duration) bool {
+	return now-t.getLastRenewalTime() < maxRenewalGap && now-time.Duration(t.firstRenewalTime.Load()) >= minRenewalDuration
+}
+
 // getOldestContactTime returns the time before which a contact does not show that a member is up.
 func (g *gossiper) getOldestContactTime() time.Duration {
 	return g.loop.GetElapsed() - getGossipLifetime(len(g.peers)) - 2*relayAllowance
@@ -126,7 +151,7 @@ func (g *gossiper) updateLiveness() {
 	hasContact := g.liveness.hasQuorumContact(g.directory.getControl().getReplicas())
 	// A neighbor of the first release relays no contacts, so the members behind it are unknown, and the neighbors stand for them.
 	if isCatalogCurrent && (hasContact || !doAllRelay && g.isRelaying && !g.isInMinority()) {
-		g.liveness.leaseExpiry.Store(int64(g.loop.GetElapsed() + TokenLease))
+		g.liveness.renewLease(g.loop.GetElapsed())
 	}
 }
 

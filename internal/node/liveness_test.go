@@ -88,3 +88,19 @@ func TestControlLeaderListsAWaitingActivation(t *testing.T) {
 	require.Equal(t, "empty", activations[0].Module)
 	require.Equal(t, []uint32{1}, activations[0].WaitingPartitions)
 }
+
+func TestPeersAreNotCurrentJustAfterAnInterruptionWithinTheTokenLease(t *testing.T) {
+	c := startCluster(t, 1)
+	m := c.machines[3]
+	c.scheduler.RunFor(detectionTime)
+	require.True(t, m.ArePeersCurrent())
+	m.isConnected = false
+	c.scheduler.RunFor(2 * detectionTime)
+	require.True(t, m.HasTokenLease())
+	require.False(t, m.ArePeersCurrent())
+	m.isConnected = true
+	c.scheduler.RunFor(time.Second)
+	require.False(t, m.ArePeersCurrent())
+	c.scheduler.RunFor(detectionTime)
+	require.True(t, m.ArePeersCurrent())
+}

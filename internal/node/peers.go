@@ -60,5 +60,7 @@ func (n *Node) searchConfiguredPeers() {
 }
 
 // ArePeersCurrent reports whether the last Config.SetPeers had the URLs of a topology that
-// the token lease confirms. It is safe for concurrent use.
-func (n *Node) ArePeersCurrent() bool { return n.arePeersCurrent.Load() }
+// the latest renewals of the token lease confirm. It is safe for concurrent use.
+func (n *Node) ArePeersCurrent() bool {
+	return n.arePeersCurrent.Load() && n.gossiper.liveness.isRenewedContinuously(n.config.Runtime.GetElapsed())
+}
