@@ -37,6 +37,7 @@ type host struct {
 	// restarts holds a token once a restart is accepted.
 	restarts       chan struct{}
 	recordRemovals func(context.Context) error
+	checkConfig    func() error
 	// removalMutex keeps an action from beginning while updateRemovalBlock finds none.
 	removalMutex sync.RWMutex
 }
@@ -56,12 +57,15 @@ func (i *instance) openHost() (*host, error) {
 	return &host{
 		Node: i.node, actionSpool: newActionSpool(i.configPath+".actions", i.logger), credentialFile: credentials,
 		executable: i.executable, logger: i.logger, restarts: make(chan struct{}, 1),
-		recordRemovals: i.newRemovalRecorder(i.getTopology),
+		recordRemovals: i.newRemovalRecorder(i.getTopology), checkConfig: i.checkStoredConfig,
 	}, nil
 }
 
 // Restart implements server.Host.
 func (h *host) Restart(ctx context.Context) error {
+	if err := h.checkConfig(); err != nil {
+		return err
+	}
 	if h.executable == "" {
 		return errors.New("its executable is unknown")
 	}

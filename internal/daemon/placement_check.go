@@ -3,9 +3,13 @@ package daemon
 import (
 	"errors"
 	"fmt"
+
+	"github.com/nivara-health/quorate/internal/config"
 )
 
 const placementValueName = "placement/1"
+
+var errPlacementEdited = errors.New("cluster.placement differs from that of the data directory; it is fixed when the cluster is created, so undo the edit")
 
 // checkPlacement refuses a table other than the one under which the store's rows and dedup records were written.
 func (i *instance) checkPlacement() error {
@@ -17,7 +21,15 @@ func (i *instance) checkPlacement() error {
 	if len(stored) == 0 {
 		i.store.SetNodeValue(placementValueName, []byte(digest), nil)
 	} else if string(stored) != digest {
-		return errors.New("cluster.placement differs from that of the data directory; it is fixed when the cluster is created, so undo the edit")
+		return errPlacementEdited
+	}
+	return nil
+}
+
+// checkStoredConfig refuses a restart that checkPlacement would end. A file that this build cannot read may suit the next one.
+func (i *instance) checkStoredConfig() error {
+	if stored, err := config.ReadNode(i.configPath); err == nil && stored.Cluster.Placement.ComputeDigest() != i.config.Cluster.Placement.ComputeDigest() {
+		return errPlacementEdited
 	}
 	return nil
 }

@@ -13,9 +13,10 @@ import (
 func TestRefusesAnEditedPlacement(t *testing.T) {
 	node := createNodes(t, 1, nil)[0]
 	startNodes(node)
-	node.stop()
 	nodeConfig, err := config.ReadNode(node.ConfigPath)
 	require.NoError(t, err)
+	runningConfig := *nodeConfig
+	runningHost := &host{checkConfig: (&instance{configPath: node.ConfigPath, config: &runningConfig}).checkStoredConfig}
 	originalGroups := nodeConfig.Cluster.Placement.NamedGroups
 	writeGroups := func(groups map[string]group.ID) {
 		nodeConfig.Cluster.Placement.NamedGroups = groups
@@ -23,6 +24,8 @@ func TestRefusesAnEditedPlacement(t *testing.T) {
 	}
 
 	writeGroups(map[string]group.ID{"edited": 1})
+	require.ErrorIs(t, runningHost.Restart(t.Context()), errPlacementEdited)
+	node.stop()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	require.ErrorContains(t, node.run(ctx), "cluster.placement differs")
