@@ -59,7 +59,7 @@ type Config struct {
 	SampleLifetime time.Duration
 	// SavedBaseline is the last argument of SaveBaseline since uptime began, or 0.
 	SavedBaseline int64
-	// SaveBaseline may be nil. It must not block.
+	// SaveBaseline may be nil. It must not block. Its argument is negated while the clock disagrees with the peers.
 	SaveBaseline func(baseline int64)
 	Logger       *slog.Logger
 }
@@ -102,7 +102,7 @@ func New(config Config) *Guard {
 		config: config, state: StateUnverified, samples: map[group.NodeID]sample{},
 		savedBaseline: config.SavedBaseline, startedAt: config.GetUptime(), evaluatedAt: config.GetUptime(),
 	}
-	g.baseline.Store(config.SavedBaseline)
+	g.baseline.Store(int64(time.Duration(config.SavedBaseline).Abs()))
 	g.Evaluate()
 	return g
 }
@@ -177,6 +177,7 @@ func (g *Guard) Evaluate() {
 		g.isAgreed.Store(true)
 	case isOpposed && !g.isConfirmed:
 		g.isAgreed.Store(false)
+		g.saveBaseline(-g.baseline.Load())
 		g.setState(StateDisagreeing, offset)
 	}
 	if g.isAgreed.Load() {
@@ -212,7 +213,12 @@ func (g *Guard) comparePeers(offset int64, now time.Duration) (isSupported, isOp
 	}
 	requiredCount := min((peerCount+1)/2, maxRequiredPeerCount)
 	hasBaseline := g.baseline.Load() != 0 && !g.isStepped(offset)
-	hasTrustedSupport := trustedCount >= requiredCount && now-g.startedAt >= g.config.SampleLifetime
+	hasWaited := now-g.startedAt >= g.config.SampleLifetime
+	// The previous process trusted this clock, and would have continued to among the same peers.
+	if g.state == StateUnverified && g.config.SavedBaseline > 0 && hasBaseline && hasWaited && disagreeingCount == 0 {
+		requiredCount = min(requiredCount, 1)
+	}
+	hasTrustedSupport := trustedCount >= requiredCount && hasWaited
 	return agreeingCount >= requiredCount && (hasBaseline || agreeingCount >= peerCount/2 || hasTrustedSupport), false
 }
 
@@ -236,6 +242,10 @@ func (g *Guard) isStepped(offset int64) bool {
 
 func (g *Guard) setBaseline(baseline int64) {
 	g.baseline.Store(baseline)
+	g.saveBaseline(baseline)
+}
+
+func (g *Guard) saveBaseline(baseline int64) {
 	if g.config.SaveBaseline != nil && time.Duration(baseline-g.savedBaseline).Abs() > saveThreshold {
 		g.savedBaseline = baseline
 		g.config.SaveBaseline(baseline)

@@ -179,3 +179,30 @@ func TestConfirmationOverridesPeersUntilNextStep(t *testing.T) {
 	cluster.nodes[0].wallError += time.Hour
 	require.Equal(t, []int{1, 2}, cluster.exchangeReadings(time.Millisecond))
 }
+
+func TestOnePeerSufficesOnlyForAClockThatWasTrustedBeforeTheRestart(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		prepare         func(*testCluster)
+		expectedIndexes []int
+	}{
+		"trusted":  {func(*testCluster) {}, []int{0, 1}},
+		"rebooted": {func(c *testCluster) { c.nodes[0].savedBaseline, c.nodes[1].savedBaseline = 0, 0 }, nil},
+		"stepped":  {func(c *testCluster) { c.nodes[0].wallError, c.nodes[1].wallError = threeDays, threeDays }, nil},
+		"disagreeing": {func(c *testCluster) {
+			for _, node := range c.nodes[2:] {
+				node.wallError = threeDays
+				node.Confirm()
+			}
+			require.Equal(t, []int{2, 3, 4}, c.exchangeReadings(time.Millisecond))
+		}, nil},
+	} {
+		cluster := newTrustedCluster(t)
+		scenario.prepare(cluster)
+		cluster.startNode(cluster.nodes[0])
+		cluster.startNode(cluster.nodes[1])
+		cluster.nodes = cluster.nodes[:2]
+		require.Empty(t, cluster.exchangeReadings(time.Millisecond), name)
+		cluster.uptime += time.Minute
+		require.Equal(t, scenario.expectedIndexes, cluster.exchangeReadings(time.Millisecond), name)
+	}
+}
