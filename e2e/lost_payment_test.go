@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -90,6 +91,23 @@ func (n *nightlyTest) listPayments() (payments []map[string]any, totalCents int)
 		return err
 	}))
 	return payments, totalCents
+}
+
+// writeStatement returns the path of a statement that ends now.
+func (n *nightlyTest) writeStatement(since time.Time, paymentCount int, payments []map[string]any) string {
+	path := filepath.Join(n.directory, "statement.json")
+	statement := map[string]any{"since": since, "until": time.Now(), "payment_count": paymentCount, "payments": payments}
+	require.NoError(n, config.WriteJSONFile(path, statement))
+	return path
+}
+
+// supplyStatement retries, because a statement is refused until the calls of the lost history have expired.
+func (n *nightlyTest) supplyStatement() {
+	waitUntil(n.T, func() error {
+		payments, _ := n.listPayments()
+		path := n.writeStatement(time.Now().Add(-time.Hour), len(payments), payments)
+		return newCommand(n.T, "effects", "match", path, "--cluster", n.clusterFilePath).Run()
+	})
 }
 
 // requirePaid waits until no transfer is pending. The bank and the module must then agree on expectedCents.
@@ -245,46 +263,48 @@ func TestRestoreWithoutListURLNeedsACompleteStatement(t *testing.T) {
 	require.Contains(t, n.run(1, "effects", "end-reconciliation").stderr, "needs the gateway's statement")
 
 	payments, _ := n.listPayments()
-	path := filepath.Join(t.TempDir(), "statement.json")
-	writeStatement := func(since time.Time, payments []map[string]any) {
-		require.NoError(
-			t,
-			config.WriteJSONFile(
-				path,
-				map[string]any{"since": since, "until": time.Now(), "payment_count": 1, "payments": payments},
-			),
-		)
-	}
-	writeStatement(time.Now().Add(-time.Hour), nil)
+	path := n.writeStatement(time.Now().Add(-time.Hour), 1, nil)
 	require.Contains(t, n.run(1, "effects", "match", path).stderr, "the listing has 0 payments, but payment_count is 1")
-	writeStatement(time.Now(), payments)
+	path = n.writeStatement(time.Now(), 1, payments)
 	require.Contains(t, n.run(1, "effects", "match", path).stderr, "expected at least")
-	// It is refused until the calls of the lost cluster have expired.
-	waitUntil(t, func() error {
-		writeStatement(time.Now().Add(-time.Hour), payments)
-		return newCommand(t, "effects", "match", path, "--cluster", n.clusterFilePath).Run()
-	})
+	n.supplyStatement()
 	n.requirePaid(8000)
 	n.requireLostTransfer(false)
 }
 
-func TestOldDataDirectoriesDoNotRepeatALostTransfer(t *testing.T) {
-	n := startNightlyTest(t, true)
+func TestOldDataDirectoriesDoNotRepeatALostTransfer(t *testing.T) { testOldDataDirectories(t, true) }
+
+func TestOldDisksAndArchiveDoNotRepeatALostTransferWithoutListURL(t *testing.T) {
+	testOldDataDirectories(t, false)
+}
+
+// testOldDataDirectories also rolls the archive back unless canList, so that only a statement shows the loss.
+func testOldDataDirectories(t *testing.T, canList bool) {
+	n := startNightlyTest(t, canList)
 	copies := t.TempDir()
+	archiveSource, archiveTarget := filepath.Join(n.directory, "archive"), filepath.Join(copies, "archive")
 	restartNodes := func(action func(node *localcluster.Node, copyPath string) error) {
 		localcluster.KillNodes(n.old.Nodes...)
 		for _, node := range n.old.Nodes {
 			require.NoError(t, action(node, filepath.Join(copies, node.Name)))
 		}
+		if !canList {
+			require.NoError(t, errors.Join(os.RemoveAll(archiveTarget), os.CopyFS(archiveTarget, os.DirFS(archiveSource))))
+			archiveSource, archiveTarget = archiveTarget, archiveSource
+		}
 		require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
 	}
+	settleTransfer := func(date string) {
+		n.runTransfer(date)
+		if !canList && strings.Contains(n.run(0, "status").stdout, "bank is held") {
+			n.supplyStatement()
+		}
+		n.requirePaid(8000)
+	}
 	restartNodes((*localcluster.Node).CopyData)
-	n.runTransfer("2027-01-01")
-	n.requirePaid(8000)
-
+	settleTransfer("2027-01-01")
 	restartNodes((*localcluster.Node).RollBackData)
-	n.runTransfer("2027-01-02")
-	n.requirePaid(8000)
+	settleTransfer("2027-01-02")
 	n.requireLostTransfer(false)
 }
 

@@ -172,6 +172,7 @@ func TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart(t *testing.T
 	n := startNightlyTest(t, false)
 	localcluster.KillNodes(n.old.Nodes...)
 	require.NoError(t, errors.Join(localcluster.StartNodes(n.old.Nodes...), n.old.WaitUntilServing(t.Context())))
+	n.supplyStatement()
 	n.runTransfer("2027-01-01")
 	n.requirePaid(8000)
 	node, err := config.ReadNode(n.old.Nodes[0].ConfigPath)

@@ -29,9 +29,7 @@ func (m *Machine) beginEpoch(epoch *group.Epoch) {
 	archive := m.ledger.GetArchiveState()
 	record.ArchivedIndex, record.ArchivedTreeSize = archive.ArchivedIndex, archive.ArchivedTreeSize
 	m.lineage.endTerm()
-	if m.lineage.addEpoch(record); epoch.Forced && !record.Forced {
-		m.lineage.markEpochForced(epoch.ID)
-	}
+	m.lineage.addEpoch(record)
 	if !epoch.Genesis {
 		m.raiseFence(max(epoch.UnixNanos, m.metadata.LogUnixNanos))
 		m.outboxes.beginReconciliation()
@@ -56,8 +54,6 @@ func (m *Machine) boundFirstReconciliation(entry *corepb.Entry) {
 type Lineage struct {
 	// epochs is in ascending order.
 	epochs []*corepb.Epoch
-	// forcedEpochIDs are the forced epochs whose record does not say so.
-	forcedEpochIDs []uint64
 	// lastIndexByTerm holds each EndedTerm: at most one for each election.
 	lastIndexByTerm map[termID]uint64
 
@@ -69,7 +65,6 @@ type Lineage struct {
 
 func (l *Lineage) loadEpochs() {
 	l.epochs = readAll[corepb.Epoch](l.store, epochPrefix)
-	l.loadForcedEpochs()
 }
 
 func (l *Lineage) addEpoch(epoch *corepb.Epoch) {

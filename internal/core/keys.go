@@ -45,7 +45,6 @@ const (
 	ledgerArtifactPrefix = 'a' // code hash -> compressed Artifact
 	ledgerChangePrefix   = 'c' // index after the block's last leaf -> block of the change feed
 	ledgerEntryPrefix    = 'e' // log index, suffix -> Entry or Epoch
-	ledgerForcedPrefix   = 'f' // epoch ID -> 1; see forced_epoch.go
 	ledgerItemsSuffix    = 'i'
 	ledgerEpochSuffix    = 'e'
 )

@@ -26,8 +26,6 @@ type PossibleLoss struct {
 	// SinceUnixNanos is the log time at which the kept history ended, and UntilUnixNanos the time of the last cold
 	// start.
 	SinceUnixNanos, UntilUnixNanos int64
-	// IsForced is true if an operator has accepted a loss of data since the last release.
-	IsForced bool
 	// ReleasedClusterID is empty if no hold was ever released.
 	ReleasedClusterID string
 	// ReleasedEpoch is the epoch of the last release, or 0.
@@ -44,9 +42,6 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 	}
 	if since == 0 || state.GetReleasedEpoch() == o.lineage.GetEpoch() {
 		return loss, false
-	}
-	for _, epoch := range o.lineage.epochs {
-		loss.IsForced = loss.IsForced || o.lineage.isForced(epoch) && epoch.Id > state.GetReleasedEpoch()
 	}
 	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
 	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos

@@ -38,26 +38,26 @@ func (c *testCluster) releaseHold(epoch uint64) wire.Code {
 
 func TestPossibleLossLastsUntilItsEpochIsReleased(t *testing.T) {
 	c := newTestClusterAtVersion(t, version.Second, 0)
-	requireLoss := func(expectedSinceUnixNanos int64, isForced bool) {
+	requireLoss := func(expectedSinceUnixNanos int64) {
 		t.Helper()
 		c.reopen(0)
 		loss, found := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
 		require.Equal(
 			t,
-			[]any{expectedSinceUnixNanos != 0, expectedSinceUnixNanos, isForced},
-			[]any{found, loss.SinceUnixNanos, loss.IsForced},
+			[]any{expectedSinceUnixNanos != 0, expectedSinceUnixNanos},
+			[]any{found, loss.SinceUnixNanos},
 		)
 	}
-	requireLoss(0, false)
+	requireLoss(0)
 	firstEnd := c.coldStartWithoutLoss(true)
 	firstEpoch := c.partitions[0].lineage.GetEpoch()
 	c.coldStartWithoutLoss(false)
 	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.releaseHold(firstEpoch))
-	requireLoss(firstEnd, true)
+	requireLoss(firstEnd)
 
 	require.Equal(t, wire.Code_CODE_OK, c.releaseHold(firstEpoch+1))
-	requireLoss(0, false)
-	requireLoss(c.coldStartWithoutLoss(false), false)
+	requireLoss(0)
+	requireLoss(c.coldStartWithoutLoss(false))
 }
 
 func TestProtocolOneRecordsNoMatching(t *testing.T) {
@@ -65,6 +65,16 @@ func TestProtocolOneRecordsNoMatching(t *testing.T) {
 	c.coldStartWithoutLoss(true)
 	require.False(t, c.partitions[0].lineage.ListEpochs()[1].Forced)
 	require.Equal(t, wire.Code_CODE_NOT_FOUND, c.releaseHold(c.partitions[0].lineage.GetEpoch()))
+}
+
+func TestColdStartOfAFirstProtocolStateIsAPossibleLossAfterTheUpgrade(t *testing.T) {
+	c := newTestClusterAtVersion(t, version.First, 0)
+	c.coldStartWithoutLoss(true)
+	c.protocolVersion = version.Third
+	c.applyItems(0)
+	c.reopen(0)
+	_, found := c.partitions[0].outboxes.FindPossibleLoss(coretest.Gateway)
+	require.True(t, found)
 }
 
 func TestOnlyAHeldIntentCanBeDeclined(t *testing.T) {

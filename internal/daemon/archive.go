@@ -98,7 +98,7 @@ func (i *instance) openArchive() (archive *checkpoint.Archive, closeArchive func
 		}
 	}
 	archive = &checkpoint.Archive{
-		Client: servedArchive{lossCachingArchive{client, i.config.DataDirectory}, i},
+		Client: servedArchive{client, i},
 		RunTask: func(timeout time.Duration, task func(context.Context)) {
 			go func() {
 				ctx, cancel := context.WithTimeout(ctx, timeout)

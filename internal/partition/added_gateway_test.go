@@ -21,6 +21,7 @@ func TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt(t *testing.T) {
 	for epochID := uint64(2); epochID <= 3; epochID++ {
 		g.beginEpoch(epochID)
 		c.RunFor(5 * time.Second)
+		c.releaseHold()
 		cluster := g.getLeader().config.Cluster
 		cluster.Gateways = append(cluster.Gateways[:1], config.Gateway{Name: "unused"})
 		require.True(t, hasLoss("added"))

@@ -10,7 +10,6 @@ import (
 	"gocloud.dev/blob/memblob"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -150,26 +149,13 @@ func TestColdStartThatLostArchivedEntriesHoldsPayments(t *testing.T) {
 	require.False(t, c.isNextIntentPaid(), "a further cold start must keep the hold")
 }
 
-func TestColdStartWithoutALossHoldsPaymentsUntilTheArchiveAnswers(t *testing.T) {
-	c := newArchivedCluster(t)
-	c.RunFor(5 * time.Second)
-	c.archiveErr = errors.New("outage")
-	c.group.beginEpoch(2)
-	require.False(t, c.isNextIntentPaid())
-	c.archiveErr = nil
-	c.RunFor(5 * time.Second)
-	require.EqualValues(t, 1, c.countAppliedIntents())
-}
-
 func TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments(t *testing.T) {
 	c := newArchivedCluster(t)
 	c.loseAPayment(time.Second)
-	knownbug.ExpectFailure(t, "contracts/old_disks_pay_twice", func() error {
-		if c.isNextIntentPaid() {
-			return errors.New("a gateway without list_url was paid although a payment is lost")
-		}
-		return nil
-	})
+	require.False(t, c.isNextIntentPaid())
+	c.releaseHold()
+	c.RunFor(5 * time.Second)
+	require.EqualValues(t, 1, c.countAppliedIntents())
 }
 
 func TestColdStartLogsALostChangeOfScope(t *testing.T) {

@@ -1,14 +1,12 @@
 package partition
 
-// Old copies of all disks look like a power loss to the replicas. The archive can tell
-// them apart: it holds entries that the history after the cold start lacks.
+// Old copies of all disks can lose a change of key scope. The archive shows such a loss if it
+// holds entries that the history after the cold start lacks, and it has the scopes of that period.
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -26,23 +24,21 @@ type archivedLoss struct {
 	scopeTermByGateway map[string]uint64
 }
 
-// mayHaveLostArchivedEntries reports whether an epoch after the last release lacks entries that
-// the archive holds. It is true until the archive has answered, and begins to ask it.
-func (p *Partition) mayHaveLostArchivedEntries(gateway string, possible core.PossibleLoss) bool {
-	loss := &p.paymentHolds.archivedLoss
-	switch {
-	case p.config.Archive == nil:
-		return false
-	case loss.checkedEpoch == p.machine.GetLineage().GetEpoch():
-		hasLost := loss.discardingEpoch > possible.ReleasedEpoch
-		if hasLost && p.leader != nil {
-			p.leader.logLostScopes(gateway, possible.SinceUnixNanos)
+// checkLostScopes calls logLostScopes for each held gateway, if an epoch after its last release lacks
+// entries that the archive holds. After a restore, the config lists the lost scopes instead.
+func (l *leader) checkLostScopes() {
+	archived, cluster := &l.paymentHolds.archivedLoss, l.config.Cluster
+	for _, hold := range l.paymentHolds.list {
+		loss, found := l.machine.GetOutboxes().FindPossibleLoss(hold.Gateway)
+		switch {
+		case !found || l.config.Archive == nil || archived.isChecking:
+		case cluster.IsRestored && loss.ReleasedClusterID != cluster.ID:
+		case archived.checkedEpoch != l.machine.GetLineage().GetEpoch():
+			l.checkArchivedLoss()
+		case archived.discardingEpoch > loss.ReleasedEpoch:
+			l.logLostScopes(hold.Gateway, loss.SinceUnixNanos)
 		}
-		return hasLost
-	case !loss.isChecking:
-		p.checkArchivedLoss()
 	}
-	return true
 }
 
 func (p *Partition) checkArchivedLoss() {
@@ -50,15 +46,14 @@ func (p *Partition) checkArchivedLoss() {
 	loss.isChecking = true
 	finishCheck := func() {
 		if loss.isChecking = false; p.leader != nil {
-			p.leader.refreshPaymentHolds()
+			p.leader.checkLostScopes()
 		}
 	}
 	p.config.Archive.RunTask(lossCheckTimeout, func(ctx context.Context) {
 		epochID, err := p.config.Archive.Client.FindDiscardingEpoch(ctx, p.config.ID, epochs, p.config.Cluster)
 		p.loop.Post(func() {
 			if err != nil && !loss.isFailing {
-				p.config.Logger.Error("cannot compare the cold start with the archive; payments without a list_url are held",
-					"partition", p.config.ID, "error", err)
+				p.config.Logger.Error("cannot compare the cold start with the archive", "partition", p.config.ID, "error", err)
 			}
 			if loss.isFailing = err != nil; loss.isFailing {
 				p.loop.PostAfter(lossCheckRetryDelay, finishCheck)
@@ -69,18 +64,6 @@ func (p *Partition) checkArchivedLoss() {
 			finishCheck()
 		})
 	})
-}
-
-// refreshPaymentHolds derives the holds of the last executed entry again. They take effect with its release.
-func (l *leader) refreshPaymentHolds() {
-	holds := l.listCurrentHolds()
-	if unreleased := slices.Concat(l.outputs.unconfirmed, l.outputs.uncommitted); len(unreleased) > 0 {
-		unreleased[len(unreleased)-1].paymentHolds = holds
-	} else if l.released.Position.Index == l.outputs.getExecutedIndex() {
-		if l.updatePaymentHolds(holds); l.executor != nil {
-			l.executor.Notify()
-		}
-	}
 }
 
 // logLostScopes logs again, once in a term, a change of key scope that the archive records since the loss began.

@@ -23,20 +23,17 @@ type paymentHolds struct {
 func (p *Partition) IsHoldingPayments() bool { return p.paymentHolds.isHolding.Load() }
 
 // listPaymentHolds derives the holds from the replicated state and the config. A
-// cold start cannot tell an old disk from a current one, so each is matched if the
-// gateway can list its payments. Otherwise only a loss that is known, or that the archive shows, waits for an operator.
+// cold start cannot tell an old disk from a current one, and the archive may lack the same entries, so each is matched.
 func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 	machine, cluster := p.machine, p.config.Cluster
 	for index := range cluster.Gateways {
 		gateway := &cluster.Gateways[index]
 		loss, found := machine.GetOutboxes().FindPossibleLoss(gateway.Name)
-		isRestored := cluster.IsRestored && loss.ReleasedClusterID != cluster.ID
-		if !found || !isRestored && !p.mayHaveLostArchivedEntries(gateway.Name, loss) &&
-			gateway.ListURL == "" && !loss.IsForced {
+		if !found {
 			continue
 		}
 		until := loss.UntilUnixNanos + int64(matching.GetSettlingTime(gateway))
-		if isRestored {
+		if cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
 			until += int64(supersededStopTime)
 		}
 		holds = append(holds, &wire.PaymentHold{
@@ -115,7 +112,8 @@ func (h *paymentHolds) addToStatus(status *wire.PartitionStatus) {
 
 // updatePaymentHolds replaces the executor if the holds change, so that none keeps a held intent in memory.
 func (l *leader) updatePaymentHolds(holds []*wire.PaymentHold) {
-	if !l.paymentHolds.replace(holds) || l.executor == nil {
+	hasChanged := l.paymentHolds.replace(holds)
+	if l.checkLostScopes(); !hasChanged || l.executor == nil {
 		return
 	}
 	l.stopExecutor()

@@ -15,10 +15,28 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
+// sendOperation sends operation to the leader of partition 0.
+func (c *testCluster) sendOperation(operation *wire.EffectOperation) *wire.Response {
+	c.lastSerial++
+	operation.OperationId, operation.Gateway = coretest.MakeID(c.GetUnixNanos(), c.lastSerial), coretest.Gateway
+	return c.groups[0].getLeader().call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
+}
+
+func (c *testCluster) sendMatchingStep(step *wire.MatchingStep) *wire.Response {
+	return c.sendOperation(&wire.EffectOperation{Action: wire.EffectAction_EFFECT_ACTION_MATCH, Matching: step})
+}
+
+func (c *testCluster) releaseHold() {
+	release := &wire.HoldRelease{Epoch: c.groups[0].getLeader().machine.GetLineage().GetEpoch()}
+	response := c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}})
+	require.Equal(c.t, wire.Code_CODE_OK, response.Code, response.Message)
+}
+
 func TestProtocolTwoEndsNoReconciliationWithPendingIntents(t *testing.T) {
 	c := newTestClusterAtVersion(t, 1, 1, 3, version.Second)
 	c.groups[0].beginEpoch(2)
 	c.RunFor(5 * time.Second)
+	c.releaseHold()
 	c.operateOutbox(wire.EffectAction_EFFECT_ACTION_PAUSE)
 	c.call(c.newCommand("emit:a/1:claim", "a/1"))
 	require.Contains(t, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Message, "has pending intents")
@@ -47,6 +65,8 @@ func TestIntentDeclinedInLostHistoryWithoutAReplacementIsNotSent(t *testing.T) {
 	c.gateway.InterceptCall, c.gateway.Bank.Settings.Down = nil, false
 	callCount := len(c.gateway.Log.Calls)
 	g.beginEpoch(2)
+	c.RunFor(5 * time.Second)
+	c.releaseHold()
 	c.RunFor(time.Minute)
 	knownbug.ExpectFailure(t, "K2", func() error {
 		if len(c.gateway.Log.Calls) > callCount {

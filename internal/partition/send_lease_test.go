@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -49,9 +48,5 @@ func TestLeadershipIsConfirmedOnlyOnceEarlierEntriesAreReleased(t *testing.T) {
 }
 
 func (c *testCluster) operateOutbox(action wire.EffectAction) *wire.Response {
-	c.lastSerial++
-	operation := &wire.EffectOperation{
-		OperationId: coretest.MakeID(c.GetUnixNanos(), c.lastSerial), Action: action, Gateway: coretest.Gateway,
-	}
-	return c.groups[0].getLeader().call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
+	return c.sendOperation(&wire.EffectOperation{Action: action})
 }

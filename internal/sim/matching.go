@@ -44,10 +44,9 @@ func parseNightlyTransfer(body []byte) *nightlyTransfer {
 	return transfer
 }
 
-// isEveryLossMatched is false if old disks can go unnoticed, because the gateway cannot list its payments.
-// Protocol 1 has no matching, so there it is true only if no history is lost.
+// isEveryLossMatched is false if history is lost under protocol 1, which has no matching.
 func (v *verifier) isEveryLossMatched() bool {
-	return v.cluster.Gateways[0].ListURL != "" && !v.keepsOldestProtocol || v.mode == ModeRestore || v.mode == ModeMinority
+	return !v.keepsOldestProtocol || v.mode == ModeRestore || v.mode == ModeMinority
 }
 
 func (o *operator) startNightlyTransfers() {

@@ -7,10 +7,7 @@ cold start.
 
 **Cause.** The archive's answer was kept only in memory.
 
-**Fix.** Each replica keeps it in its data directory (`internal/daemon/loss_cache.go`). A logged release was rejected:
-it would also shorten the period of a later statement.
-
-**Cost.** A replica that is rebuilt or moved during such an outage still holds while it leads, until the archive answers
-or reconciliation has ended.
+**Fix.** At first each replica kept it in its data directory. Now [every cold start is matched](old_disks_pay_twice.md), and the
+log records the release.
 
 **Test.** `TestRestartInAnArchiveOutageKeepsPayingAfterAnEarlierColdStart` fails without the fix. The script passes.

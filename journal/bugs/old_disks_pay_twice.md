@@ -4,19 +4,15 @@
 
 **Symptom.** After a rollback of all disks, a nightly transfer paid one claim again: 20,000 of 10,000 cents.
 
-**Cause.** To the replicas that is a power loss, which holds payments only if the gateway can list them.
+**Cause.** To the replicas that is a power loss, which held payments only if the gateway could list them.
 
-**Fix.** After a cold start, a partition asks the archive whether it holds entries that the new history lacks
-(`internal/partition/archived_loss.go`). If so, and until the archive has answered, a gateway without `list_url` is held
-for a statement.
+**Fix.** Every cold start holds payments. Without `list_url`, the hold waits for a statement.
 
-**Still open:** disks that lack only entries that were never archived, which is the last 2 s or an archive outage.
-Nothing but the gateway then remembers the payment. Closing that needs either a statement after every power loss, or no
-payment before its entry is archived, which would stop payouts in each archive outage. Neither was built.
+The first fix held payments only if the archive had entries that the disks lacked. That missed the last 2 s, an archive outage,
+and an archive that is rolled back with the disks. Paying only for archived entries was rejected too: it misses the last case,
+adds 2 s to every payment, and stops payouts in each archive outage. Only the gateway certainly remembers a payment.
 
-**Cost.** Without `list_url`, payments after a cold start wait for the archive.
+**Cost.** Without `list_url`, an operator must supply a statement after every cold start, also a power loss that lost nothing.
 
-**Test.** `TestColdStartThatLostArchivedEntriesHoldsPayments` and
-`TestColdStartWithoutALossHoldsPaymentsUntilTheArchiveAnswers` fail without the fix.
-`TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments` is the expected failure of the open part. The script pays
-10,000 cents.
+**Test.** `TestColdStartThatLostOnlyUnarchivedEntriesHoldsPayments` and, on real processes,
+`TestOldDisksAndArchiveDoNotRepeatALostTransferWithoutListURL` fail without the fix.
