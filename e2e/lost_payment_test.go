@@ -177,8 +177,8 @@ func (n *nightlyTest) restoreToDevCluster() {
 }
 
 // restoreToOwnNodes keeps the old stub and the old gateway config.
-func (n *nightlyTest) restoreToOwnNodes() {
-	n.restoreBackup("--node-url", fmt.Sprintf("http://127.0.0.1:%d", reserveBasePort(n.T)))
+func (n *nightlyTest) restoreToOwnNodes(flags ...string) {
+	n.restoreBackup(append(flags, "--node-url", fmt.Sprintf("http://127.0.0.1:%d", reserveBasePort(n.T)))...)
 	file, err := client.LoadClusterFile(n.clusterFilePath)
 	require.NoError(n, err)
 	startInBackground(n.T, newCommand(n.T, file.Nodes[0].Command[1:]...))
@@ -189,7 +189,7 @@ func (n *nightlyTest) waitUntilServing() {
 	waitUntil(n.T, func() error {
 		output, err := newCommand(n.T, "status", "--cluster", n.clusterFilePath).Output()
 		if err == nil &&
-			(strings.Count(string(output), "serving") != 2 || strings.Contains(string(output), "not serving")) {
+			(strings.Count(string(output), "serving") != n.old.PartitionCount || strings.Contains(string(output), "not serving")) {
 			err = fmt.Errorf("the status is %s", output)
 		}
 		return err

@@ -1,5 +1,11 @@
 package sdk
 
+import (
+	"slices"
+
+	"github.com/nivara-health/quorate/sdk/internal/codec"
+)
+
 // LostPayment is a request that the gateway applied, and that the cluster's
 // history lacks or has with another payload, as after a restore.
 type LostPayment[Payload any] struct {
@@ -19,6 +25,10 @@ type LostPaymentResult struct {
 	// ReplacesEarlier says that the lost payment may have replaced an intent that the lost history had declined.
 	// The entity's pending intents are then never sent without an operator. It is implied unless SendsHeld is set.
 	ReplacesEarlier bool `quorate:"2,replaces_earlier"`
+	// SubjectFields are the names, as in their tags, of the payload's top-level fields that together say what it
+	// pays for. An intent of the effect with the same values under another key, of any entity and at any later
+	// time, is then never sent without an operator. Strings are compared without their letter case and padding.
+	SubjectFields []string `quorate:"3,subject_fields"`
 }
 
 // LostPaymentHandler declares the handler that books a lost payment of the
@@ -31,7 +41,16 @@ type LostPaymentResult struct {
 func (e *Effect[Payload]) LostPaymentHandler(
 	name string, function func(*Context, LostPayment[Payload]) (LostPaymentResult, error), entity EntityDeclaration,
 ) Handler {
-	handler := Command(name, function, entity).HideFromClients()
+	runAndCheck := func(ctx *Context, lost LostPayment[Payload]) (LostPaymentResult, error) {
+		result, err := function(ctx, lost)
+		for _, fieldName := range result.SubjectFields {
+			if !slices.ContainsFunc(e.compiled.Plan.Fields, func(field codec.Field) bool { return field.Name == fieldName }) {
+				return result, Reject("invalid_subject_field", "SubjectFields has "+fieldName+", which is no field of the payload")
+			}
+		}
+		return result, err
+	}
+	handler := Command(name, runAndCheck, entity).HideFromClients()
 	handler.effectName = e.compiled.Name
 	return handler
 }

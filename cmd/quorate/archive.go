@@ -206,7 +206,11 @@ type archiveAcceptGapCommand struct {
 
 func (c *archiveAcceptGapCommand) Run(ctx context.Context) error {
 	return c.useStore(ctx, func(store *blobstore.Store) error {
-		if err := ledger.NewArchive(store).AcceptGap(ctx, c.Partition, c.LogIndex); err != nil {
+		archive := ledger.NewArchive(store)
+		if err := archive.RecordUnknownResolutions(ctx, c.Partition, time.Now().UnixNano()); err != nil {
+			return err
+		}
+		if err := archive.AcceptGap(ctx, c.Partition, c.LogIndex); err != nil {
 			return err
 		}
 		fmt.Printf("Partition %d continues after log index %d. Create a backup now: none rolls forward across a gap.\n",

@@ -4,7 +4,8 @@ package core
 // partition and for any gateway. From protocol 3, each of them therefore carries the periods in which its causes were due
 // or ran, and the outbox that finally gets an intent compares those with its own ended reconciliations.
 //
-// Old periods are dropped, or a recurring timer would stay under reconciliation for good.
+// Old periods are dropped, or a recurring timer would stay under reconciliation for good. The keys that lost
+// history has paid stay under it regardless (intent_marks.go).
 
 import (
 	"github.com/nivara-health/quorate/internal/core/corepb"

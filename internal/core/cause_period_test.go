@@ -2,8 +2,6 @@ package core
 
 import (
 	"bytes"
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +9,6 @@ import (
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/execution"
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -95,15 +92,4 @@ func listDailyPaymentStarts(t *testing.T) (starts []int64, since int64) {
 func TestRecurringTimerLeavesAnEndedReconciliation(t *testing.T) {
 	starts, since := listDailyPaymentStarts(t)
 	require.Equal(t, []int64{since, since, since, since, since, 0, 0}, starts)
-}
-
-// Had the lost history lasted a week, it would have made all seven payments.
-func TestEndedReconciliationCoversAChainOfTimersAsLongAsTheLostHistory(t *testing.T) {
-	starts, _ := listDailyPaymentStarts(t)
-	knownbug.ExpectFailure(t, "backup/end_reconciliation_before_follow_up", func() error {
-		if index := slices.Index(starts, 0); index >= 0 {
-			return fmt.Errorf("the payment at index %d is sent without a look-up", index)
-		}
-		return nil
-	})
 }

@@ -89,6 +89,8 @@ func (o *operationRunner) applyMatchingStep(identity requestIdentity, operation 
 		refusal = g.releaseHold(step.Release)
 	case *wire.MatchingStep_Reopen:
 		refusal = g.reopenPayments(step.Reopen.GetPayments())
+	case *wire.MatchingStep_Mark:
+		refusal = g.markIntents(step.Mark)
 	default:
 		refusal = newRefusal(wire.Code_CODE_INVALID_REQUEST, "the operation has no matching step")
 	}

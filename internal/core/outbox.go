@@ -154,6 +154,12 @@ func (o *OutboxTable) readIntent(storeKey []byte, effectKey string) *wire.Intent
 	return intent
 }
 
+// HasIntent reports whether the outbox of gateway has an intent, in any state, with sequence and key. Check Err afterwards.
+func (o *OutboxTable) HasIntent(gateway string, sequence uint64, key string) bool {
+	return o.readIntent(makeIntentKey(pendingPrefix, gateway, sequence), key) != nil ||
+		o.readIntent(makeIntentKey(parkedPrefix, gateway, sequence), key) != nil
+}
+
 // ListOutboxes returns the outboxes, for reading, sorted by gateway.
 func (o *OutboxTable) ListOutboxes() []*wire.OutboxState { return o.states }
 

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
@@ -36,8 +37,8 @@ type delivery struct {
 	scope uint64
 	// isBoundToScope is true once a send was refused by a status that a retrying proxy can give after an applied copy.
 	isBoundToScope bool
-	// mayBeReplaced is that of the wire.Intent.
-	mayBeReplaced bool
+	// reviewReason, unless it is empty, is why lost history forbids every send.
+	reviewReason string
 	// isForeign is true if the latest call was a look-up that cannot authorize a send:
 	// it was outside that scope, or the payment may have been made under another key.
 	isForeign bool
@@ -49,11 +50,13 @@ type delivery struct {
 	retryTime time.Duration
 }
 
-func (d *delivery) getForeignReason() string {
-	if d.mayBeReplaced {
+func (d *delivery) getForeignReason() string { return cmp.Or(d.reviewReason, foreignScopeReason) }
+
+func getReviewReason(intent *wire.Intent) string {
+	if intent.ReviewReason == "" && intent.MayBeReplaced {
 		return "a lost payment of its entity may have replaced it; see 'quorate effects lost'"
 	}
-	return foreignScopeReason
+	return intent.ReviewReason
 }
 
 // getSendTimeout returns how long from now a send of d cannot apply it a second
@@ -93,7 +96,7 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	isBodyLoaded := w.reloadBody(d)
 	e.readClocks()
 	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
-	d.isForeign = d.mayBeReplaced || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
+	d.isForeign = d.reviewReason != "" || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
 	call.Timeout = w.getSendTimeout(d, reconcileSinceUnixNanos)
 	switch {

@@ -145,8 +145,8 @@ func (w *window) loadIntent(intent *wire.Intent) {
 	loaded := &delivery{
 		sequence: intent.Sequence, leafIndex: w.lastLeafIndex, key: strings.Clone(intent.Key),
 		entity: strings.Clone(intent.Entity), reconcileSinceUnixNanos: intent.ReconcileSinceUnixNanos,
-		mayBeReplaced: intent.MayBeReplaced,
-		createdTime:   now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
+		reviewReason: getReviewReason(intent),
+		createdTime:  now.addDuration(time.Duration(intent.CreatedUnixNanos - now.unixNanos)),
 	}
 	if intent.Sequence <= w.scopes.inheritedSequence {
 		stepInherited.Record()

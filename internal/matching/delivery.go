@@ -44,6 +44,7 @@ func (p *pass) deliverPayments(done func(error)) {
 	deliverAll(func(deliveryErr error) {
 		runSteps(
 			done,
+			p.markSubjects,
 			func(done func(error)) { p.writeRecords(changed, done) },
 			func(done func(error)) { done(deliveryErr) },
 		)
@@ -87,6 +88,8 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 			if err == nil {
 				record.State, record.Detail = wire.LostPaymentState_LOST_PAYMENT_STATE_ACCEPTED, ""
 				record.Effect, record.DeclinesHeld = target.delivery.Effect, !result.SendsHeld
+				subject := &wire.PaymentSubject{Module: target.delivery.Module, Effect: record.Effect, Fields: result.SubjectFields}
+				p.addSubjectMark(subject, record.Body)
 			}
 			done(err)
 		})

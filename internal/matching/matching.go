@@ -8,7 +8,8 @@
 //  1. List the gateway's payments, once every call of the lost history has expired.
 //  2. Find those whose key no partition has emitted, or has pending with another body.
 //  3. Record each as a lost payment on RecordPartition, and give it to its module.
-//  4. If none is open, decline the intents that a module or an operator chose to, and release.
+//  4. If none is open, mark the keys that lost history has paid or resolved (marks.go).
+//  5. Decline the intents that a module or an operator chose to, and release.
 //
 // Every step is idempotent and checks its epoch, so any number of nodes may run
 // passes at once. The package is deterministic, and all its work runs on one loop.
@@ -25,6 +26,7 @@ import (
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/loop"
+	"github.com/nivara-health/quorate/internal/partition/checkpoint"
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -54,6 +56,8 @@ type Config struct {
 	ClusterConfig *config.Cluster
 	Loop          loop.Loop
 	Client        executor.Client
+	// Archive may be nil; no resolution is then recorded.
+	Archive *checkpoint.Archive
 	// ListHoldingPartitions returns the partitions that this node leads and that have a hold.
 	ListHoldingPartitions func() []group.ID
 	Logger                *slog.Logger

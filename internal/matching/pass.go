@@ -9,6 +9,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -32,6 +33,10 @@ type pass struct {
 	// scope is the key scope of this pass's calls. hasOtherScope is true if a lost payment may have had another.
 	scope         uint64
 	hasOtherScope bool
+	// resolutions are the archive's records of the period, for all gateways.
+	resolutions []ledger.Resolution
+	// subjectMarks are those of the payments that modules have accepted in this pass.
+	subjectMarks wire.IntentMarkList
 }
 
 func (p *pass) run(done func(error)) {
@@ -43,7 +48,8 @@ func (p *pass) run(done func(error)) {
 	}
 	// A payment is recorded before its module is told, so that the operator sees it whatever happens next.
 	runSteps(finish, p.readHolds, p.selectComparison, p.compareListing, p.readRecords, p.reopenRecords,
-		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.declineHeldIntents, p.releaseHolds)
+		p.recordPayments, p.deliverPayments, p.readRecords, p.requireAllClosed, p.readResolutions, p.markKeys,
+		p.declineHeldIntents, p.releaseHolds)
 }
 
 func (p *pass) readHolds(done func(error)) {
@@ -201,6 +207,11 @@ func (p *pass) declineHeldIntents(done func(error)) {
 			closedTimes[record.Effect] = max(closedTimes[record.Effect], record.ClosedUnixNanos+int64(clockSkewMargin))
 		}
 	}
+	// An operator may have resolved such an intent as applied, after paying by other means.
+	isResolved := map[string]bool{}
+	for _, resolution := range p.resolutions {
+		isResolved[resolution.Key] = true
+	}
 	p.runForEach(len(p.holds), func(partition int, done func(error)) {
 		if p.holds[partition] == nil || len(closedTimes) == 0 {
 			done(nil)
@@ -211,7 +222,7 @@ func (p *pass) declineHeldIntents(done func(error)) {
 			for _, intent := range page.Intents {
 				// An older intent may have been paid before the listing begins. So has a listed one, unless it is
 				// booked as lost.
-				isUnpaid := p.comparison.candidates[intent.Key] == nil || p.isBookedAsLost(intent.Key)
+				isUnpaid := p.comparison.candidates[intent.Key] == nil && !isResolved[intent.Key] || p.isBookedAsLost(intent.Key)
 				if intent.IsPending && isUnpaid && intent.CreatedUnixNanos >= p.holds[partition].SinceUnixNanos &&
 					intent.CreatedUnixNanos <= max(closedTimes[""], closedTimes[intent.Effect]) {
 					declined = append(declined, &wire.ScannedIntent{Sequence: intent.Sequence, Key: intent.Key})

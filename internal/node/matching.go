@@ -9,6 +9,7 @@ func (n *Node) createMatcher() *matching.Matcher {
 	return matching.New(matching.Config{
 		Cluster: n, ClusterConfig: n.config.Cluster, Loop: n.config.Runtime.NewLoop("matching"),
 		Client: n.config.GatewayClient, ListHoldingPartitions: n.listHoldingPartitions, Logger: n.config.Logger,
+		Archive: n.config.Archive,
 	})
 }
 

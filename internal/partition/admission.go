@@ -48,6 +48,9 @@ func (l *leader) admit(r *request) {
 		l.requests.refuse(r, wire.Code_CODE_NOT_FOUND, "version %x is not staged", stage.CodeHash)
 		return
 	}
+	if l.deferUntilRecorded(r) {
+		return
+	}
 	l.waitStartTime = cmp.Or(l.waitStartTime, r.arrival)
 	l.requests.flow.Enqueue(r, getPriority(r.Request), l.loop.GetElapsed())
 	l.triggerPropose()
@@ -59,7 +62,7 @@ func (l *leader) refuseQueuedIfUnavailable() {
 		return
 	}
 	if reason := l.getUnavailableReason(); reason != "" {
-		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resolve them.
+		// Payouts continue while the archive's backlog is full, so an operator must be able to pause and resend them.
 		admitsOperations := l.isArchiveBacklogFull() && l.getUnreadableReason() == ""
 		var admitted []*request
 		for r, isFound := l.requests.flow.Dequeue(); isFound; r, isFound = l.requests.flow.Dequeue() {

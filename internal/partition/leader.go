@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/executor"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/partition/channel"
 	"github.com/nivara-health/quorate/internal/partition/checkpoint"
@@ -59,6 +60,8 @@ type leader struct {
 	nextLostEpochCheckTime time.Duration
 	// executor is nil while the partition is halted.
 	executor *executor.Executor
+	// resolutionExpiries has the elapsed time until which the archive's record admits each resolution.
+	resolutionExpiries map[ledger.Resolution]time.Duration
 }
 
 func newLeader(p *Partition) *leader {

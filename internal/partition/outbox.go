@@ -27,7 +27,8 @@ func (l *leader) ScanPendingIntents(gateway string, firstSequence uint64, visit 
 	lastSequence := l.findOutbox(gateway).GetLastSequence()
 	l.machine.GetOutboxes().ScanIntents(gateway, true, firstSequence, func(intent *wire.Intent) bool {
 		intent.MayBeReplaced = l.machine.GetOutboxes().MayBeReplaced(intent)
-		return intent.Sequence <= lastSequence && visit(intent)
+		l.machine.GetOutboxes().ApplyMarks(intent)
+		return intent.Sequence <= lastSequence && l.machine.Err() == nil && visit(intent)
 	})
 }
 

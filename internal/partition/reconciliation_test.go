@@ -1,16 +1,12 @@
 package partition
 
 import (
-	"errors"
-	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/core/coretest"
-	"github.com/nivara-health/quorate/internal/executor"
-	"github.com/nivara-health/quorate/internal/knownbug"
 	"github.com/nivara-health/quorate/internal/version"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -43,35 +39,4 @@ func TestProtocolTwoEndsNoReconciliationWithPendingIntents(t *testing.T) {
 	c.operateOutbox(wire.EffectAction_EFFECT_ACTION_RESUME)
 	c.RunFor(time.Second)
 	require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
-}
-
-func TestIntentDeclinedInLostHistoryWithoutAReplacementIsNotSent(t *testing.T) {
-	c := newTestCluster(t, 1, 1, 3)
-	g := c.groups[0]
-	c.gateway.Bank.Settings.Down = true
-	c.call(c.newCommand("emit:a/1:claim", "a/1"))
-	c.RunFor(time.Second)
-	keptEntryCount, key := len(g.log), c.gateway.Log.Calls[0].Key
-	c.gateway.InterceptCall = func(executor.Call) *executor.Reply { return &executor.Reply{Status: http.StatusBadRequest} }
-	c.RunFor(10 * time.Second)
-	operation := &wire.EffectOperation{
-		OperationId: coretest.MakeID(c.GetUnixNanos(), 0), Action: wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED,
-		Gateway: coretest.Gateway, Sequence: 1, Key: key,
-	}
-	request := &wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
-	require.Equal(t, wire.Code_CODE_OK, g.getLeader().call(request).Code)
-
-	g.rollBack(keptEntryCount)
-	c.gateway.InterceptCall, c.gateway.Bank.Settings.Down = nil, false
-	callCount := len(c.gateway.Log.Calls)
-	g.beginEpoch(2)
-	c.RunFor(5 * time.Second)
-	c.releaseHold()
-	c.RunFor(time.Minute)
-	knownbug.ExpectFailure(t, "K2", func() error {
-		if len(c.gateway.Log.Calls) > callCount {
-			return errors.New("the declined intent was sent")
-		}
-		return nil
-	})
 }

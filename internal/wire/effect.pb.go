@@ -248,7 +248,9 @@ type Intent struct {
 	// Lost history may have declined the intent and paid under another key. Set only for the executor.
 	MayBeReplaced bool `protobuf:"varint,23,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	// From protocol 3. Empty if a client's command emitted the intent outside an ended reconciliation.
-	CausePeriods  []*CausePeriod `protobuf:"bytes,24,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
+	CausePeriods []*CausePeriod `protobuf:"bytes,24,rep,name=cause_periods,json=causePeriods,proto3" json:"cause_periods,omitempty"`
+	// Why the intent needs review unless a look-up finds it. Set only for the executor.
+	ReviewReason  string `protobuf:"bytes,25,opt,name=review_reason,json=reviewReason,proto3" json:"review_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,13 @@ func (x *Intent) GetCausePeriods() []*CausePeriod {
 		return x.CausePeriods
 	}
 	return nil
+}
+
+func (x *Intent) GetReviewReason() string {
+	if x != nil {
+		return x.ReviewReason
+	}
+	return ""
 }
 
 // CausePeriod is the log time in which consecutive steps that led to a send or an intent were due or ran.
@@ -1095,7 +1104,7 @@ var File_internal_wire_effect_proto protoreflect.FileDescriptor
 const file_internal_wire_effect_proto_rawDesc = "" +
 	"\n" +
 	"\x1ainternal/wire/effect.proto\x12\n" +
-	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\x9b\x05\n" +
+	"quorate.v1\x1a\x1cinternal/wire/matching.proto\"\xc0\x05\n" +
 	"\x06Intent\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x10\n" +
@@ -1116,7 +1125,8 @@ const file_internal_wire_effect_proto_rawDesc = "" +
 	"\x1areconcile_since_unix_nanos\x18\x15 \x01(\x03R\x17reconcileSinceUnixNanos\x12*\n" +
 	"\x11resend_leaf_index\x18\x16 \x01(\x04R\x0fresendLeafIndex\x12&\n" +
 	"\x0fmay_be_replaced\x18\x17 \x01(\bR\rmayBeReplaced\x12<\n" +
-	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\"^\n" +
+	"\rcause_periods\x18\x18 \x03(\v2\x17.quorate.v1.CausePeriodR\fcausePeriods\x12#\n" +
+	"\rreview_reason\x18\x19 \x01(\tR\freviewReason\"^\n" +
 	"\vCausePeriod\x12(\n" +
 	"\x10start_unix_nanos\x18\x01 \x01(\x03R\x0estartUnixNanos\x12%\n" +
 	"\x0eduration_nanos\x18\x02 \x01(\x03R\rdurationNanos\"\xc8\x01\n" +

@@ -77,6 +77,62 @@ func (LostPaymentState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_matching_proto_rawDescGZIP(), []int{0}
 }
 
+// IntentMarkKind is what lost history has done. Of two kinds for one key, the greater applies.
+type IntentMarkKind int32
+
+const (
+	IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED IntentMarkKind = 0
+	// It has paid under the key. The intent is under reconciliation.
+	IntentMarkKind_INTENT_MARK_KIND_PAID IntentMarkKind = 1
+	// An operator may have resolved the key. The intent needs review unless a look-up finds it.
+	IntentMarkKind_INTENT_MARK_KIND_RESOLVED IntentMarkKind = 2
+	// It has paid for the same subject. The intent needs review likewise, unless its key has a mark.
+	IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT IntentMarkKind = 3
+)
+
+// Enum value maps for IntentMarkKind.
+var (
+	IntentMarkKind_name = map[int32]string{
+		0: "INTENT_MARK_KIND_UNSPECIFIED",
+		1: "INTENT_MARK_KIND_PAID",
+		2: "INTENT_MARK_KIND_RESOLVED",
+		3: "INTENT_MARK_KIND_SAME_SUBJECT",
+	}
+	IntentMarkKind_value = map[string]int32{
+		"INTENT_MARK_KIND_UNSPECIFIED":  0,
+		"INTENT_MARK_KIND_PAID":         1,
+		"INTENT_MARK_KIND_RESOLVED":     2,
+		"INTENT_MARK_KIND_SAME_SUBJECT": 3,
+	}
+)
+
+func (x IntentMarkKind) Enum() *IntentMarkKind {
+	p := new(IntentMarkKind)
+	*p = x
+	return p
+}
+
+func (x IntentMarkKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (IntentMarkKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_matching_proto_enumTypes[1].Descriptor()
+}
+
+func (IntentMarkKind) Type() protoreflect.EnumType {
+	return &file_internal_wire_matching_proto_enumTypes[1]
+}
+
+func (x IntentMarkKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use IntentMarkKind.Descriptor instead.
+func (IntentMarkKind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{1}
+}
+
 type MatchingScanKind int32
 
 const (
@@ -112,11 +168,11 @@ func (x MatchingScanKind) String() string {
 }
 
 func (MatchingScanKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_matching_proto_enumTypes[1].Descriptor()
+	return file_internal_wire_matching_proto_enumTypes[2].Descriptor()
 }
 
 func (MatchingScanKind) Type() protoreflect.EnumType {
-	return &file_internal_wire_matching_proto_enumTypes[1]
+	return &file_internal_wire_matching_proto_enumTypes[2]
 }
 
 func (x MatchingScanKind) Number() protoreflect.EnumNumber {
@@ -125,7 +181,7 @@ func (x MatchingScanKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MatchingScanKind.Descriptor instead.
 func (MatchingScanKind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{2}
 }
 
 // MatchingState is an outbox's replicated record of payment matching. Protocol version 1 has none.
@@ -142,8 +198,10 @@ type MatchingState struct {
 	UnacknowledgedCount uint64 `protobuf:"varint,5,opt,name=unacknowledged_count,json=unacknowledgedCount,proto3" json:"unacknowledged_count,omitempty"`
 	// No lost payment has replaced an intent with a greater sequence. From protocol 3.
 	LastReplaceableSequence uint64 `protobuf:"varint,10,opt,name=last_replaceable_sequence,json=lastReplaceableSequence,proto3" json:"last_replaceable_sequence,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Unset until the first mark. From protocol 3.
+	Marks         *IntentMarkState `protobuf:"bytes,11,opt,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -216,6 +274,13 @@ func (x *MatchingState) GetLastReplaceableSequence() uint64 {
 		return x.LastReplaceableSequence
 	}
 	return 0
+}
+
+func (x *MatchingState) GetMarks() *IntentMarkState {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
 }
 
 // PaymentHold says that a partition makes no call to a gateway until its payments have been matched.
@@ -417,6 +482,7 @@ type LostPaymentResult struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SendsHeld       bool                   `protobuf:"varint,1,opt,name=sends_held,json=sendsHeld,proto3" json:"sends_held,omitempty"`
 	ReplacesEarlier bool                   `protobuf:"varint,2,opt,name=replaces_earlier,json=replacesEarlier,proto3" json:"replaces_earlier,omitempty"`
+	SubjectFields   []string               `protobuf:"bytes,3,rep,name=subject_fields,json=subjectFields,proto3" json:"subject_fields,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -465,6 +531,262 @@ func (x *LostPaymentResult) GetReplacesEarlier() bool {
 	return false
 }
 
+func (x *LostPaymentResult) GetSubjectFields() []string {
+	if x != nil {
+		return x.SubjectFields
+	}
+	return nil
+}
+
+// PaymentSubject names the fields of an effect's payload that say what it pays for.
+type PaymentSubject struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Module        string                 `protobuf:"bytes,1,opt,name=module,proto3" json:"module,omitempty"`
+	Effect        string                 `protobuf:"bytes,2,opt,name=effect,proto3" json:"effect,omitempty"`
+	Fields        []string               `protobuf:"bytes,3,rep,name=fields,proto3" json:"fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentSubject) Reset() {
+	*x = PaymentSubject{}
+	mi := &file_internal_wire_matching_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentSubject) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentSubject) ProtoMessage() {}
+
+func (x *PaymentSubject) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_matching_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentSubject.ProtoReflect.Descriptor instead.
+func (*PaymentSubject) Descriptor() ([]byte, []int) {
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PaymentSubject) GetModule() string {
+	if x != nil {
+		return x.Module
+	}
+	return ""
+}
+
+func (x *PaymentSubject) GetEffect() string {
+	if x != nil {
+		return x.Effect
+	}
+	return ""
+}
+
+func (x *PaymentSubject) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+// IntentMark applies to present and future intents.
+type IntentMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An idempotency key, or a result of PaymentSubject.MakeMarkKey. Empty in the store.
+	Key  string         `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Kind IntentMarkKind `protobuf:"varint,2,opt,name=kind,proto3,enum=quorate.v1.IntentMarkKind" json:"kind,omitempty"`
+	// The start of the loss in which the key was paid, or 0.
+	SinceUnixNanos int64 `protobuf:"varint,3,opt,name=since_unix_nanos,json=sinceUnixNanos,proto3" json:"since_unix_nanos,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IntentMark) Reset() {
+	*x = IntentMark{}
+	mi := &file_internal_wire_matching_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntentMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntentMark) ProtoMessage() {}
+
+func (x *IntentMark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_matching_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntentMark.ProtoReflect.Descriptor instead.
+func (*IntentMark) Descriptor() ([]byte, []int) {
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *IntentMark) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *IntentMark) GetKind() IntentMarkKind {
+	if x != nil {
+		return x.Kind
+	}
+	return IntentMarkKind_INTENT_MARK_KIND_UNSPECIFIED
+}
+
+func (x *IntentMark) GetSinceUnixNanos() int64 {
+	if x != nil {
+		return x.SinceUnixNanos
+	}
+	return 0
+}
+
+// IntentMarkList adds marks, and its other fields, to those of an outbox.
+type IntentMarkList struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Marks                 []*IntentMark          `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`
+	Subjects              []*PaymentSubject      `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	UnknownUntilUnixNanos int64                  `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *IntentMarkList) Reset() {
+	*x = IntentMarkList{}
+	mi := &file_internal_wire_matching_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntentMarkList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntentMarkList) ProtoMessage() {}
+
+func (x *IntentMarkList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_matching_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntentMarkList.ProtoReflect.Descriptor instead.
+func (*IntentMarkList) Descriptor() ([]byte, []int) {
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *IntentMarkList) GetMarks() []*IntentMark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *IntentMarkList) GetSubjects() []*PaymentSubject {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *IntentMarkList) GetUnknownUntilUnixNanos() int64 {
+	if x != nil {
+		return x.UnknownUntilUnixNanos
+	}
+	return 0
+}
+
+// IntentMarkState summarizes the marks of an outbox.
+type IntentMarkState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The outbox's last_sequence at the last mark. No mark applies to an intent that an operator has resent since.
+	LastSequence uint64 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
+	// The subjects that have marks.
+	Subjects []*PaymentSubject `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
+	// An operator may have resolved any intent that was created up to this log time.
+	UnknownUntilUnixNanos int64 `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *IntentMarkState) Reset() {
+	*x = IntentMarkState{}
+	mi := &file_internal_wire_matching_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IntentMarkState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IntentMarkState) ProtoMessage() {}
+
+func (x *IntentMarkState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_matching_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IntentMarkState.ProtoReflect.Descriptor instead.
+func (*IntentMarkState) Descriptor() ([]byte, []int) {
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *IntentMarkState) GetLastSequence() uint64 {
+	if x != nil {
+		return x.LastSequence
+	}
+	return 0
+}
+
+func (x *IntentMarkState) GetSubjects() []*PaymentSubject {
+	if x != nil {
+		return x.Subjects
+	}
+	return nil
+}
+
+func (x *IntentMarkState) GetUnknownUntilUnixNanos() int64 {
+	if x != nil {
+		return x.UnknownUntilUnixNanos
+	}
+	return 0
+}
+
 // MatchingStep is the argument of EFFECT_ACTION_MATCH. Each step is idempotent.
 type MatchingStep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -476,6 +798,7 @@ type MatchingStep struct {
 	//	*MatchingStep_Release
 	//	*MatchingStep_Acknowledge
 	//	*MatchingStep_Reopen
+	//	*MatchingStep_Mark
 	Step          isMatchingStep_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -483,7 +806,7 @@ type MatchingStep struct {
 
 func (x *MatchingStep) Reset() {
 	*x = MatchingStep{}
-	mi := &file_internal_wire_matching_proto_msgTypes[4]
+	mi := &file_internal_wire_matching_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +818,7 @@ func (x *MatchingStep) String() string {
 func (*MatchingStep) ProtoMessage() {}
 
 func (x *MatchingStep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[4]
+	mi := &file_internal_wire_matching_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +831,7 @@ func (x *MatchingStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingStep.ProtoReflect.Descriptor instead.
 func (*MatchingStep) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MatchingStep) GetStep() isMatchingStep_Step {
@@ -572,6 +895,15 @@ func (x *MatchingStep) GetReopen() *LostPaymentList {
 	return nil
 }
 
+func (x *MatchingStep) GetMark() *IntentMarkList {
+	if x != nil {
+		if x, ok := x.Step.(*MatchingStep_Mark); ok {
+			return x.Mark
+		}
+	}
+	return nil
+}
+
 type isMatchingStep_Step interface {
 	isMatchingStep_Step()
 }
@@ -602,6 +934,11 @@ type MatchingStep_Reopen struct {
 	Reopen *LostPaymentList `protobuf:"bytes,10,opt,name=reopen,proto3,oneof"`
 }
 
+type MatchingStep_Mark struct {
+	// From protocol 3.
+	Mark *IntentMarkList `protobuf:"bytes,11,opt,name=mark,proto3,oneof"`
+}
+
 func (*MatchingStep_Record) isMatchingStep_Step() {}
 
 func (*MatchingStep_Deliver) isMatchingStep_Step() {}
@@ -614,6 +951,8 @@ func (*MatchingStep_Acknowledge) isMatchingStep_Step() {}
 
 func (*MatchingStep_Reopen) isMatchingStep_Step() {}
 
+func (*MatchingStep_Mark) isMatchingStep_Step() {}
+
 type LostPaymentList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Payments      []*LostPayment         `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
@@ -623,7 +962,7 @@ type LostPaymentList struct {
 
 func (x *LostPaymentList) Reset() {
 	*x = LostPaymentList{}
-	mi := &file_internal_wire_matching_proto_msgTypes[5]
+	mi := &file_internal_wire_matching_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +974,7 @@ func (x *LostPaymentList) String() string {
 func (*LostPaymentList) ProtoMessage() {}
 
 func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[5]
+	mi := &file_internal_wire_matching_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +987,7 @@ func (x *LostPaymentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentList.ProtoReflect.Descriptor instead.
 func (*LostPaymentList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LostPaymentList) GetPayments() []*LostPayment {
@@ -672,7 +1011,7 @@ type LostPaymentDelivery struct {
 
 func (x *LostPaymentDelivery) Reset() {
 	*x = LostPaymentDelivery{}
-	mi := &file_internal_wire_matching_proto_msgTypes[6]
+	mi := &file_internal_wire_matching_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +1023,7 @@ func (x *LostPaymentDelivery) String() string {
 func (*LostPaymentDelivery) ProtoMessage() {}
 
 func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[6]
+	mi := &file_internal_wire_matching_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +1036,7 @@ func (x *LostPaymentDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentDelivery.ProtoReflect.Descriptor instead.
 func (*LostPaymentDelivery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostPaymentDelivery) GetKey() string {
@@ -740,7 +1079,7 @@ type HeldIntentList struct {
 
 func (x *HeldIntentList) Reset() {
 	*x = HeldIntentList{}
-	mi := &file_internal_wire_matching_proto_msgTypes[7]
+	mi := &file_internal_wire_matching_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +1091,7 @@ func (x *HeldIntentList) String() string {
 func (*HeldIntentList) ProtoMessage() {}
 
 func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[7]
+	mi := &file_internal_wire_matching_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +1104,7 @@ func (x *HeldIntentList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldIntentList.ProtoReflect.Descriptor instead.
 func (*HeldIntentList) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HeldIntentList) GetEpoch() uint64 {
@@ -793,7 +1132,7 @@ type HoldRelease struct {
 
 func (x *HoldRelease) Reset() {
 	*x = HoldRelease{}
-	mi := &file_internal_wire_matching_proto_msgTypes[8]
+	mi := &file_internal_wire_matching_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +1144,7 @@ func (x *HoldRelease) String() string {
 func (*HoldRelease) ProtoMessage() {}
 
 func (x *HoldRelease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[8]
+	mi := &file_internal_wire_matching_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +1157,7 @@ func (x *HoldRelease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRelease.ProtoReflect.Descriptor instead.
 func (*HoldRelease) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldRelease) GetEpoch() uint64 {
@@ -847,7 +1186,7 @@ type LostPaymentAcknowledgement struct {
 
 func (x *LostPaymentAcknowledgement) Reset() {
 	*x = LostPaymentAcknowledgement{}
-	mi := &file_internal_wire_matching_proto_msgTypes[9]
+	mi := &file_internal_wire_matching_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1198,7 @@ func (x *LostPaymentAcknowledgement) String() string {
 func (*LostPaymentAcknowledgement) ProtoMessage() {}
 
 func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[9]
+	mi := &file_internal_wire_matching_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1211,7 @@ func (x *LostPaymentAcknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPaymentAcknowledgement.ProtoReflect.Descriptor instead.
 func (*LostPaymentAcknowledgement) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostPaymentAcknowledgement) GetKeys() []string {
@@ -907,7 +1246,7 @@ type MatchingScan struct {
 
 func (x *MatchingScan) Reset() {
 	*x = MatchingScan{}
-	mi := &file_internal_wire_matching_proto_msgTypes[10]
+	mi := &file_internal_wire_matching_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1258,7 @@ func (x *MatchingScan) String() string {
 func (*MatchingScan) ProtoMessage() {}
 
 func (x *MatchingScan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[10]
+	mi := &file_internal_wire_matching_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1271,7 @@ func (x *MatchingScan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingScan.ProtoReflect.Descriptor instead.
 func (*MatchingScan) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MatchingScan) GetKind() MatchingScanKind {
@@ -962,7 +1301,7 @@ type MatchingPage struct {
 
 func (x *MatchingPage) Reset() {
 	*x = MatchingPage{}
-	mi := &file_internal_wire_matching_proto_msgTypes[11]
+	mi := &file_internal_wire_matching_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1313,7 @@ func (x *MatchingPage) String() string {
 func (*MatchingPage) ProtoMessage() {}
 
 func (x *MatchingPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[11]
+	mi := &file_internal_wire_matching_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1326,7 @@ func (x *MatchingPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchingPage.ProtoReflect.Descriptor instead.
 func (*MatchingPage) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MatchingPage) GetNextCursor() []byte {
@@ -1033,7 +1372,7 @@ type ScannedIntent struct {
 
 func (x *ScannedIntent) Reset() {
 	*x = ScannedIntent{}
-	mi := &file_internal_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_wire_matching_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1384,7 @@ func (x *ScannedIntent) String() string {
 func (*ScannedIntent) ProtoMessage() {}
 
 func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_matching_proto_msgTypes[12]
+	mi := &file_internal_wire_matching_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1397,7 @@ func (x *ScannedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedIntent.ProtoReflect.Descriptor instead.
 func (*ScannedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_wire_matching_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_matching_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ScannedIntent) GetSequence() uint64 {
@@ -1108,7 +1447,7 @@ var File_internal_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/matching.proto\x12\n" +
-	"quorate.v1\"\xa2\x02\n" +
+	"quorate.v1\"\xd5\x02\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
@@ -1117,7 +1456,8 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"open_count\x18\x04 \x01(\x04R\topenCount\x121\n" +
 	"\x14unacknowledged_count\x18\x05 \x01(\x04R\x13unacknowledgedCount\x12:\n" +
 	"\x19last_replaceable_sequence\x18\n" +
-	" \x01(\x04R\x17lastReplaceableSequence\"\xf4\x01\n" +
+	" \x01(\x04R\x17lastReplaceableSequence\x121\n" +
+	"\x05marks\x18\v \x01(\v2\x1b.quorate.v1.IntentMarkStateR\x05marks\"\xf4\x01\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
@@ -1133,11 +1473,29 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\rdeclines_held\x18\x06 \x01(\bR\fdeclinesHeld\x12\x16\n" +
 	"\x06effect\x18\a \x01(\tR\x06effect\x12*\n" +
 	"\x11closed_unix_nanos\x18\b \x01(\x03R\x0fclosedUnixNanos\x12'\n" +
-	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\"]\n" +
+	"\x0fis_acknowledged\x18\t \x01(\bR\x0eisAcknowledged\"\x84\x01\n" +
 	"\x11LostPaymentResult\x12\x1d\n" +
 	"\n" +
 	"sends_held\x18\x01 \x01(\bR\tsendsHeld\x12)\n" +
-	"\x10replaces_earlier\x18\x02 \x01(\bR\x0freplacesEarlier\"\xfa\x02\n" +
+	"\x10replaces_earlier\x18\x02 \x01(\bR\x0freplacesEarlier\x12%\n" +
+	"\x0esubject_fields\x18\x03 \x03(\tR\rsubjectFields\"X\n" +
+	"\x0ePaymentSubject\x12\x16\n" +
+	"\x06module\x18\x01 \x01(\tR\x06module\x12\x16\n" +
+	"\x06effect\x18\x02 \x01(\tR\x06effect\x12\x16\n" +
+	"\x06fields\x18\x03 \x03(\tR\x06fields\"x\n" +
+	"\n" +
+	"IntentMark\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x1a.quorate.v1.IntentMarkKindR\x04kind\x12(\n" +
+	"\x10since_unix_nanos\x18\x03 \x01(\x03R\x0esinceUnixNanos\"\xaf\x01\n" +
+	"\x0eIntentMarkList\x12,\n" +
+	"\x05marks\x18\x01 \x03(\v2\x16.quorate.v1.IntentMarkR\x05marks\x126\n" +
+	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
+	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\"\xa7\x01\n" +
+	"\x0fIntentMarkState\x12#\n" +
+	"\rlast_sequence\x18\x01 \x01(\x04R\flastSequence\x126\n" +
+	"\bsubjects\x18\x02 \x03(\v2\x1a.quorate.v1.PaymentSubjectR\bsubjects\x127\n" +
+	"\x18unknown_until_unix_nanos\x18\x03 \x01(\x03R\x15unknownUntilUnixNanos\"\xac\x03\n" +
 	"\fMatchingStep\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06record\x12;\n" +
 	"\adeliver\x18\x02 \x01(\v2\x1f.quorate.v1.LostPaymentDeliveryH\x00R\adeliver\x126\n" +
@@ -1145,7 +1503,8 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\v2\x17.quorate.v1.HoldReleaseH\x00R\arelease\x12J\n" +
 	"\vacknowledge\x18\x05 \x01(\v2&.quorate.v1.LostPaymentAcknowledgementH\x00R\vacknowledge\x125\n" +
 	"\x06reopen\x18\n" +
-	" \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06reopenB\x06\n" +
+	" \x01(\v2\x1b.quorate.v1.LostPaymentListH\x00R\x06reopen\x120\n" +
+	"\x04mark\x18\v \x01(\v2\x1a.quorate.v1.IntentMarkListH\x00R\x04markB\x06\n" +
 	"\x04step\"F\n" +
 	"\x0fLostPaymentList\x123\n" +
 	"\bpayments\x18\x01 \x03(\v2\x17.quorate.v1.LostPaymentR\bpayments\"q\n" +
@@ -1186,7 +1545,12 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x17LOST_PAYMENT_STATE_OPEN\x10\x00\x12\x1f\n" +
 	"\x1bLOST_PAYMENT_STATE_ACCEPTED\x10\x01\x12\"\n" +
 	"\x1eLOST_PAYMENT_STATE_RESUBMITTED\x10\x02\x12!\n" +
-	"\x1dLOST_PAYMENT_STATE_OVERRIDDEN\x10\x03*u\n" +
+	"\x1dLOST_PAYMENT_STATE_OVERRIDDEN\x10\x03*\x8f\x01\n" +
+	"\x0eIntentMarkKind\x12 \n" +
+	"\x1cINTENT_MARK_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15INTENT_MARK_KIND_PAID\x10\x01\x12\x1d\n" +
+	"\x19INTENT_MARK_KIND_RESOLVED\x10\x02\x12!\n" +
+	"\x1dINTENT_MARK_KIND_SAME_SUBJECT\x10\x03*u\n" +
 	"\x10MatchingScanKind\x12\x1b\n" +
 	"\x17MATCHING_SCAN_KIND_KEYS\x10\x00\x12\x1e\n" +
 	"\x1aMATCHING_SCAN_KIND_INTENTS\x10\x01\x12$\n" +
@@ -1204,43 +1568,54 @@ func file_internal_wire_matching_proto_rawDescGZIP() []byte {
 	return file_internal_wire_matching_proto_rawDescData
 }
 
-var file_internal_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_matching_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_wire_matching_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_matching_proto_goTypes = []any{
 	(LostPaymentState)(0),              // 0: quorate.v1.LostPaymentState
-	(MatchingScanKind)(0),              // 1: quorate.v1.MatchingScanKind
-	(*MatchingState)(nil),              // 2: quorate.v1.MatchingState
-	(*PaymentHold)(nil),                // 3: quorate.v1.PaymentHold
-	(*LostPayment)(nil),                // 4: quorate.v1.LostPayment
-	(*LostPaymentResult)(nil),          // 5: quorate.v1.LostPaymentResult
-	(*MatchingStep)(nil),               // 6: quorate.v1.MatchingStep
-	(*LostPaymentList)(nil),            // 7: quorate.v1.LostPaymentList
-	(*LostPaymentDelivery)(nil),        // 8: quorate.v1.LostPaymentDelivery
-	(*HeldIntentList)(nil),             // 9: quorate.v1.HeldIntentList
-	(*HoldRelease)(nil),                // 10: quorate.v1.HoldRelease
-	(*LostPaymentAcknowledgement)(nil), // 11: quorate.v1.LostPaymentAcknowledgement
-	(*MatchingScan)(nil),               // 12: quorate.v1.MatchingScan
-	(*MatchingPage)(nil),               // 13: quorate.v1.MatchingPage
-	(*ScannedIntent)(nil),              // 14: quorate.v1.ScannedIntent
+	(IntentMarkKind)(0),                // 1: quorate.v1.IntentMarkKind
+	(MatchingScanKind)(0),              // 2: quorate.v1.MatchingScanKind
+	(*MatchingState)(nil),              // 3: quorate.v1.MatchingState
+	(*PaymentHold)(nil),                // 4: quorate.v1.PaymentHold
+	(*LostPayment)(nil),                // 5: quorate.v1.LostPayment
+	(*LostPaymentResult)(nil),          // 6: quorate.v1.LostPaymentResult
+	(*PaymentSubject)(nil),             // 7: quorate.v1.PaymentSubject
+	(*IntentMark)(nil),                 // 8: quorate.v1.IntentMark
+	(*IntentMarkList)(nil),             // 9: quorate.v1.IntentMarkList
+	(*IntentMarkState)(nil),            // 10: quorate.v1.IntentMarkState
+	(*MatchingStep)(nil),               // 11: quorate.v1.MatchingStep
+	(*LostPaymentList)(nil),            // 12: quorate.v1.LostPaymentList
+	(*LostPaymentDelivery)(nil),        // 13: quorate.v1.LostPaymentDelivery
+	(*HeldIntentList)(nil),             // 14: quorate.v1.HeldIntentList
+	(*HoldRelease)(nil),                // 15: quorate.v1.HoldRelease
+	(*LostPaymentAcknowledgement)(nil), // 16: quorate.v1.LostPaymentAcknowledgement
+	(*MatchingScan)(nil),               // 17: quorate.v1.MatchingScan
+	(*MatchingPage)(nil),               // 18: quorate.v1.MatchingPage
+	(*ScannedIntent)(nil),              // 19: quorate.v1.ScannedIntent
 }
 var file_internal_wire_matching_proto_depIdxs = []int32{
-	0,  // 0: quorate.v1.LostPayment.state:type_name -> quorate.v1.LostPaymentState
-	7,  // 1: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
-	8,  // 2: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
-	9,  // 3: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
-	10, // 4: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
-	11, // 5: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
-	7,  // 6: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
-	4,  // 7: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
-	14, // 8: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
-	1,  // 9: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
-	14, // 10: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
-	4,  // 11: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 0: quorate.v1.MatchingState.marks:type_name -> quorate.v1.IntentMarkState
+	0,  // 1: quorate.v1.LostPayment.state:type_name -> quorate.v1.LostPaymentState
+	1,  // 2: quorate.v1.IntentMark.kind:type_name -> quorate.v1.IntentMarkKind
+	8,  // 3: quorate.v1.IntentMarkList.marks:type_name -> quorate.v1.IntentMark
+	7,  // 4: quorate.v1.IntentMarkList.subjects:type_name -> quorate.v1.PaymentSubject
+	7,  // 5: quorate.v1.IntentMarkState.subjects:type_name -> quorate.v1.PaymentSubject
+	12, // 6: quorate.v1.MatchingStep.record:type_name -> quorate.v1.LostPaymentList
+	13, // 7: quorate.v1.MatchingStep.deliver:type_name -> quorate.v1.LostPaymentDelivery
+	14, // 8: quorate.v1.MatchingStep.decline:type_name -> quorate.v1.HeldIntentList
+	15, // 9: quorate.v1.MatchingStep.release:type_name -> quorate.v1.HoldRelease
+	16, // 10: quorate.v1.MatchingStep.acknowledge:type_name -> quorate.v1.LostPaymentAcknowledgement
+	12, // 11: quorate.v1.MatchingStep.reopen:type_name -> quorate.v1.LostPaymentList
+	9,  // 12: quorate.v1.MatchingStep.mark:type_name -> quorate.v1.IntentMarkList
+	5,  // 13: quorate.v1.LostPaymentList.payments:type_name -> quorate.v1.LostPayment
+	19, // 14: quorate.v1.HeldIntentList.intents:type_name -> quorate.v1.ScannedIntent
+	2,  // 15: quorate.v1.MatchingScan.kind:type_name -> quorate.v1.MatchingScanKind
+	19, // 16: quorate.v1.MatchingPage.intents:type_name -> quorate.v1.ScannedIntent
+	5,  // 17: quorate.v1.MatchingPage.lost_payments:type_name -> quorate.v1.LostPayment
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_matching_proto_init() }
@@ -1248,21 +1623,22 @@ func file_internal_wire_matching_proto_init() {
 	if File_internal_wire_matching_proto != nil {
 		return
 	}
-	file_internal_wire_matching_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_wire_matching_proto_msgTypes[8].OneofWrappers = []any{
 		(*MatchingStep_Record)(nil),
 		(*MatchingStep_Deliver)(nil),
 		(*MatchingStep_Decline)(nil),
 		(*MatchingStep_Release)(nil),
 		(*MatchingStep_Acknowledge)(nil),
 		(*MatchingStep_Reopen)(nil),
+		(*MatchingStep_Mark)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_matching_proto_rawDesc), len(file_internal_wire_matching_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

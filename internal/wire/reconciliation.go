@@ -3,10 +3,10 @@ package wire
 // FindReconciliationStart returns the earliest time at which lost history may have sent the key of the intent with
 // sequence, or 0 if it is under no reconciliation. intentSinceUnixNanos is its Intent.ReconcileSinceUnixNanos.
 func (s *OutboxState) FindReconciliationStart(sequence uint64, intentSinceUnixNanos int64) int64 {
-	since := selectEarlierStart(s.GetReconcileSinceUnixNanos(), intentSinceUnixNanos)
+	since := SelectEarlierStart(s.GetReconcileSinceUnixNanos(), intentSinceUnixNanos)
 	for _, ended := range s.GetEndedReconciliations() {
 		if sequence <= ended.LastSequence {
-			since = selectEarlierStart(since, ended.SinceUnixNanos)
+			since = SelectEarlierStart(since, ended.SinceUnixNanos)
 		}
 	}
 	return since
@@ -17,15 +17,15 @@ func (s *OutboxState) FindEndedReconciliationStart(causes []*CausePeriod) (since
 	for _, ended := range s.GetEndedReconciliations() {
 		for _, cause := range causes {
 			if cause.StartUnixNanos < ended.EndUnixNanos && cause.StartUnixNanos+cause.DurationNanos > ended.SinceUnixNanos {
-				since = selectEarlierStart(since, ended.SinceUnixNanos)
+				since = SelectEarlierStart(since, ended.SinceUnixNanos)
 			}
 		}
 	}
 	return since
 }
 
-// selectEarlierStart treats 0 as no start.
-func selectEarlierStart(a, b int64) int64 {
+// SelectEarlierStart treats 0 as no start.
+func SelectEarlierStart(a, b int64) int64 {
 	if a == 0 || b != 0 && b < a {
 		return b
 	}

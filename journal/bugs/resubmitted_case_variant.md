@@ -1,4 +1,4 @@
-# A lost claim was paid again in another letter case (partly open)
+# A lost claim was paid again in another letter case
 
 `backup/resubmitted_case_variant`. Found by: an independent model tester.
 
@@ -17,5 +17,9 @@ If the variant came first, the handler finds it among the provider's claims and 
 **Another provider.** A lost-payment handler may access only the provider, so it sends `record_lost_claim` to the member. `submit_claim` then rejects that claim with another provider as `duplicate_claim`.
 This costs every claim one more declared read. `TestLostClaimOfAnotherProviderIsADuplicate` fails without it, in the single module and in the three.
 
-**Open.** A claim with another provider that commits before that send is still paid again, and the ledger shows the first payment as an overpayment. Its intent belongs to another entity, and no handler can withdraw one.
-Declining all held intents would prevent it, but would turn every claim of the hold into a failed payout. `TestLostClaimResubmittedForAnotherProviderBeforeMatchingIsNotPaidAgain` is the expected failure.
+**Another provider, before that send.** Such a claim was still paid again. Its intent belongs to another entity, and no handler can withdraw one.
+The lost-payment handler now returns `SubjectFields`: the member and the claim. Matching marks a hash of their values on every partition, and an intent with the same values under another key needs review.
+The mark is permanent, so it does not race with the send. Declining all held intents was rejected: a reissue would pay them all the same.
+
+That costs one row for each lost claim on each partition, and from then on parsing each payout's body once more.
+`TestLostClaimResubmittedForAnotherProviderBeforeMatchingIsNotPaidAgain` fails without it, on real processes.

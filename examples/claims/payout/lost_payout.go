@@ -34,6 +34,10 @@ func (r *ClaimReference) formatCaselessKey() string {
 func AcceptLostPayout(ctx *sdk.Context, lost sdk.LostPayment[Payout]) (sdk.LostPaymentResult, error) {
 	providerID, amountCents, key := lost.Payload.ProviderID, lost.Payload.AmountCents, lost.Payload.formatKey()
 	result, record := sdk.LostPaymentResult{SendsHeld: true}, Providers
+	if lost.Payload.MemberID != "" {
+		// Until record_lost_claim has run, the claim can be resubmitted with another provider, and so with another key.
+		result.SubjectFields = []string{"member_id", "claim_id"}
+	}
 	provider, isRegistered := record.Get(ctx, providerID)
 	if !isRegistered {
 		record = unregisteredProviders

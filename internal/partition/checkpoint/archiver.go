@@ -10,6 +10,7 @@ import (
 	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/loop"
 	"github.com/nivara-health/quorate/internal/probe"
 )
@@ -40,6 +41,10 @@ type ArchiveClient interface {
 		archivedIndex, archivedTreeSize uint64,
 	) (string, error)
 	ListGatewayScopes(ctx context.Context, gateway string, sinceUnixNanos int64) ([]uint64, error)
+	RecordResolution(
+		ctx context.Context, cluster *config.Cluster, resolution ledger.Resolution, unixNanos int64, operationID []byte,
+	) error
+	ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]ledger.Resolution, error)
 	FindDiscardingEpoch(
 		ctx context.Context, partition group.ID, epochs []*corepb.Epoch, cluster *config.Cluster,
 	) (uint64, error)

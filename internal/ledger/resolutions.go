@@ -1,0 +1,104 @@
+package ledger
+
+// The gateway does not know that an operator has resolved an intent, so no look-up or listing shows a resolution
+// that a cold start has lost. A leader therefore records each one here before it proposes it.
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/group"
+)
+
+const (
+	resolutionPrefix         = "ledger/resolutions/"
+	maxResolutionReaderCount = 32
+)
+
+// Resolution says that an operator may have resolved an intent as applied or declined.
+type Resolution struct {
+	Partition group.ID `json:"partition"`
+	// Gateway and Key are empty if the archive has lost earlier records, so that any intent may have been resolved.
+	Gateway string `json:"gateway,omitempty"`
+	Key     string `json:"key,omitempty"`
+}
+
+func getResolutionTimePrefix(unixNanos int64) string {
+	return fmt.Sprintf("%s%016x-", resolutionPrefix, max(unixNanos, 0))
+}
+
+func (a *Archive) writeResolution(ctx context.Context, resolution Resolution, unixNanos int64, id []byte) error {
+	encoded, err := json.Marshal(resolution)
+	if err != nil {
+		return err
+	}
+	return a.store.Write(ctx, fmt.Sprintf("%s%04x%x", getResolutionTimePrefix(unixNanos), uint32(resolution.Partition), id), encoded)
+}
+
+// RecordResolution returns once the archive of cluster durably has resolution, which the operation operationID requests.
+func (a *Archive) RecordResolution(
+	ctx context.Context, cluster *config.Cluster, resolution Resolution, unixNanos int64, operationID []byte,
+) error {
+	return a.usePinned(ctx, func(pinned *Archive) error {
+		if err := pinned.CheckOwner(ctx, cluster); err != nil {
+			return err
+		}
+		if err := pinned.writeResolution(ctx, resolution, unixNanos, operationID); err != nil {
+			return err
+		}
+		return pinned.CheckOwner(ctx, cluster) // An endpoint cannot be pinned, and may have changed.
+	})
+}
+
+// RecordUnknownResolutions records that the archive may lack resolutions of partition from before unixNanos.
+func (a *Archive) RecordUnknownResolutions(ctx context.Context, partition group.ID, unixNanos int64) error {
+	return a.writeResolution(ctx, Resolution{Partition: partition}, unixNanos, nil)
+}
+
+// ListResolutions returns the records from sinceUnixNanos on. One that cannot be decrypted stands for
+// unknown resolutions on every partition.
+func (a *Archive) ListResolutions(ctx context.Context, cluster *config.Cluster, sinceUnixNanos int64) ([]Resolution, error) {
+	var records [][]Resolution
+	err := a.usePinned(ctx, func(pinned *Archive) error {
+		if err := pinned.CheckOwner(ctx, cluster); err != nil {
+			return err
+		}
+		names, err := pinned.store.List(ctx, resolutionPrefix)
+		if err != nil {
+			return err
+		}
+		firstName := getResolutionTimePrefix(sinceUnixNanos)
+		names = slices.DeleteFunc(names, func(name string) bool { return name < firstName || !IsArchiveName(name) })
+		records = make([][]Resolution, len(names))
+		readers, readContext := errgroup.WithContext(ctx)
+		readers.SetLimit(maxResolutionReaderCount)
+		for index, name := range names {
+			readers.Go(func() (err error) {
+				records[index], err = pinned.readResolution(readContext, name, cluster.Placement.PartitionCount)
+				return err
+			})
+		}
+		return readers.Wait()
+	})
+	return slices.Concat(records...), err
+}
+
+func (a *Archive) readResolution(ctx context.Context, name string, partitionCount int) (resolutions []Resolution, _ error) {
+	encoded, err := a.store.Read(ctx, name)
+	if isUndecryptable(err) {
+		for partition := range group.ID(partitionCount) {
+			resolutions = append(resolutions, Resolution{Partition: partition})
+		}
+		return resolutions, nil
+	}
+	var resolution Resolution
+	if err == nil {
+		err = json.Unmarshal(encoded, &resolution)
+	}
+	return []Resolution{resolution}, err
+}

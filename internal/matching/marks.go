@@ -1,0 +1,92 @@
+package matching
+
+// Before a release, the partitions get a permanent mark for each key that lost history has paid or an operator
+// has resolved in it, and for the subject of each lost payment. internal/core/intent_marks.go applies them.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+const resolutionListTimeout = 5 * time.Minute
+
+func (p *pass) readResolutions(done func(error)) {
+	if p.Archive == nil {
+		done(nil)
+		return
+	}
+	sinceUnixNanos := getRequiredPeriod(p.holds).sinceUnixNanos
+	p.Archive.RunTask(resolutionListTimeout, func(ctx context.Context) {
+		resolutions, err := p.Archive.Client.ListResolutions(ctx, p.ClusterConfig, sinceUnixNanos)
+		if err != nil {
+			err = fmt.Errorf("read the operators' resolutions from the archive: %w", err)
+		}
+		p.Loop.Post(func() {
+			p.resolutions = resolutions
+			done(err)
+		})
+	})
+}
+
+// markKeys marks the lost payments on every held partition, since a key does not show which one has emitted it.
+func (p *pass) markKeys(done func(error)) {
+	paidKeys := slices.DeleteFunc(slices.Sorted(maps.Keys(p.records)), func(key string) bool { return p.comparison.candidates[key] == nil })
+	// One partition at a time, which bounds the memory.
+	var steps []step
+	for partition, hold := range p.holds {
+		if hold != nil {
+			steps = append(steps, func(done func(error)) { p.writeMarks(partition, p.listKeyMarks(partition, paidKeys), done) })
+		}
+	}
+	runSteps(done, steps...)
+}
+
+func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkList {
+	list, sinceUnixNanos := &wire.IntentMarkList{}, p.holds[partition].SinceUnixNanos
+	for _, key := range paidKeys {
+		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_PAID, SinceUnixNanos: sinceUnixNanos})
+	}
+	for _, resolution := range p.resolutions {
+		switch {
+		case int(resolution.Partition) != partition:
+		case resolution.Key == "":
+			list.UnknownUntilUnixNanos = sinceUnixNanos
+		case resolution.Gateway == p.gateway.Name:
+			list.Marks = append(list.Marks, &wire.IntentMark{Key: resolution.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED})
+		}
+	}
+	return list
+}
+
+// addSubjectMark keeps the mark for markSubjects.
+func (p *pass) addSubjectMark(subject *wire.PaymentSubject, body []byte) {
+	if len(subject.Fields) == 0 {
+		return
+	}
+	list := &p.subjectMarks
+	list.Marks = append(list.Marks, &wire.IntentMark{Key: subject.MakeMarkKey(body), Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
+	if !slices.ContainsFunc(list.Subjects, subject.IsEqual) {
+		list.Subjects = append(list.Subjects, subject)
+	}
+}
+
+// markSubjects precedes the closing of the records, because no later pass asks the module again.
+func (p *pass) markSubjects(done func(error)) {
+	p.runForEach(len(p.holds), func(partition int, done func(error)) { p.writeMarks(partition, &p.subjectMarks, done) }, done)
+}
+
+func (p *pass) writeMarks(partition int, list *wire.IntentMarkList, done func(error)) {
+	batches := splitBatches(list.Marks)
+	if len(batches) == 0 && list.UnknownUntilUnixNanos != 0 {
+		batches = append(batches, nil)
+	}
+	p.runForEach(len(batches), func(index int, done func(error)) {
+		batch := &wire.IntentMarkList{Marks: batches[index], Subjects: list.Subjects, UnknownUntilUnixNanos: list.UnknownUntilUnixNanos}
+		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}, done, func(*wire.Response) { done(nil) })
+	}, done)
+}

@@ -1,0 +1,55 @@
+package partition
+
+// An operator's resolution is proposed only once the archive has recorded it, so that
+// matching finds it if a cold start loses the entry, and the intent is pending again.
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"github.com/nivara-health/quorate/internal/ledger"
+	"github.com/nivara-health/quorate/internal/matching"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// resolutionValidity is how long after its time a record admits its resolution. It lets a retry succeed if
+// the archive needs more than requestTimeout. Matching reads the records from matching.ClockMargin before a loss.
+const resolutionValidity = matching.ClockMargin / 2
+
+// deferUntilRecorded reports whether r is a resolution that the archive lacks. It then records it, and enqueues r again.
+func (l *leader) deferUntilRecorded(r *request) bool {
+	operation, archive := r.GetEffectOperation(), l.config.Archive
+	if action := operation.GetAction(); archive == nil ||
+		action != wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED && action != wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED {
+		return false
+	}
+	operation = operation.CloneVT()
+	resolution := ledger.Resolution{Partition: l.config.ID, Gateway: operation.Gateway, Key: operation.Key}
+	startTime, unixNanos := l.loop.GetElapsed(), max(l.loop.GetUnixNanos(), l.machine.GetStatus().LogUnixNanos)
+	hasIntent := l.machine.GetOutboxes().HasIntent(operation.Gateway, operation.Sequence, operation.Key)
+	if !l.checkMachine() {
+		return true
+	}
+	if !hasIntent || startTime < l.resolutionExpiries[resolution] {
+		return false
+	}
+	archive.RunTask(resolutionValidity/2, func(ctx context.Context) {
+		err := archive.Client.RecordResolution(ctx, l.config.Cluster, resolution, unixNanos, operation.OperationId)
+		l.loop.Post(func() {
+			if err != nil {
+				l.config.Logger.Error("cannot record a resolution in the archive", "partition", l.config.ID, "error", err)
+				l.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the archive must record a resolution first, and cannot be written")
+				return
+			}
+			maps.DeleteFunc(l.resolutionExpiries, func(_ ledger.Resolution, expiry time.Duration) bool { return expiry <= startTime })
+			if l.resolutionExpiries == nil {
+				l.resolutionExpiries = map[ledger.Resolution]time.Duration{}
+			}
+			if l.resolutionExpiries[resolution] = startTime + resolutionValidity; !r.IsAnswered() {
+				l.dispatchRequest(r)
+			}
+		})
+	})
+	return true
+}

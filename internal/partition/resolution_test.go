@@ -1,0 +1,158 @@
+package partition
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/gatewaystub"
+	"github.com/nivara-health/quorate/internal/group"
+	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/matching"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+// matchedCluster is an archivedCluster with a gateway that lists and looks up its payments, and a Matcher.
+type matchedCluster struct{ *archivedCluster }
+
+func newMatchedCluster(t *testing.T) matchedCluster {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
+	matching.New(matching.Config{
+		Cluster: c, ClusterConfig: c.config, Loop: c.NewProcess().NewLoop("matching"), Client: c.gateway, Archive: c.archive,
+		ListHoldingPartitions: func() []group.ID { return []group.ID{0} }, Logger: slog.New(slog.DiscardHandler),
+	}).Start()
+	return c
+}
+
+func (c matchedCluster) Handle(request *wire.Request, respond func(*wire.Response)) {
+	c.groups[request.Group].getLeader().Handle(request, respond)
+}
+
+func (matchedCluster) GetCatalog() *catalog.Catalog {
+	compiled, _ := catalog.Compile(&wire.Catalog{})
+	return compiled
+}
+
+func (c matchedCluster) getOutbox() *wire.OutboxState {
+	return c.group.getLeader().machine.GetOutboxes().CopyOutboxes()[0]
+}
+
+func (c matchedCluster) countPayments() (count int) {
+	for _, call := range c.gateway.Log.Calls {
+		if call.Outcome == gatewaystub.OutcomeApplied {
+			count++
+		}
+	}
+	return count
+}
+
+// emitRefusedIntent returns a count of entries after which the intent is pending. It needs review afterwards.
+func (c matchedCluster) emitRefusedIntent() (entryCount int) {
+	c.gateway.Bank.Settings.Down = true
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	c.RunFor(time.Second)
+	entryCount = len(c.group.log)
+	c.gateway.Bank.Settings.Down = false
+	c.gateway.InterceptCall = func(call executor.Call) *executor.Reply {
+		if call.IsLookup {
+			return nil
+		}
+		return &executor.Reply{Status: http.StatusBadRequest}
+	}
+	c.RunFor(10 * time.Second)
+	c.gateway.InterceptCall = nil
+	return entryCount
+}
+
+func (c matchedCluster) resolveFirstIntent(action wire.EffectAction) wire.Code {
+	return c.sendOperation(&wire.EffectOperation{Action: action, Sequence: 1, Key: c.gateway.Log.Calls[0].Key}).Code
+}
+
+func (c matchedCluster) loseHistory(keptEntryCount int) {
+	c.group.rollBack(keptEntryCount)
+	c.group.beginEpoch(2)
+	c.RunFor(time.Minute)
+}
+
+func TestIntentResolvedInLostHistoryIsSentOnlyByAnOperator(t *testing.T) {
+	for _, action := range []wire.EffectAction{wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED, wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED} {
+		for _, losesCommand := range []bool{false, true} {
+			c := newMatchedCluster(t)
+			initialCount := len(c.group.log)
+			pendingCount := c.emitRefusedIntent()
+			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(action))
+			if losesCommand {
+				c.loseHistory(initialCount)
+				c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION)
+				c.call(c.newCommand("emit:a/1:claim", "a/1"))
+			} else {
+				c.loseHistory(pendingCount)
+			}
+			c.call(c.newCommand("emit:a/1:other", "a/1"))
+			c.RunFor(time.Second)
+			require.Equal(t, 1, c.countPayments())
+			require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+
+			require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESEND))
+			c.RunFor(time.Second)
+			require.Equal(t, 2, c.countPayments())
+		}
+	}
+}
+
+func TestResolutionAndReleaseWaitForTheArchive(t *testing.T) {
+	const decline = wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED
+	c := newMatchedCluster(t)
+	entryCount := c.emitRefusedIntent()
+	c.archiveErr = errors.New("outage")
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.resolveFirstIntent(decline))
+	c.archiveErr, c.latency = nil, 2*requestTimeout
+	require.NotEqual(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
+	c.RunFor(c.latency)
+	require.Zero(t, c.getOutbox().DeclinedCount)
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(decline))
+
+	c.archiveErr = errors.New("outage")
+	c.loseHistory(entryCount)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	c.archiveErr = nil
+	c.RunFor(time.Minute)
+	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+}
+
+func TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent(t *testing.T) {
+	c := newMatchedCluster(t)
+	entryCount := c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_DECLINED))
+	names, err := c.store.List(t.Context(), "ledger/resolutions/")
+	require.NoError(t, errors.Join(err, c.store.Delete(t.Context(), names[0])))
+	c.loseHistory(entryCount)
+	knownbug.ExpectFailure(t, "K2", func() error {
+		if c.countPayments() > 0 {
+			return errors.New("the declined intent was sent")
+		}
+		return nil
+	})
+}
+
+func TestLostKeyIsLookedUpAfterTheReconciliationHasEnded(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.gateway.Bank.Settings.KeyRetentionMilliseconds = 30_000
+	c.loseAPayment(time.Second)
+	c.RunFor(time.Minute)
+	override := &wire.LostPaymentAcknowledgement{Keys: []string{c.gateway.Log.Calls[0].Key}, Overrides: true}
+	c.sendMatchingStep(&wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}})
+	c.RunFor(5 * time.Second)
+	require.Equal(t, wire.Code_CODE_OK, c.operateOutbox(wire.EffectAction_EFFECT_ACTION_END_RECONCILIATION).Code)
+	c.call(c.newCommand("emit:a/1:lost", "a/1"))
+	c.RunFor(time.Second)
+	require.EqualValues(t, 1, c.getOutbox().AppliedCount)
+	require.Equal(t, 1, c.countPayments())
+}

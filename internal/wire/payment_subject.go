@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// MakeMarkKey returns the IntentMark.Key that all JSON bodies with the same values in s.Fields
+// share. It ignores the letter case and padding of strings, and is no idempotency key.
+func (s *PaymentSubject) MakeMarkKey(body []byte) string {
+	var valueByField map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.UseNumber()
+	_ = decoder.Decode(&valueByField) // A malformed body has no fields, and is never sent.
+	values := []any{s.Module, s.Effect}
+	for _, field := range s.Fields {
+		value := valueByField[field]
+		if text, isText := value.(string); isText {
+			value = strings.ToUpper(strings.TrimFunc(text, isPadding))
+		}
+		values = append(values, field, value)
+	}
+	encoded, _ := json.Marshal(values) // They were decoded from JSON.
+	hash := sha256.Sum256(encoded)
+	return fmt.Sprintf("subject %x", hash[:16])
+}
+
+func isPadding(character rune) bool {
+	return unicode.IsSpace(character) || !unicode.IsGraphic(character)
+}
+
+// IsEqual reports whether s and other name the same fields of the same effect.
+func (s *PaymentSubject) IsEqual(other *PaymentSubject) bool {
+	return s.Module == other.Module && s.Effect == other.Effect && slices.Equal(s.Fields, other.Fields)
+}
