@@ -15,7 +15,7 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const removedNodesSuffix = ".removed"
+const removedNodesSuffix = ".removed-peers"
 
 // removedNodes is the content of the file.
 type removedNodes struct {

@@ -26,3 +26,11 @@ func TestRemovedNodeIsNoPeerAfterTheLossOfTheDataDirectory(t *testing.T) {
 	require.NoError(t, restored.loadRemovedIDs())
 	require.Len(t, restored.listAddresses(peers), 3)
 }
+
+func TestRetiredConfigIsNotReadAsTheListOfRemovedNodes(t *testing.T) {
+	directory := t.TempDir()
+	i := &instance{configPath: GetConfigPath(directory, 3), config: &config.Node{ID: 3}}
+	require.NoError(t, config.WriteJSONFile(i.configPath, i.config))
+	require.NoError(t, RetireNodeConfig(directory, 3))
+	require.NoError(t, i.loadRemovedIDs())
+}
