@@ -12,11 +12,12 @@ import (
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
-const unknownResolutionReason = "an operator may have resolved it in lost history, and the archive has no record of that period"
+const unknownResolutionReason = "lost history may have settled it: the archive has no record of that period, " +
+	"or another gateway's held intents were declined"
 
 var reviewReasonByMark = map[wire.IntentMarkKind]string{
 	wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED:     "an operator has resolved it in lost history; repeat that decision",
-	wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT: "a lost payment under another key paid for the same; see 'quorate effects lost --all'",
+	wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT: "a lost payment under another key or gateway paid for the same; see 'quorate effects lost --all'",
 }
 
 func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
@@ -54,7 +55,13 @@ func (o *OutboxTable) readMark(gateway, key string) *wire.IntentMark {
 
 // ApplyMarks tells the executor what lost history may have done with a pending intent. Check Err afterwards.
 func (o *OutboxTable) ApplyMarks(intent *wire.Intent) {
-	marks := o.findOutbox(intent.Gateway).GetMatching().GetMarks()
+	outbox := o.findOutbox(intent.Gateway)
+	// A released build may have ended a reconciliation while the intent was pending.
+	if epochs := o.lineage.epochs; len(epochs) > 1 && intent.CreatedUnixNanos < epochs[len(epochs)-1].UnixNanos &&
+		outbox.FindReconciliationStart(intent.Sequence, intent.ReconcileSinceUnixNanos) == 0 {
+		intent.ReconcileSinceUnixNanos = intent.CreatedUnixNanos
+	}
+	marks := outbox.GetMatching().GetMarks()
 	if marks == nil || intent.ResendLeafIndex != 0 && intent.Sequence > marks.LastSequence {
 		return
 	}

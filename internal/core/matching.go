@@ -30,9 +30,14 @@ type PossibleLoss struct {
 	ReleasedClusterID string
 	// ReleasedEpoch is the epoch of the last release, or 0.
 	ReleasedEpoch uint64
+	// PeerFenceUnixNanos grows with each cold start of a peer, from protocol 3.
+	PeerFenceUnixNanos int64
+	// IsOfPeer is true if only a peer has had a cold start. A command that it has lost can be resubmitted so that
+	// it pays from this partition, which logs the peer's epoch before the peer serves.
+	IsOfPeer bool
 }
 
-// FindPossibleLoss reports whether a cold start has happened since the payments of gateway were last matched.
+// FindPossibleLoss reports whether any partition has had a cold start since the payments of gateway were last matched.
 func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found bool) {
 	since, state := o.metadata.ReconcileSinceUnixNanos, (*wire.MatchingState)(nil)
 	for _, outbox := range o.states {
@@ -40,15 +45,21 @@ func (o *OutboxTable) FindPossibleLoss(gateway string) (loss PossibleLoss, found
 			since, state = outbox.ReconcileSinceUnixNanos, outbox.Matching
 		}
 	}
+	loss.ReleasedClusterID, loss.ReleasedEpoch = state.GetReleasedClusterId(), state.GetReleasedEpoch()
+	loss.PeerFenceUnixNanos = o.metadata.PeerFenceUnixNanos
 	if since == 0 || state.GetReleasedEpoch() == o.lineage.GetEpoch() {
-		return loss, false
+		if loss.PeerFenceUnixNanos <= state.GetReleasedPeerFenceUnixNanos() {
+			return PossibleLoss{}, false
+		}
+		reportUnixNanos := loss.PeerFenceUnixNanos - MaxClockSkewNanos - fenceMarginNanos
+		loss.IsOfPeer, loss.SinceUnixNanos, loss.UntilUnixNanos = true, reportUnixNanos, reportUnixNanos
+		return loss, true
 	}
 	loss.SinceUnixNanos = max(since, state.GetMatchedUnixNanos())
 	loss.UntilUnixNanos = o.lineage.epochs[len(o.lineage.epochs)-1].UnixNanos
 	if baseUnixNanos := getFenceBase(o.metadata); baseUnixNanos < o.metadata.LogUnixNanos {
 		loss.UntilUnixNanos = max(loss.UntilUnixNanos, baseUnixNanos) // The epoch's clock may have been slow.
 	}
-	loss.ReleasedClusterID, loss.ReleasedEpoch = state.GetReleasedClusterId(), state.GetReleasedEpoch()
 	return loss, true
 }
 
@@ -282,5 +293,6 @@ func (g gatewayMatching) releaseHold(step *wire.HoldRelease) Result {
 	}
 	state := g.changeState()
 	state.ReleasedEpoch, state.ReleasedClusterId = step.Epoch, strings.Clone(step.ClusterId)
+	state.ReleasedPeerFenceUnixNanos = max(state.ReleasedPeerFenceUnixNanos, step.PeerFenceUnixNanos)
 	return Result{}
 }

@@ -27,7 +27,8 @@ type delivery struct {
 	// evictedBytes is the size of body while that is not in memory, and otherwise 0.
 	evictedBytes int
 	isMalformed  bool
-	createdTime  instant
+	// createdTime is a time before which no kept history has sent the key.
+	createdTime instant
 	// reconcileSinceUnixNanos is that of the wire.Intent.
 	reconcileSinceUnixNanos int64
 
@@ -98,6 +99,12 @@ func (w *window) startCall(d *delivery, state *wire.OutboxState) {
 	reconcileSinceUnixNanos := state.FindReconciliationStart(d.sequence, d.reconcileSinceUnixNanos)
 	d.isForeign = d.reviewReason != "" || w.scopes.isForeign(d, state, reconcileSinceUnixNanos)
 	call := Call{Gateway: gateway, Scope: w.scopes.current, Key: d.key}
+	if gateway.LookupURL == "" && !d.mayBeApplied && !d.isBoundToScope && reconcileSinceUnixNanos == 0 {
+		// Only a later leader can have sent the key, and there was none when the lease began.
+		if leaseStart := e.lease.expiry.addDuration(-SendLeaseDuration); d.createdTime.getTimeUntil(leaseStart) > 0 {
+			d.createdTime = leaseStart
+		}
+	}
 	call.Timeout = w.getSendTimeout(d, reconcileSinceUnixNanos)
 	switch {
 	case !e.hasSendLease() || !e.isClockTrusted():
@@ -174,6 +181,7 @@ func (w *window) cancelCall(d *delivery, reason string) {
 }
 
 func (w *window) handleVerdict(d *delivery, result *verdict) {
+	w.isUnreachable = result.signal == signalUnreachable
 	if result.failure != "" {
 		w.lastError = CallError{UnixNanos: w.executor.now.unixNanos, Text: result.failure}
 	}

@@ -3,6 +3,7 @@ package executor_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -210,9 +211,32 @@ func TestIntentsOlderThanTheRetentionAreNotSentWithoutLookup(t *testing.T) {
 		c.RunFor(2 * time.Minute)
 		p.state.Paused, c.settings.DropResponsePercent = false, 0
 		c.drainAndVerify(time.Minute)
-		require.Equal(t, 10, p.countOutcomes(expected))
+		// Those that were added during the pause have never been sent.
+		require.Equal(t, slices.Repeat([]wire.EffectOutcome{expected}, 5), p.outcomes[:5])
+		require.Equal(t, slices.Repeat([]wire.EffectOutcome{applied}, 5), p.outcomes[5:])
 		if lookupURL != "" {
 			require.Equal(t, 5, c.countCalls(gatewaystub.OutcomeNotFound))
+		}
+	}
+}
+
+func TestLongOutageWithoutLookupSendsWhatNeverReachedTheGateway(t *testing.T) {
+	for _, isUnreachable := range []bool{true, false} {
+		c, p := newLedPartition(t, func(gateway *config.Gateway) {
+			gateway.LookupURL, gateway.KeyRetention = "", config.Duration(time.Minute)
+		})
+		c.nodes[0].isGatewayUnreachable, c.settings.Down = isUnreachable, true
+		p.addIntents(5000)
+		c.RunFor(3 * time.Minute)
+		c.nodes[0].isGatewayUnreachable = false
+		*c.settings = gatewaystub.Settings{DropResponsePercent: 5, KeyRetentionMilliseconds: 60_000}
+		c.drainAndVerify(5 * time.Minute)
+		wasRefused := map[string]bool{}
+		for _, call := range c.gateway.Log.Calls {
+			wasRefused[call.Key] = wasRefused[call.Key] || call.Outcome == gatewaystub.OutcomeDown
+		}
+		for index, outcome := range p.outcomes {
+			require.True(t, outcome == applied || wasRefused[p.getKey(uint64(index+1))], "intent %d is %s", index+1, outcome)
 		}
 	}
 }

@@ -50,6 +50,9 @@ type window struct {
 	due     []*delivery
 	// preferDue alternates, so that neither due nor unsent can starve the other.
 	preferDue bool
+	// isUnreachable is true if the latest call did not reach the gateway. A trial with an unsent intent would
+	// then show nothing new, and its reservation would make it doubtful to the next leader.
+	isUnreachable bool
 
 	scopes scopeTracker
 	// reload is nil until the first run outside a pause.
@@ -176,7 +179,7 @@ func (w *window) countSendable(sendLimit uint64) int {
 func (w *window) popDelivery(dueCount, unsentCount *int) *delivery {
 	queue := &w.authorized
 	if len(w.authorized) == 0 {
-		w.preferDue = !w.preferDue
+		w.preferDue = !w.preferDue || w.isUnreachable
 		if *unsentCount > 0 && (*dueCount == 0 || !w.preferDue) {
 			queue = &w.unsent
 			*unsentCount--

@@ -177,15 +177,18 @@ func (p *pass) scanIntents(payments map[string]*candidate, done func(error)) {
 		done(nil)
 		return
 	}
-	compareBodies := func(page *wire.MatchingPage) {
-		for _, intent := range page.Intents {
-			if payment := payments[intent.Key]; payment != nil {
-				payment.hasSameBody = executor.IsEqualJSON(payment.body, intent.Body)
-				payment.hasOtherBody = !payment.hasSameBody
+	gateways := p.ClusterConfig.Gateways
+	p.runForEach(len(p.holds)*len(gateways), func(index int, done func(error)) {
+		gateway := gateways[index%len(gateways)].Name
+		compareBodies := func(page *wire.MatchingPage) {
+			for _, intent := range page.Intents {
+				if payment := payments[intent.Key]; payment != nil {
+					// Another gateway would not recognize the repeat.
+					payment.hasSameBody = gateway == p.gateway.Name && executor.IsEqualJSON(payment.body, intent.Body)
+					payment.hasOtherBody = !payment.hasSameBody
+				}
 			}
 		}
-	}
-	p.runForEach(len(p.holds), func(partition int, done func(error)) {
-		p.scanPartition(partition, wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, compareBodies, done)
+		p.scanOutbox(gateway, index/len(gateways), wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS, compareBodies, done)
 	}, done)
 }

@@ -29,6 +29,7 @@ func (p *pass) deliverPayments(done func(error)) {
 	}
 	open := p.listOpenRecords()
 	var changed []*wire.LostPayment
+	// A locked entity delays only its own payments, which stay open for the next pass.
 	deliverAll := func(done func(error)) {
 		p.runForEach(len(open), func(index int, done func(error)) {
 			record, previousDetail := open[index], open[index].Detail
@@ -75,7 +76,13 @@ func (p *pass) deliverPayment(record *wire.LostPayment, done func(error)) {
 		done(nil)
 	default:
 		step := &wire.MatchingStep{Step: &wire.MatchingStep_Deliver{Deliver: target.delivery}}
-		p.commitStep(target.partition, step, done, func(response *wire.Response) {
+		skipIfBusy := func(err error) {
+			if errors.Is(err, errBusy) {
+				err = nil
+			}
+			done(err)
+		}
+		p.commitStep(target.partition, step, skipIfBusy, func(response *wire.Response) {
 			if response.Rejection != nil {
 				payment.rejectedCodeHash, payment.retryTime = target.codeHash, p.Loop.GetElapsed()+rejectionRetryPeriod
 				keepOpen(

@@ -39,8 +39,14 @@ func (p *pass) markKeys(done func(error)) {
 	// One partition at a time, which bounds the memory.
 	var steps []step
 	for partition, hold := range p.holds {
-		if hold != nil {
-			steps = append(steps, func(done func(error)) { p.writeMarks(partition, p.listKeyMarks(partition, paidKeys), done) })
+		for _, gateway := range p.ClusterConfig.Gateways {
+			listMarks := p.listKeyMarks
+			if gateway.Name != p.gateway.Name {
+				listMarks = p.listOtherGatewayMarks
+			}
+			if hold != nil {
+				steps = append(steps, func(done func(error)) { p.writeMarks(gateway.Name, partition, listMarks(partition, paidKeys), done) })
+			}
 		}
 	}
 	runSteps(done, steps...)
@@ -63,6 +69,19 @@ func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkLi
 	return list
 }
 
+// listOtherGatewayMarks covers an effect that has another gateway than in the lost history. Only that gateway's own
+// listing shows which of its intents may be declined, so they need review instead.
+func (p *pass) listOtherGatewayMarks(_ int, paidKeys []string) *wire.IntentMarkList {
+	list := &wire.IntentMarkList{}
+	for _, key := range paidKeys {
+		list.Marks = append(list.Marks, &wire.IntentMark{Key: key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_SAME_SUBJECT})
+		if record := p.records[key]; record.DeclinesHeld && record.Effect == "" {
+			list.UnknownUntilUnixNanos = max(list.UnknownUntilUnixNanos, record.ClosedUnixNanos+int64(clockSkewMargin))
+		}
+	}
+	return list
+}
+
 // addSubjectMark keeps the mark for markSubjects.
 func (p *pass) addSubjectMark(subject *wire.PaymentSubject, body []byte) {
 	if len(subject.Fields) == 0 {
@@ -77,16 +96,19 @@ func (p *pass) addSubjectMark(subject *wire.PaymentSubject, body []byte) {
 
 // markSubjects precedes the closing of the records, because no later pass asks the module again.
 func (p *pass) markSubjects(done func(error)) {
-	p.runForEach(len(p.holds), func(partition int, done func(error)) { p.writeMarks(partition, &p.subjectMarks, done) }, done)
+	p.runForEach(len(p.holds), func(partition int, done func(error)) {
+		p.writeMarks(p.gateway.Name, partition, &p.subjectMarks, done)
+	}, done)
 }
 
-func (p *pass) writeMarks(partition int, list *wire.IntentMarkList, done func(error)) {
+func (p *pass) writeMarks(gateway string, partition int, list *wire.IntentMarkList, done func(error)) {
 	batches := splitBatches(list.Marks)
 	if len(batches) == 0 && list.UnknownUntilUnixNanos != 0 {
 		batches = append(batches, nil)
 	}
 	p.runForEach(len(batches), func(index int, done func(error)) {
 		batch := &wire.IntentMarkList{Marks: batches[index], Subjects: list.Subjects, UnknownUntilUnixNanos: list.UnknownUntilUnixNanos}
-		p.commitStep(partition, &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}, done, func(*wire.Response) { done(nil) })
+		step := &wire.MatchingStep{Step: &wire.MatchingStep_Mark{Mark: batch}}
+		p.commitOutboxStep(gateway, partition, step, done, func(*wire.Response) { done(nil) })
 	}, done)
 }

@@ -40,6 +40,8 @@ const (
 	maxRest    = 30 * time.Second
 	// maxConcurrency bounds the requests of one pass that are in flight.
 	maxConcurrency = 32
+	// maxPageRetryCount lets a long scan outlast a change of leader. The release checks that the epochs are the same.
+	maxPageRetryCount = 20
 )
 
 // Cluster is the part of a node that a Matcher uses. It must be safe for concurrent use.
@@ -178,16 +180,24 @@ func (g *gatewayMatcher) sendRequest(request *wire.Request, fail func(error), ac
 	g.Cluster.Handle(request, func(response *wire.Response) {
 		response = response.CloneVT()
 		g.Loop.Post(func() {
-			if response.Code != wire.Code_CODE_OK {
-				fail(fmt.Errorf("partition %d answered %s: %s", partition, response.Code, response.Message))
-			} else {
+			switch response.Code {
+			case wire.Code_CODE_OK:
 				accept(response)
+			case wire.Code_CODE_OVERLOADED:
+				fail(fmt.Errorf("partition %d %w: %s", partition, errBusy, response.Message))
+			default:
+				fail(fmt.Errorf("partition %d answered %s: %s", partition, response.Code, response.Message))
 			}
 		})
 	})
 }
 
-func (g *gatewayMatcher) commitStep(
+func (g *gatewayMatcher) commitStep(partition int, step *wire.MatchingStep, fail func(error), accept func(*wire.Response)) {
+	g.commitOutboxStep(g.gateway.Name, partition, step, fail, accept)
+}
+
+func (g *gatewayMatcher) commitOutboxStep(
+	gateway string,
 	partition int,
 	step *wire.MatchingStep,
 	fail func(error),
@@ -197,7 +207,7 @@ func (g *gatewayMatcher) commitStep(
 	id := binary.BigEndian.AppendUint64(nil, uint64(g.Loop.GetUnixNanos()/1e6)<<16|0x7000|random.Uint64N(1<<12))
 	operation := &wire.EffectOperation{
 		OperationId: binary.BigEndian.AppendUint64(id, 1<<63|random.Uint64()>>2),
-		Action:      wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: g.gateway.Name, Matching: step,
+		Action:      wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gateway, Matching: step,
 	}
 	g.sendRequest(
 		&wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}},
@@ -207,17 +217,31 @@ func (g *gatewayMatcher) commitStep(
 }
 
 // scanPartition visits every page of one kind.
-func (g *gatewayMatcher) scanPartition(
+func (g *gatewayMatcher) scanPartition(partition int, kind wire.MatchingScanKind, visit func(*wire.MatchingPage), done func(error)) {
+	g.scanOutbox(g.gateway.Name, partition, kind, visit, done)
+}
+
+func (g *gatewayMatcher) scanOutbox(
+	gateway string,
 	partition int,
 	kind wire.MatchingScanKind,
 	visit func(*wire.MatchingPage),
 	done func(error),
 ) {
 	var readPage func(cursor []byte)
+	retryCount := 0
 	readPage = func(cursor []byte) {
-		list := &wire.ListEffectsRequest{Gateway: g.gateway.Name, Scan: &wire.MatchingScan{Kind: kind, Cursor: cursor}}
+		list := &wire.ListEffectsRequest{Gateway: gateway, Scan: &wire.MatchingScan{Kind: kind, Cursor: cursor}}
 		request := &wire.Request{Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: list}}
-		g.sendRequest(request, done, func(response *wire.Response) {
+		retryPage := func(err error) {
+			if retryCount++; retryCount > maxPageRetryCount {
+				done(err)
+				return
+			}
+			g.Loop.PostAfter(tickPeriod, func() { readPage(cursor) })
+		}
+		g.sendRequest(request, retryPage, func(response *wire.Response) {
+			retryCount = 0
 			page := response.GetEffects().GetPage()
 			if page == nil {
 				done(fmt.Errorf("partition %d answered a scan without a page", partition))

@@ -1,6 +1,7 @@
 package matching
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -33,6 +34,9 @@ type heldPartition struct {
 	keyScope uint64
 
 	declinedCount int
+	// modules may be nil. interceptRequest, if set, may answer in place of the partition.
+	modules          *wire.Catalog
+	interceptRequest func(*wire.Request) *wire.Response
 }
 
 func newHeldPartition() *heldPartition {
@@ -50,11 +54,17 @@ func newHeldPartition() *heldPartition {
 }
 
 func (p *heldPartition) GetCatalog() *catalog.Catalog {
-	compiled, _ := catalog.Compile(&wire.Catalog{})
+	compiled, _ := catalog.Compile(cmp.Or(p.modules, &wire.Catalog{}))
 	return compiled
 }
 
 func (p *heldPartition) Handle(request *wire.Request, respond func(*wire.Response)) {
+	if p.interceptRequest != nil {
+		if response := p.interceptRequest(request); response != nil {
+			respond(response)
+			return
+		}
+	}
 	response, step := &wire.Response{}, request.GetEffectOperation().GetMatching()
 	switch {
 	case request.GetPartitionStatus() != nil:
@@ -187,4 +197,28 @@ func TestOnlyACompleteListingReleasesTheHold(t *testing.T) {
 		p.startMatcher(gateway)
 		require.Equal(t, name == "complete", p.hold == nil, name)
 	}
+}
+
+func TestHoldForAPeerThatHasBeenMatchedNeedsNoListing(t *testing.T) {
+	p := newHeldPartition()
+	p.hold.IsForPeer = true
+	p.startMatcher(scriptedGateway{})
+	require.Nil(t, p.hold)
+}
+
+func TestScanContinuesAfterAFailedPage(t *testing.T) {
+	p := newHeldPartition()
+	bank, requestCount := simgateway.New(p.Scheduler), 0
+	p.keys = []string{"K"}
+	p.pay(bank, "K", `{}`, 0)
+	p.interceptRequest = func(request *wire.Request) *wire.Response {
+		if request.GetListEffects() != nil {
+			if requestCount++; requestCount%2 == 0 {
+				return &wire.Response{Code: wire.Code_CODE_UNAVAILABLE}
+			}
+		}
+		return nil
+	}
+	p.startMatcher(bank)
+	require.Nil(t, p.hold)
 }

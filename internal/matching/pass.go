@@ -1,6 +1,7 @@
 package matching
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -21,6 +22,9 @@ var (
 
 // errNothingToDo ends a pass without a warning.
 var errNothingToDo = errors.New("nothing to do")
+
+// errBusy is a refusal for load, or because an entity is locked.
+var errBusy = errors.New("is busy")
 
 // pass is one attempt to release a gateway's holds.
 type pass struct {
@@ -74,6 +78,10 @@ func (p *pass) readHolds(done func(error)) {
 						p.hasOtherScope = p.hasOtherScope || hasOtherScope(p.gateway, outbox, p.scope)
 					}
 				}
+				if p.holds[partition].GetIsScopeUnchecked() {
+					done(fmt.Errorf("partition %d has not compared its key scope with the archive yet", partition))
+					return
+				}
 				done(nil)
 			},
 		)
@@ -115,6 +123,10 @@ func (p *pass) selectComparison(done func(error)) {
 	switch {
 	case lowest < 0 || p.supplied == nil && !slices.Contains(p.ListHoldingPartitions(), group.ID(lowest)):
 		done(errNothingToDo)
+		return
+	case !slices.ContainsFunc(p.holds, func(hold *wire.PaymentHold) bool { return hold != nil && !hold.IsForPeer }):
+		// The peer's payments have been matched, or the gateway was added after that.
+		p.releaseHolds(func(err error) { done(cmp.Or(err, errNothingToDo)) })
 		return
 	case previous != nil && previous.supplied == p.supplied && slices.Equal(previous.epochs, p.epochs) &&
 		previous.period.sinceUnixNanos <= required.sinceUnixNanos &&
@@ -263,7 +275,9 @@ func (p *pass) releaseHolds(done func(error)) {
 			done(nil)
 			return
 		}
-		release := &wire.HoldRelease{Epoch: p.epochs[partition], ClusterId: p.ClusterConfig.ID}
+		release := &wire.HoldRelease{
+			Epoch: p.epochs[partition], ClusterId: p.ClusterConfig.ID, PeerFenceUnixNanos: p.holds[partition].PeerFenceUnixNanos,
+		}
 		p.commitStep(
 			partition,
 			&wire.MatchingStep{Step: &wire.MatchingStep_Release{Release: release}},

@@ -20,23 +20,48 @@ type archivedLoss struct {
 	// discardingEpoch is the last epoch that has lost archived entries, or 0.
 	checkedEpoch, discardingEpoch uint64
 	isChecking, isFailing         bool
-	// scopeTermByGateway is the last term in which this replica has called logLostScopes.
-	scopeTermByGateway map[string]uint64
+	scopeCheckByGateway           map[string]scopeCheck
 }
 
-// checkLostScopes calls logLostScopes for each held gateway, if an epoch after its last release lacks
-// entries that the archive holds. After a restore, the config lists the lost scopes instead.
-func (l *leader) checkLostScopes() {
+// scopeCheck is the last call of logLostScopes.
+type scopeCheck struct {
+	term uint64
+	// hasOneScope is true once the archive has shown that there is no change to log.
+	hasOneScope bool
+}
+
+// mayHaveLostScopes reports whether an epoch after the last release of gateway lacks entries that the archive holds.
+// It is true until the archive has answered. After a restore, the config lists the lost scopes instead.
+func (l *leader) mayHaveLostScopes(gateway string) bool {
 	archived, cluster := &l.paymentHolds.archivedLoss, l.config.Cluster
+	loss, found := l.machine.GetOutboxes().FindPossibleLoss(gateway)
+	if !found || loss.IsOfPeer || l.config.Archive == nil || cluster.IsRestored && loss.ReleasedClusterID != cluster.ID {
+		return false
+	}
+	return archived.checkedEpoch != l.machine.GetLineage().GetEpoch() ||
+		archived.discardingEpoch > loss.ReleasedEpoch && !archived.scopeCheckByGateway[gateway].hasOneScope
+}
+
+// checkLostScopes begins the next step of the check for each held gateway.
+func (l *leader) checkLostScopes() {
+	archived := &l.paymentHolds.archivedLoss
 	for _, hold := range l.paymentHolds.list {
-		loss, found := l.machine.GetOutboxes().FindPossibleLoss(hold.Gateway)
 		switch {
-		case !found || l.config.Archive == nil || archived.isChecking:
-		case cluster.IsRestored && loss.ReleasedClusterID != cluster.ID:
+		case archived.isChecking || !l.mayHaveLostScopes(hold.Gateway):
 		case archived.checkedEpoch != l.machine.GetLineage().GetEpoch():
 			l.checkArchivedLoss()
-		case archived.discardingEpoch > loss.ReleasedEpoch:
-			l.logLostScopes(hold.Gateway, loss.SinceUnixNanos)
+		default:
+			l.logLostScopes(hold.Gateway, hold.SinceUnixNanos)
+		}
+	}
+}
+
+// markUncheckedScopes keeps matching from trusting a listing until the committed outboxes show any lost change of scope.
+func (l *leader) markUncheckedScopes(outboxes []*wire.OutboxState) {
+	l.checkLostScopes()
+	for _, outbox := range outboxes {
+		if hold := outbox.Hold; hold != nil {
+			hold.IsScopeUnchecked = outbox.ScopeChangedUnixNanos < hold.SinceUnixNanos && l.mayHaveLostScopes(hold.Gateway)
 		}
 	}
 }
@@ -59,7 +84,7 @@ func (p *Partition) checkArchivedLoss() {
 				p.loop.PostAfter(lossCheckRetryDelay, finishCheck)
 				return
 			}
-			loss.scopeTermByGateway = map[string]uint64{}
+			loss.scopeCheckByGateway = map[string]scopeCheck{}
 			loss.checkedEpoch, loss.discardingEpoch = epochs[len(epochs)-1].Id, epochID
 			finishCheck()
 		})
@@ -69,17 +94,20 @@ func (p *Partition) checkArchivedLoss() {
 // logLostScopes logs again, once in a term, a change of key scope that the archive records since the loss began.
 // Old disks may have brought the old configs back, so that neither the state nor the node shows it.
 func (l *leader) logLostScopes(gateway string, sinceUnixNanos int64) {
-	terms := l.paymentHolds.archivedLoss.scopeTermByGateway
-	if terms[gateway] == l.term || !l.machine.GetOutboxes().HasKeyScopes() {
+	checks := l.paymentHolds.archivedLoss.scopeCheckByGateway
+	if checks[gateway].term == l.term || !l.machine.GetOutboxes().HasKeyScopes() {
 		return
 	}
-	terms[gateway] = l.term
+	checks[gateway] = scopeCheck{term: l.term}
 	l.config.Archive.RunTask(lossCheckTimeout, func(ctx context.Context) {
 		scopes, err := l.config.Archive.Client.ListGatewayScopes(ctx, gateway, sinceUnixNanos)
 		l.loop.Post(func() {
-			if err != nil {
-				l.loop.PostAfter(lossCheckRetryDelay, func() { delete(terms, gateway) })
-			} else if len(scopes) > 1 && !l.isStopped() && l.paymentHolds.isHeld(gateway) {
+			switch {
+			case err != nil:
+				l.loop.PostAfter(lossCheckRetryDelay, func() { delete(checks, gateway) })
+			case len(scopes) <= 1:
+				checks[gateway] = scopeCheck{term: l.term, hasOneScope: true}
+			case !l.isStopped() && l.paymentHolds.isHeld(gateway):
 				for _, scope := range scopes[:2] {
 					l.ProposeScopeChange(&wire.ScopeChange{Gateway: gateway, KeyScope: scope})
 				}

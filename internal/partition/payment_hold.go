@@ -45,6 +45,8 @@ func (p *Partition) listPaymentHolds() (holds []*wire.PaymentHold) {
 				1,
 			),
 			StatementUntilUnixNanos: until,
+			PeerFenceUnixNanos:      loss.PeerFenceUnixNanos,
+			IsForPeer:               loss.IsOfPeer,
 		})
 	}
 	return holds
@@ -66,15 +68,12 @@ func (h *paymentHolds) isHeld(gateway string) bool {
 	return slices.ContainsFunc(h.list, func(hold *wire.PaymentHold) bool { return hold.Gateway == gateway })
 }
 
-// omitHeld hides the held outboxes from the executor.
+// omitHeld hides every outbox from the executor while one is held: the lost history may have moved an effect between gateways.
 func (h *paymentHolds) omitHeld(outboxes []*wire.OutboxState) []*wire.OutboxState {
 	if len(h.list) == 0 {
 		return outboxes
 	}
-	return slices.DeleteFunc(
-		slices.Clone(outboxes),
-		func(outbox *wire.OutboxState) bool { return h.isHeld(outbox.Gateway) },
-	)
+	return nil
 }
 
 // appendHeldWithoutScope shows the executor each held outbox that has no key scope yet, empty and paused, so that it

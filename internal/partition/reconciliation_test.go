@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 // sendOperation sends operation to the leader of partition 0.
 func (c *testCluster) sendOperation(operation *wire.EffectOperation) *wire.Response {
 	c.lastSerial++
-	operation.OperationId, operation.Gateway = coretest.MakeID(c.GetUnixNanos(), c.lastSerial), coretest.Gateway
+	operation.OperationId, operation.Gateway = coretest.MakeID(c.GetUnixNanos(), c.lastSerial), cmp.Or(operation.Gateway, coretest.Gateway)
 	return c.groups[0].getLeader().call(&wire.Request{Operation: &wire.Request_EffectOperation{EffectOperation: operation}})
 }
 

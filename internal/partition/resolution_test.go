@@ -1,16 +1,22 @@
 package partition
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/nivara-health/quorate/internal/catalog"
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/core/coretest"
 	"github.com/nivara-health/quorate/internal/executor"
+	"github.com/nivara-health/quorate/internal/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/knownbug"
@@ -24,11 +30,25 @@ type matchedCluster struct{ *archivedCluster }
 func newMatchedCluster(t *testing.T) matchedCluster {
 	c := matchedCluster{newArchivedCluster(t)}
 	c.config.Gateways[0].ListURL, c.config.Gateways[0].LookupURL = "simulated", "simulated"
-	matching.New(matching.Config{
+	c.startMatcher()
+	return c
+}
+
+func (c matchedCluster) startMatcher() *matching.Matcher {
+	matcher := matching.New(matching.Config{
 		Cluster: c, ClusterConfig: c.config, Loop: c.NewProcess().NewLoop("matching"), Client: c.gateway, Archive: c.archive,
 		ListHoldingPartitions: func() []group.ID { return []group.ID{0} }, Logger: slog.New(slog.DiscardHandler),
-	}).Start()
-	return c
+	})
+	matcher.Start()
+	return matcher
+}
+
+func (c matchedCluster) supplyStatement(matcher *matching.Matcher, gateway string, payments ...string) {
+	statement, err := matching.ParseStatement(fmt.Appendf(nil, `{"since": "2000-01-01T00:00:00Z", "until": %q, "payment_count": %d, "payments": [%s]}`,
+		time.Unix(0, c.GetUnixNanos()).Format(time.RFC3339), len(payments), strings.Join(payments, ",")))
+	require.NoError(c.t, err)
+	matcher.SupplyStatement(gateway, statement)
+	c.RunFor(5 * time.Second)
 }
 
 func (c matchedCluster) Handle(request *wire.Request, respond func(*wire.Response)) {
@@ -155,4 +175,59 @@ func TestLostKeyIsLookedUpAfterTheReconciliationHasEnded(t *testing.T) {
 	c.RunFor(time.Second)
 	require.EqualValues(t, 1, c.getOutbox().AppliedCount)
 	require.Equal(t, 1, c.countPayments())
+}
+
+func TestListingIsNotTrustedUntilTheArchiveHasShownTheLostScopes(t *testing.T) {
+	c := newMatchedCluster(t)
+	c.RunFor(time.Minute)
+	entryCount := len(c.group.log)
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.RunFor(5 * time.Second)
+	c.recordScopes(simgateway.DefaultScope, simgateway.DefaultScope+1)
+	// The matcher's own reads of the archive stay fast.
+	slowArchive := *c.archive
+	slowArchive.RunTask = func(_ time.Duration, task func(context.Context)) {
+		c.Schedule(20*time.Second, func() { task(t.Context()) })
+	}
+	c.group.getLeader().config.Archive = &slowArchive
+	c.loseHistory(entryCount)
+	require.True(t, c.group.getLeader().IsHoldingPayments())
+	require.NotZero(t, c.getOutbox().ScopeChangedUnixNanos)
+}
+
+func TestColdStartOfOnePartitionHoldsThePaymentsOfItsPeers(t *testing.T) {
+	c := matchedCluster{&archivedCluster{testCluster: newTestCluster(t, 1, 2, 1)}}
+	matcher := c.startMatcher()
+	for epochID := uint64(2); epochID <= 3; epochID++ {
+		paymentCount := c.countPayments()
+		c.groups[1].beginEpoch(epochID)
+		c.RunFor(5 * time.Second)
+		require.NotNil(t, c.call(c.newCommand("emit:a/1:$time", "a/1")).Receipt)
+		c.RunFor(time.Minute)
+		require.Equal(t, paymentCount, c.countPayments())
+		c.supplyStatement(matcher, coretest.Gateway)
+		require.Equal(t, paymentCount+1, c.countPayments())
+	}
+}
+
+func TestKeyThatLostHistoryPaidAtAnotherGatewayIsNotSent(t *testing.T) {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways = append(c.config.Gateways, config.Gateway{Name: "second"})
+	matcher := c.startMatcher()
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:claim", "a/1"))
+	scan := &wire.MatchingScan{Kind: wire.MatchingScanKind_MATCHING_SCAN_KIND_INTENTS}
+	intent := c.group.getLeader().machine.GetOutboxes().ScanForMatching(coretest.Gateway, scan).Intents[0]
+	c.supplyStatement(matcher, coretest.Gateway)
+	c.supplyStatement(matcher, "second", fmt.Sprintf(`{"idempotency_key": %q, "body": %s}`, intent.Key, intent.Body))
+	require.Zero(t, c.countPayments())
+	override := &wire.LostPaymentAcknowledgement{Keys: []string{intent.Key}, Overrides: true}
+	response := c.sendOperation(&wire.EffectOperation{
+		Action: wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: "second",
+		Matching: &wire.MatchingStep{Step: &wire.MatchingStep_Acknowledge{Acknowledge: override}},
+	})
+	require.Equal(t, wire.Code_CODE_OK, response.Code, response.Message)
+	c.RunFor(time.Minute)
+	require.Zero(t, c.countPayments())
+	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
 }

@@ -18,6 +18,9 @@ func (p *Partition) serveStatus(r *request, operation *wire.PartitionStatusReque
 	}
 	status := machine.GetStatus()
 	p.paymentHolds.addToStatus(status)
+	if p.leader != nil {
+		p.leader.markUncheckedScopes(status.Outboxes)
+	}
 	status.Serving = p.leader != nil && p.IsReady() && p.getUnavailableReason() == ""
 	if p.leader != nil && p.leader.executor != nil {
 		status.GatewayErrors = listGatewayErrors(p.leader.executor, status.Outboxes)

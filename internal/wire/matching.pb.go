@@ -199,9 +199,11 @@ type MatchingState struct {
 	// No lost payment has replaced an intent with a greater sequence. From protocol 3.
 	LastReplaceableSequence uint64 `protobuf:"varint,10,opt,name=last_replaceable_sequence,json=lastReplaceableSequence,proto3" json:"last_replaceable_sequence,omitempty"`
 	// Unset until the first mark. From protocol 3.
-	Marks         *IntentMarkState `protobuf:"bytes,11,opt,name=marks,proto3" json:"marks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Marks *IntentMarkState `protobuf:"bytes,11,opt,name=marks,proto3" json:"marks,omitempty"`
+	// The greatest peer_fence_unix_nanos of a release. From protocol 3.
+	ReleasedPeerFenceUnixNanos int64 `protobuf:"varint,12,opt,name=released_peer_fence_unix_nanos,json=releasedPeerFenceUnixNanos,proto3" json:"released_peer_fence_unix_nanos,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *MatchingState) Reset() {
@@ -283,6 +285,13 @@ func (x *MatchingState) GetMarks() *IntentMarkState {
 	return nil
 }
 
+func (x *MatchingState) GetReleasedPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.ReleasedPeerFenceUnixNanos
+	}
+	return 0
+}
+
 // PaymentHold says that a partition makes no call to a gateway until its payments have been matched.
 type PaymentHold struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -294,8 +303,14 @@ type PaymentHold struct {
 	StatementUntilUnixNanos int64 `protobuf:"varint,4,opt,name=statement_until_unix_nanos,json=statementUntilUnixNanos,proto3" json:"statement_until_unix_nanos,omitempty"`
 	// The gateway has no list_url.
 	NeedsStatement bool `protobuf:"varint,5,opt,name=needs_statement,json=needsStatement,proto3" json:"needs_statement,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The leader has yet to learn from the archive, and to log, whether the lost history had another key scope.
+	IsScopeUnchecked bool `protobuf:"varint,6,opt,name=is_scope_unchecked,json=isScopeUnchecked,proto3" json:"is_scope_unchecked,omitempty"`
+	// The partition's bound of its peers' fences, which grows with each of their cold starts. From protocol 3.
+	PeerFenceUnixNanos int64 `protobuf:"varint,7,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
+	// Only a peer has had a cold start.
+	IsForPeer     bool `protobuf:"varint,8,opt,name=is_for_peer,json=isForPeer,proto3" json:"is_for_peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PaymentHold) Reset() {
@@ -359,6 +374,27 @@ func (x *PaymentHold) GetStatementUntilUnixNanos() int64 {
 func (x *PaymentHold) GetNeedsStatement() bool {
 	if x != nil {
 		return x.NeedsStatement
+	}
+	return false
+}
+
+func (x *PaymentHold) GetIsScopeUnchecked() bool {
+	if x != nil {
+		return x.IsScopeUnchecked
+	}
+	return false
+}
+
+func (x *PaymentHold) GetPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.PeerFenceUnixNanos
+	}
+	return 0
+}
+
+func (x *PaymentHold) GetIsForPeer() bool {
+	if x != nil {
+		return x.IsForPeer
 	}
 	return false
 }
@@ -730,7 +766,7 @@ type IntentMarkState struct {
 	LastSequence uint64 `protobuf:"varint,1,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	// The subjects that have marks.
 	Subjects []*PaymentSubject `protobuf:"bytes,2,rep,name=subjects,proto3" json:"subjects,omitempty"`
-	// An operator may have resolved any intent that was created up to this log time.
+	// Lost history may have settled any intent that was created up to this log time.
 	UnknownUntilUnixNanos int64 `protobuf:"varint,3,opt,name=unknown_until_unix_nanos,json=unknownUntilUnixNanos,proto3" json:"unknown_until_unix_nanos,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -1124,10 +1160,12 @@ func (x *HeldIntentList) GetIntents() []*ScannedIntent {
 type HoldRelease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The step is refused in another epoch.
-	Epoch         uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Epoch     uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// That of the PaymentHold.
+	PeerFenceUnixNanos int64 `protobuf:"varint,3,opt,name=peer_fence_unix_nanos,json=peerFenceUnixNanos,proto3" json:"peer_fence_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HoldRelease) Reset() {
@@ -1172,6 +1210,13 @@ func (x *HoldRelease) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *HoldRelease) GetPeerFenceUnixNanos() int64 {
+	if x != nil {
+		return x.PeerFenceUnixNanos
+	}
+	return 0
 }
 
 type LostPaymentAcknowledgement struct {
@@ -1447,7 +1492,7 @@ var File_internal_wire_matching_proto protoreflect.FileDescriptor
 const file_internal_wire_matching_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/wire/matching.proto\x12\n" +
-	"quorate.v1\"\xd5\x02\n" +
+	"quorate.v1\"\x99\x03\n" +
 	"\rMatchingState\x12%\n" +
 	"\x0ereleased_epoch\x18\x01 \x01(\x04R\rreleasedEpoch\x12.\n" +
 	"\x13released_cluster_id\x18\x02 \x01(\tR\x11releasedClusterId\x12,\n" +
@@ -1457,13 +1502,17 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\x14unacknowledged_count\x18\x05 \x01(\x04R\x13unacknowledgedCount\x12:\n" +
 	"\x19last_replaceable_sequence\x18\n" +
 	" \x01(\x04R\x17lastReplaceableSequence\x121\n" +
-	"\x05marks\x18\v \x01(\v2\x1b.quorate.v1.IntentMarkStateR\x05marks\"\xf4\x01\n" +
+	"\x05marks\x18\v \x01(\v2\x1b.quorate.v1.IntentMarkStateR\x05marks\x12B\n" +
+	"\x1ereleased_peer_fence_unix_nanos\x18\f \x01(\x03R\x1areleasedPeerFenceUnixNanos\"\xf5\x02\n" +
 	"\vPaymentHold\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12(\n" +
 	"\x10since_unix_nanos\x18\x02 \x01(\x03R\x0esinceUnixNanos\x12;\n" +
 	"\x1astatement_since_unix_nanos\x18\x03 \x01(\x03R\x17statementSinceUnixNanos\x12;\n" +
 	"\x1astatement_until_unix_nanos\x18\x04 \x01(\x03R\x17statementUntilUnixNanos\x12'\n" +
-	"\x0fneeds_statement\x18\x05 \x01(\bR\x0eneedsStatement\"\xb7\x02\n" +
+	"\x0fneeds_statement\x18\x05 \x01(\bR\x0eneedsStatement\x12,\n" +
+	"\x12is_scope_unchecked\x18\x06 \x01(\bR\x10isScopeUnchecked\x121\n" +
+	"\x15peer_fence_unix_nanos\x18\a \x01(\x03R\x12peerFenceUnixNanos\x12\x1e\n" +
+	"\vis_for_peer\x18\b \x01(\bR\tisForPeer\"\xb7\x02\n" +
 	"\vLostPayment\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12$\n" +
@@ -1515,11 +1564,12 @@ const file_internal_wire_matching_proto_rawDesc = "" +
 	"\arequest\x18\x04 \x01(\fR\arequest\"[\n" +
 	"\x0eHeldIntentList\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x123\n" +
-	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\"B\n" +
+	"\aintents\x18\x02 \x03(\v2\x19.quorate.v1.ScannedIntentR\aintents\"u\n" +
 	"\vHoldRelease\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\"s\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x121\n" +
+	"\x15peer_fence_unix_nanos\x18\x03 \x01(\x03R\x12peerFenceUnixNanos\"s\n" +
 	"\x1aLostPaymentAcknowledgement\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\tR\x04keys\x12\x1c\n" +
 	"\toverrides\x18\x02 \x01(\bR\toverrides\x12#\n" +

@@ -32,6 +32,7 @@ func (m *MatchingState) CloneVT() *MatchingState {
 	r.UnacknowledgedCount = m.UnacknowledgedCount
 	r.LastReplaceableSequence = m.LastReplaceableSequence
 	r.Marks = m.Marks.CloneVT()
+	r.ReleasedPeerFenceUnixNanos = m.ReleasedPeerFenceUnixNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -53,6 +54,9 @@ func (m *PaymentHold) CloneVT() *PaymentHold {
 	r.StatementSinceUnixNanos = m.StatementSinceUnixNanos
 	r.StatementUntilUnixNanos = m.StatementUntilUnixNanos
 	r.NeedsStatement = m.NeedsStatement
+	r.IsScopeUnchecked = m.IsScopeUnchecked
+	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
+	r.IsForPeer = m.IsForPeer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -374,6 +378,7 @@ func (m *HoldRelease) CloneVT() *HoldRelease {
 	r := new(HoldRelease)
 	r.Epoch = m.Epoch
 	r.ClusterId = m.ClusterId
+	r.PeerFenceUnixNanos = m.PeerFenceUnixNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -526,6 +531,11 @@ func (m *MatchingState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedPeerFenceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedPeerFenceUnixNanos))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Marks != nil {
 		size, err := m.Marks.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -600,6 +610,31 @@ func (m *PaymentHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsForPeer {
+		i--
+		if m.IsForPeer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.PeerFenceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerFenceUnixNanos))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.IsScopeUnchecked {
+		i--
+		if m.IsScopeUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.NeedsStatement {
 		i--
@@ -1383,6 +1418,11 @@ func (m *HoldRelease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PeerFenceUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerFenceUnixNanos))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ClusterId) > 0 {
 		i -= len(m.ClusterId)
 		copy(dAtA[i:], m.ClusterId)
@@ -1681,6 +1721,9 @@ func (m *MatchingState) SizeVT() (n int) {
 		l = m.Marks.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReleasedPeerFenceUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedPeerFenceUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1705,6 +1748,15 @@ func (m *PaymentHold) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StatementUntilUnixNanos))
 	}
 	if m.NeedsStatement {
+		n += 2
+	}
+	if m.IsScopeUnchecked {
+		n += 2
+	}
+	if m.PeerFenceUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerFenceUnixNanos))
+	}
+	if m.IsForPeer {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2036,6 +2088,9 @@ func (m *HoldRelease) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PeerFenceUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerFenceUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2334,6 +2389,25 @@ func (m *MatchingState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedPeerFenceUnixNanos", wireType)
+			}
+			m.ReleasedPeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedPeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2494,6 +2568,65 @@ func (m *PaymentHold) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsStatement = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsScopeUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsScopeUnchecked = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerFenceUnixNanos", wireType)
+			}
+			m.PeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4235,6 +4368,25 @@ func (m *HoldRelease) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerFenceUnixNanos", wireType)
+			}
+			m.PeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5072,6 +5224,25 @@ func (m *MatchingState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedPeerFenceUnixNanos", wireType)
+			}
+			m.ReleasedPeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedPeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5236,6 +5407,65 @@ func (m *PaymentHold) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsStatement = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsScopeUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsScopeUnchecked = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerFenceUnixNanos", wireType)
+			}
+			m.PeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForPeer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForPeer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7019,6 +7249,25 @@ func (m *HoldRelease) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = stringValue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerFenceUnixNanos", wireType)
+			}
+			m.PeerFenceUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerFenceUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,7 +9,6 @@
 **Fix.** Every cold start is compared with the archive. If it has lost archived entries and the scope has changed since,
 the leader logs that change again, so the hold needs a statement and unfound intents need review.
 
-**Cost.** With `list_url`, matching does not wait for the archive, so the change is missed if the archive does not
-answer before the partitions serve.
+**Cost.** Matching [waits for the archive](late_archive_hides_gateway_change.md).
 
 **Test.** `TestColdStartLogsALostChangeOfScope` fails without the fix. The script passes.

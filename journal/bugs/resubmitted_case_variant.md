@@ -23,3 +23,6 @@ The mark is permanent, so it does not race with the send. Declining all held int
 
 That costs one row for each lost claim on each partition, and from then on parsing each payout's body once more.
 `TestLostClaimResubmittedForAnotherProviderBeforeMatchingIsNotPaidAgain` fails without it, on real processes.
+
+**One partition's loss.** The other provider's partition had no hold unless it had a cold start itself. From protocol 3, a partition also holds its payments once it has logged a peer's cold start,
+which precedes that peer's first command. So one partition's cold start stops all payments until every partition serves and is matched. `TestColdStartOfOnePartitionHoldsThePaymentsOfItsPeers` fails without it.
