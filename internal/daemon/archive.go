@@ -47,14 +47,22 @@ func createArchiveKey(directory string, archive config.Archive) error {
 	return err
 }
 
+// refuseForeignArchive returns nil unless err shows that the location of a new cluster is in use.
+func refuseForeignArchive(node *config.Node, err error) error {
+	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
+		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", node.Archive.URL, err)
+	}
+	return nil
+}
+
 // initializeArchive votes for the node's location at the first start of its cluster, and goes on
 // until that is an archive. It never votes afterwards: a location that is empty then has lost its mount.
 func (i *instance) initializeArchive(ctx context.Context, archive *ledger.Archive) error {
 	startContext, cancel := context.WithTimeout(ctx, archiveInitializationTimeout)
 	defer cancel()
 	isInitialized, err := archive.VoteForLocation(startContext, &i.config.Cluster, i.config.ID)
-	if errors.Is(err, ledger.ErrForeign) || errors.Is(err, blobstore.ErrUnknownKey) {
-		return fmt.Errorf("archive.url is %s, expected an empty location for a new cluster: %w", i.config.Archive.URL, err)
+	if err := refuseForeignArchive(i.config, err); err != nil {
+		return err
 	}
 	i.recordFounded = func() {
 		for archive.RecordFounded(ctx, &i.config.Cluster, i.config.ID) != nil {

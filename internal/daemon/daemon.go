@@ -94,6 +94,9 @@ func Run(ctx context.Context, options Options) error {
 		if err == nil {
 			err = removeRestoredBootstrapMarker(ctx, options.ConfigPath, nodeConfig, logger)
 		}
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
 		if err == nil {
 			err = loadFirstScopes(options.ConfigPath, nodeConfig)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/blobstore"
 	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/delay"
 	"github.com/nivara-health/quorate/internal/ledger"
 )
 
@@ -18,18 +19,37 @@ func removeRestoredBootstrapMarker(
 	if hasMarker, err := hasBootstrapMarker(configPath, node); !hasMarker {
 		return err
 	}
-	// A stop during the check must not pass for an archive without a history.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), archiveInitializationTimeout)
-	defer cancel()
 	store, err := blobstore.Open(ctx, node.Archive.BlobStore)
 	if err != nil {
 		return fmt.Errorf("open the archive: %w", err)
 	}
 	defer store.Close()
-	if !ledger.NewArchive(store).HasFounded(ctx, &node.Cluster, node.ID) {
-		return nil
+	if hasFounded, err := waitForArchive(ctx, store, node, logger); !hasFounded {
+		return err
 	}
 	logger.Error("ignoring a restored bootstrap marker, because the archive shows that this node has run before",
 		"path", getBootstrapMarkerPath(configPath))
 	return removeBootstrapMarker(configPath)
+}
+
+// waitForArchive reports whether the node has run before, once its archive can be read.
+func waitForArchive(
+	ctx context.Context, store *blobstore.Store, node *config.Node, logger *slog.Logger,
+) (hasFounded bool, _ error) {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		err := store.Create(ctx)
+		if err == nil {
+			hasFounded, err = ledger.NewArchive(store).HasFounded(ctx, &node.Cluster, node.ID)
+		}
+		if foreignErr := refuseForeignArchive(node, err); err == nil || foreignErr != nil {
+			return hasFounded, foreignErr
+		}
+		if isFirstAttempt {
+			logger.Error("cannot read the archive; a start with a bootstrap marker waits until it can",
+				"archive", node.Archive.URL, "error", err)
+		}
+		if !delay.SleepFor(ctx, archiveRetryInterval) {
+			return false, ctx.Err()
+		}
+	}
 }

@@ -55,6 +55,19 @@ func TestRestoredBootstrapMarkerFoundsNoGroup(t *testing.T) {
 	require.NoFileExists(t, getBootstrapMarkerPath(node.ConfigPath))
 }
 
+func TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive(t *testing.T) {
+	node := restoreMarkerOnEmptyDisk(t)
+	path := filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)
+	require.NoError(t, errors.Join(os.Rename(path, path+".hidden"), os.WriteFile(path, nil, 0o600)))
+	node.start()
+	require.False(t, node.becomesReady(3*time.Second))
+	node.stop()
+	require.NoError(t, errors.Join(os.Remove(path), os.Rename(path+".hidden", path)))
+	node.start()
+	node.waitForMetric("quorate_ready 0")
+	require.False(t, node.becomesReady(time.Second))
+}
+
 func TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive(t *testing.T) {
 	node := restoreMarkerOnEmptyDisk(t)
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(node.ConfigPath), defaultArchiveName)))

@@ -74,12 +74,18 @@ func (a *Archive) writeOwned(ctx context.Context, cluster *config.Cluster, name 
 
 // HasFounded reports whether the archive shows that node has had its first start, and that cluster has a
 // history. An archive that has a history and no votes is from an older release, whose founders have all started.
-func (a *Archive) HasFounded(ctx context.Context, cluster *config.Cluster, node group.NodeID) bool {
-	if _, err := a.readAnyLineage(ctx); err != nil || a.CheckOwner(ctx, cluster) != nil {
-		return false
-	}
-	names, err := a.store.List(ctx, getVotePrefix(cluster))
-	return err == nil && (len(names) == 0 || slices.Contains(names, getFoundedName(cluster, node)))
+func (a *Archive) HasFounded(ctx context.Context, cluster *config.Cluster, node group.NodeID) (hasFounded bool, err error) {
+	err = a.usePinned(ctx, func(pinned *Archive) error {
+		if _, err := pinned.readAnyLineage(ctx); errors.Is(err, ErrEmpty) {
+			return nil
+		} else if err = cmp.Or(pinned.CheckOwner(ctx, cluster), err); err != nil {
+			return err
+		}
+		names, err := pinned.store.List(ctx, getVotePrefix(cluster))
+		hasFounded = err == nil && (len(names) == 0 || slices.Contains(names, getFoundedName(cluster, node)))
+		return err
+	})
+	return hasFounded, err
 }
 
 func (a *Archive) initializeIfChosen(

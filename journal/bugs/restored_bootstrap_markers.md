@@ -13,15 +13,20 @@ Nothing showed that a marker had been used. A replica took any history that diff
   earlier release has no votes, so its history alone counts. `TestRestoredBootstrapMarkerFoundsNoGroup` fails without this.
 - Each replica stores the ballot of its group's genesis. One that has a history stops its node before it rejoins, enters a cold start or retires under another genesis. A replica of an earlier
   release knows no ballot, and stops if the genesis is later than its last entry. `TestReplicaKeepsItsHistoryIfTheGroupIsFoundedAgain` fails without this.
+- A start with a marker waits until it can read the archive. An error or a timeout used to count as "has not run before".
+  `TestRestoredBootstrapMarkerWaitsForAnUnreachableArchive` fails without this.
 
 The script now recovers count 5.
 
 ## Cost
 
-A first start reads the archive, for at most 3 s.
+A new cluster does not start while its archive is unreachable.
 
 ## What remains
 
-If the archive is unreachable or empty too, the restored markers still found empty groups, which answer until an operator notices the stopped node. No copy is deleted.
-Such a start equals a first one in everything that the nodes can see, and a new cluster must be able to start while its archive is down.
-`TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive` shows it.
+If the location is empty, as an unmounted directory is, the restored markers still found empty groups, which answer until an operator notices a stopped node.
+No copy is deleted. If the nodes share that location, their configs, markers, disks and archive are byte for byte those of the first start, so a rule that refused them
+would refuse every new cluster. `TestKnownBugRestoredBootstrapMarkerFoundsGroupsWithoutTheArchive` shows it.
+
+Separate empty mount points can be told apart. Waiting until the location has most founders' votes did so, and was built and withdrawn: no node opened its port
+until most had started, which blocks a tool that starts one at a time, and one missing mount kept a new cluster of three from starting. Founding the groups but refusing requests until then was not tried.
