@@ -25,6 +25,20 @@ func NewArchived() *Archived {
 	return &Archived{Leaves: map[uint64][]byte{}, Nodes: map[compact.NodeID][]byte{}}
 }
 
+// CopyMissing takes from source the leaves and nodes that a marks as missing, and reports whether there was one.
+func (a *Archived) CopyMissing(source *Archived) bool {
+	return copyMissingValues(a.Leaves, source.Leaves)+copyMissingValues(a.Nodes, source.Nodes) > 0
+}
+
+func copyMissingValues[Key comparable](target, source map[Key][]byte) (copiedCount int) {
+	for key, value := range target {
+		if value == nil && source[key] != nil {
+			target[key], copiedCount = source[key], copiedCount+1
+		}
+	}
+	return copiedCount
+}
+
 // ReadWithArchived calls read, during which the tree takes pruned leaves and nodes
 // from archived. If it returns false, the tree has substituted placeholders for
 // those that it marked in archived: discard the results, fetch them and call it again.

@@ -2,8 +2,10 @@ package partition
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core"
 	"github.com/nivara-health/quorate/internal/probe"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -19,6 +21,32 @@ type auditReader struct {
 	// archiveReadCount counts the fetches in flight.
 	archiveReadCount int
 	searches         savedSearches
+	// lateReads has at most maxArchiveReadCount elements, oldest first.
+	lateReads []lateRead
+}
+
+// lateRead holds leaves and nodes of machine's tree that arrived after their request had timed out.
+type lateRead struct {
+	machine  *core.Machine
+	archived *audit.Archived
+}
+
+func (a *auditReader) storeLateRead(added lateRead) {
+	if len(a.lateReads) == maxArchiveReadCount {
+		a.lateReads = slices.Delete(a.lateReads, 0, 1)
+	}
+	a.lateReads = append(a.lateReads, added)
+	a.partition.loop.PostAfter(latePageLifetime, func() {
+		a.lateReads = slices.DeleteFunc(a.lateReads, func(late lateRead) bool { return late == added })
+	})
+}
+
+// copyLateReads reports whether it has added to archived.
+func (a *auditReader) copyLateReads(archived *audit.Archived) (hasCopied bool) {
+	for _, late := range a.lateReads {
+		hasCopied = late.machine == a.partition.machine && archived.CopyMissing(late.archived) || hasCopied
+	}
+	return hasCopied
 }
 
 // answerFromTree answers r with the response of readFromTree.
@@ -42,11 +70,19 @@ func (a *auditReader) readFromTree(
 	var err error
 	machine := p.machine
 	switch isComplete := machine.GetTree().ReadWithArchived(archived, func() { response, err = read() }); {
+	case !isComplete && a.copyLateReads(archived):
+		a.readFromTree(r, archived, read, done)
 	case !isComplete:
 		epochs := machine.GetLineage().ListEpochs()
 		a.readArchive(r, func(ctx context.Context) error {
 			return p.config.Archive.Client.FetchTree(ctx, p.config.ID, epochs, archived)
-		}, func() { a.readFromTree(r, archived, read, done) })
+		}, func() {
+			if r.IsAnswered() {
+				a.storeLateRead(lateRead{machine, archived})
+			} else {
+				a.readFromTree(r, archived, read, done)
+			}
+		})
 	case response == nil && err == nil:
 		p.loop.Post(func() {
 			if p.machine == machine && !r.IsAnswered() {
@@ -58,7 +94,7 @@ func (a *auditReader) readFromTree(
 	}
 }
 
-// readArchive runs fetch outside the loop, and then calls done if r still waits, or refuses r.
+// readArchive runs fetch outside the loop, and then calls done, even if r has timed out, or refuses r.
 func (a *auditReader) readArchive(r *request, fetch func(context.Context) error, done func()) {
 	p := a.partition
 	machine, archive := p.machine, p.config.Archive
@@ -72,14 +108,14 @@ func (a *auditReader) readArchive(r *request, fetch func(context.Context) error,
 	}
 	stepReadArchive.Record()
 	a.archiveReadCount++
-	archive.RunTask(requestTimeout, func(ctx context.Context) {
+	archive.RunTask(archiveFetchTimeout, func(ctx context.Context) {
 		err := fetch(ctx)
 		p.loop.Post(func() {
 			switch a.archiveReadCount--; {
 			case err != nil:
 				p.config.Logger.Error("cannot read the archive", "partition", p.config.ID, "error", err)
 				p.requests.refuse(r, wire.Code_CODE_UNAVAILABLE, "the leaves have moved to the archive, which cannot be read; see the log of node %s", p.config.NodeID)
-			case p.machine == machine && !r.IsAnswered():
+			case p.machine == machine:
 				done()
 			}
 		})

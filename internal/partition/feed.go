@@ -24,8 +24,8 @@ const (
 	maxFeedWaiterCount = 256
 	// maxFeedFetchCount bounds a replica's pages that are being read from the archive.
 	maxFeedFetchCount = 4
-	// feedFetchTimeout exceeds requestTimeout, so that the retries of a request can read from a slow archive.
-	feedFetchTimeout = 10 * time.Second
+	// archiveFetchTimeout exceeds requestTimeout, so that the retries of a request can read from a slow archive.
+	archiveFetchTimeout = 10 * time.Second
 	// latePageLifetime is how long a page that arrived after its request's timeout waits for a retry.
 	latePageLifetime = time.Minute
 )
@@ -303,7 +303,7 @@ func (f *feedReader) fetchPage(
 	stepReadArchivedChanges.Record()
 	f.fetchCount++
 	epochs := p.machine.GetLineage().ListEpochs()
-	archive.RunTask(feedFetchTimeout, func(ctx context.Context) {
+	archive.RunTask(archiveFetchTimeout, func(ctx context.Context) {
 		blocks, err := archive.Client.FetchChanges(ctx, p.config.ID, epochs, leafIndex)
 		addBlocks(blocks)
 		p.loop.Post(func() {

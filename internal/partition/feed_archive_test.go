@@ -21,16 +21,21 @@ func TestRetryGetsAFeedPageThatASlowArchiveReturnedLate(t *testing.T) {
 	require.NotEmpty(t, expected)
 
 	const latency = 2 * requestTimeout
+	c.delayArchive(latency)
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.group.getLeader().call(newFeedRead(start, 0)).Code)
+	c.RunFor(latency)
+	require.Equal(t, expected, c.group.readFeed(start))
+}
+
+// delayArchive fails each task whose timeout is below latency.
+func (c *archivedCluster) delayArchive(latency time.Duration) {
 	c.archive.RunTask = func(timeout time.Duration, task func(context.Context)) {
 		c.Schedule(min(latency, timeout), func() {
 			if timeout < latency {
 				c.archiveErr = context.DeadlineExceeded
 			}
-			task(t.Context())
+			task(context.Background())
 			c.archiveErr = nil
 		})
 	}
-	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.group.getLeader().call(newFeedRead(start, 0)).Code)
-	c.RunFor(latency)
-	require.Equal(t, expected, c.group.readFeed(start))
 }

@@ -90,5 +90,9 @@ func (a *auditReader) findHome(r *request, match audit.SearchMatch, done func(ho
 	a.readArchive(r, func(ctx context.Context) (err error) {
 		home, err = p.config.Archive.Client.FindCommandHome(ctx, p.config.ID, epochs, match, archivedIndex, archivedTreeSize)
 		return err
-	}, func() { done(home) })
+	}, func() {
+		if !r.IsAnswered() {
+			done(home)
+		}
+	})
 }

@@ -13,7 +13,8 @@
 
 **Cost:** A partition keeps up to four pages for a minute. An archive that hangs occupies its four fetches for 10 s, during which others are `overloaded`.
 
-The rate on S3 is unchanged. A proof of an archived leaf must still be read within 1.4 s, and is `unavailable` otherwise.
+The rate on S3 is unchanged. The proof of an archived leaf had the same fault and has the same fix: a replica keeps up to 64 late reads for a minute.
+`TestRetryGetsAProofThatASlowArchiveReturnedLate` fails without it.
 
 ## Pebble
 
