@@ -243,3 +243,22 @@ func TestCommandsFailOnASilentEndpoint(t *testing.T) {
 		})
 	}
 }
+
+func TestRekeyRecoversASegmentThatArrivesAfterItsKeyIsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newArchiveFaultTest(t)
+	f.cluster.KillAll()
+	path := f.listSegmentPaths(0)[0]
+	lateContent, err := os.ReadFile(path)
+	require.NoError(t, err)
+	rekeyArguments := []string{"archive", "rekey", "--archive", f.location.URL, "--archive-keys", f.location.KeyFile}
+	runCommand(t, 0, "archive", "add-key", f.location.KeyFile)
+	runCommand(t, 0, rekeyArguments...)
+	f.deleteOlderKeys()
+	require.NoError(t, os.WriteFile(path, lateContent, 0o600))
+
+	require.Contains(t, f.replayArchive(1).stderr, "--use-retired-keys")
+	runCommand(t, 1, rekeyArguments...)
+	runCommand(t, 0, append(rekeyArguments, "--use-retired-keys")...)
+	f.replayArchive(0)
+}

@@ -98,6 +98,10 @@ func (f *archiveFixture) rotateKey() {
 	}
 	require.NotContains(f.t, rekey(), "Rewrote 0 ")
 	require.Contains(f.t, rekey(), "Rewrote 0 ")
+	f.deleteOlderKeys()
+}
+
+func (f *archiveFixture) deleteOlderKeys() {
 	keys, err := os.ReadFile(f.location.KeyFile)
 	require.NoError(f.t, err)
 	newestKey, _, _ := bytes.Cut(keys, []byte("\n"))

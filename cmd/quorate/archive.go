@@ -156,13 +156,21 @@ func (c *archiveAddKeyCommand) Run() error {
 	return err
 }
 
-type archiveRekeyCommand struct{ archiveSourceFlags }
+type archiveRekeyCommand struct {
+	archiveSourceFlags
+	UseRetiredKeys bool `help:"Also rewrite objects that a late write has left under a deleted key. Whoever has that key could have forged them."`
+}
 
 func (c *archiveRekeyCommand) Run(ctx context.Context) error {
-	return c.useStore(ctx, func(store *blobstore.Store) error {
+	return c.useStore(ctx, func(store *blobstore.Store) (err error) {
+		if c.UseRetiredKeys {
+			if store, err = store.AddRetiredKeys(ctx); err != nil {
+				return err
+			}
+		}
 		objectCount, rewrittenCount, err := store.RekeyAll(ctx, func(name string) bool {
 			isOwned := ledger.IsArchiveName(name) || backup.IsObjectName(name) || ledger.IsRestoreMarkerName(name)
-			if !isOwned && name != ledger.FounderPrefix {
+			if !isOwned && name != ledger.FounderPrefix && name != blobstore.RetiredKeyPrefix {
 				fmt.Fprintf(os.Stderr, "Skipping %s, which is not part of an archive or a backup.\n", name)
 			}
 			return isOwned && !ledger.NewArchive(store).IsLostKeyScopes(ctx, name)
@@ -170,6 +178,9 @@ func (c *archiveRekeyCommand) Run(ctx context.Context) error {
 		fmt.Printf("Rewrote %d of %d objects.\n", rewrittenCount, objectCount)
 		if err == nil {
 			err = c.checkComplete(ctx, store)
+		}
+		if err == nil {
+			err = store.SaveRetiredKeys(ctx)
 		}
 		if err != nil {
 			return fmt.Errorf("keep the older keys: %w", err)

@@ -2,13 +2,13 @@ package blobstore_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"gocloud.dev/blob/memblob"
 
 	"github.com/nivara-health/quorate/internal/blobstore"
-	"github.com/nivara-health/quorate/internal/knownbug"
 )
 
 // delayingBackend lets its first write time out, and keeps it for completeWrite.
@@ -25,15 +25,36 @@ func (b *delayingBackend) Write(ctx context.Context, name string, content []byte
 	return blobstore.ErrTimeout
 }
 
-func TestWriteThatOutlastsAKeyRotationDoesNoHarm(t *testing.T) {
+func TestWriteThatOutlastsAKeyRotationLosesNothing(t *testing.T) {
 	backend, keys := &delayingBackend{Backend: blobstore.NewBucketBackend(memblob.OpenBucket(nil))}, []blobstore.Key{{1}}
 	store := blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) { return keys, nil })
-	require.ErrorIs(t, store.Write(t.Context(), "object", nil), blobstore.ErrTimeout)
-	keys = []blobstore.Key{{2}}
-	require.NoError(t, store.Write(t.Context(), "object", nil))
+	require.ErrorIs(t, store.Write(t.Context(), "object", []byte("content")), blobstore.ErrTimeout)
+	require.NoError(t, store.Write(t.Context(), "object", []byte("content")))
+	for _, newKey := range []blobstore.Key{{2}, {3}} {
+		keys = []blobstore.Key{newKey, keys[0]}
+		_, err := store.Rekey(t.Context(), "object")
+		require.NoError(t, errors.Join(err, store.SaveRetiredKeys(t.Context())))
+		keys = keys[:1]
+	}
 	require.NoError(t, backend.completeWrite())
-	knownbug.ExpectFailure(t, "backup/delayed_write_after_rekey", func() error {
-		_, err := store.Read(t.Context(), "object")
-		return err
-	})
+	_, err := store.Read(t.Context(), "object")
+	require.ErrorIs(t, err, blobstore.ErrRetiredKey)
+
+	extended, err := store.AddRetiredKeys(t.Context())
+	require.NoError(t, err)
+	_, err = extended.Rekey(t.Context(), "object")
+	require.NoError(t, err)
+	content, err := store.Read(t.Context(), "object")
+	require.NoError(t, err)
+	require.Equal(t, "content", string(content))
+}
+
+func TestLoadRefusesAppendedBytes(t *testing.T) {
+	backend := blobstore.NewBucketBackend(memblob.OpenBucket(nil))
+	store := blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) { return []blobstore.Key{{1}}, nil })
+	require.NoError(t, store.Write(t.Context(), "object", []byte("content")))
+	content, err := backend.ReadRange(t.Context(), "object", 0, -1)
+	require.NoError(t, errors.Join(err, backend.Write(t.Context(), "object", append(content, 0))))
+	_, err = store.LoadObject(t.Context(), "object")
+	require.ErrorIs(t, err, blobstore.ErrDamaged)
 }

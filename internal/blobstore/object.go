@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -153,8 +154,14 @@ func (s *Store) OpenObject(ctx context.Context, name string) (*Object, error) {
 }
 
 // LoadObject is OpenObject for a caller that needs all blocks: it reads them with one request.
+// It also refuses bytes after the last block, which nothing authenticates.
 func (s *Store) LoadObject(ctx context.Context, name string) (*Object, error) {
-	return s.openObject(ctx, name, -1)
+	object, err := s.openObject(ctx, name, -1)
+	if err == nil && int64(len(object.initialContent)) > object.countBytes() {
+		return nil, fmt.Errorf("read %s: %w: it has %d bytes, expected %d",
+			name, ErrDamaged, len(object.initialContent), object.countBytes())
+	}
+	return object, err
 }
 
 func (s *Store) openObject(ctx context.Context, name string, length int64) (*Object, error) {
@@ -171,18 +178,27 @@ func (s *Store) openObject(ctx context.Context, name string, length int64) (*Obj
 			return nil, err
 		}
 	}
-	if object.header, err = decodeHeader(keys, name, object.initialContent); err != nil {
+	if object.header, err = decodeHeader(keys, name, object.initialContent); errors.Is(err, ErrUnknownKey) {
+		err = s.describeUnknownKey(ctx, KeyID(object.initialContent[keyIDOffset:]), err)
+	}
+	if err != nil {
 		return nil, describeError("read", name, err)
 	}
 	return object, nil
 }
 
-// CheckLength returns an error if the stored object ends before its last block does.
-func (o *Object) CheckLength(ctx context.Context) error {
+// countBytes returns the stored size that the header describes.
+func (o *Object) countBytes() int64 {
 	byteCount := int64(getHeaderBytes(len(o.header.blockSizes)))
 	for _, size := range o.header.blockSizes {
 		byteCount += int64(size)
 	}
+	return byteCount
+}
+
+// CheckLength returns an error if the stored object ends before its last block does.
+func (o *Object) CheckLength(ctx context.Context) error {
+	byteCount := o.countBytes()
 	if byteCount <= int64(len(o.initialContent)) {
 		return nil
 	}

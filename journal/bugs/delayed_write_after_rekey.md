@@ -1,4 +1,4 @@
-# A write that outlasts a key rotation replaces an object (open)
+# A write that outlasts a key rotation replaces an object
 
 `backup/delayed_write_after_rekey`. **Found by:** An independent model tester, on 14e2085.
 
@@ -6,9 +6,13 @@
 
 **Cause.** A timed-out write is abandoned, not fenced, and the last write wins.
 
-**Fix.** None was built. Conditional creation would protect a segment's name, but not a lineage, which is rewritten, nor
-a late segment with another range, and not every S3 server has it.
+**Fix.** A successful `rekey` stores each older key under the newest, so deleting a key loses no object. Readers still refuse an object
+under such a key, because it may have leaked, and their error names `rekey --use-retired-keys`, which rewrites it.
 
-**Cost.** Operators must keep an old key for a day, and run `rekey` again before they delete it.
+Conditional writes were rejected: they would not stop a late segment with another range, and not every S3 server has them.
+Reading with retired keys by default was rejected, since no key could then be revoked.
 
-**Test.** `TestWriteThatOutlastsAKeyRotationDoesNoHarm` is an expected failure.
+**Cost.** The object is unreadable until an operator runs that command. Whoever has the newest key and the archive also has the retired keys.
+
+**Test.** `TestRekeyRecoversASegmentThatArrivesAfterItsKeyIsDeleted` (e2e/archive_faults_test.go) fails without the fix.
+`TestWriteThatOutlastsAKeyRotationLosesNothing` delays a write across two rotations.

@@ -13,3 +13,6 @@ its root, so that a backup of another history with an equal position is refused.
 
 **Test.** `TestSegmentWithATruncatedFeedIsNeitherReplayedNorContinued` and
 `TestFirstArchivedEntryRefusesAnotherHistoryWithAnEqualPosition` fail without the fix. The script passes.
+
+A model tester's later lead was right too: bytes after a segment's last block were ignored. They now count as damage, and the error
+names the expected size. `TestLoadRefusesAppendedBytes` fails without that.

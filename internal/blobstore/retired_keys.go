@@ -1,0 +1,65 @@
+package blobstore
+
+// A write that has timed out can arrive after its key has been deleted. Not every storage can fence such a write, so a
+// store keeps its retired keys, encrypted under the current one. No ordinary read uses them: a retired key may have leaked.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// RetiredKeyPrefix begins the names of the objects that hold one retired key each.
+const RetiredKeyPrefix = "retired-keys/"
+
+// ErrRetiredKey accompanies ErrUnknownKey if the store keeps the object's key.
+var ErrRetiredKey = errors.New("that key is retired; if a late write has left the object, run 'quorate archive rekey --use-retired-keys'")
+
+// readAllKeys returns the keys of the key file, followed by the retired ones that they lead to.
+func (s *Store) readAllKeys(ctx context.Context) ([]Key, error) {
+	keys, keysErr := s.keys()
+	names, err := s.List(ctx, RetiredKeyPrefix)
+	if err := errors.Join(keysErr, err); err != nil {
+		return nil, err
+	}
+	keys = slices.Clone(keys)
+	extended := &Store{s.backend, func() ([]Key, error) { return keys, nil }, s.limits}
+	// A late write can leave one retired key under another.
+	for previousCount := 0; previousCount < len(keys); {
+		previousCount = len(keys)
+		for _, name := range names {
+			content, err := extended.Read(ctx, name)
+			if err != nil && !errors.Is(err, ErrUnknownKey) {
+				return nil, err
+			}
+			if len(content) == len(Key{}) && !slices.Contains(keys, Key(content)) {
+				keys = append(keys, Key(content))
+			}
+		}
+	}
+	return keys, nil
+}
+
+// SaveRetiredKeys stores every key but the first under the first. It must precede their deletion from the key file.
+func (s *Store) SaveRetiredKeys(ctx context.Context) error {
+	keys, err := s.readAllKeys(ctx)
+	for index := 1; index < len(keys) && err == nil; index++ {
+		err = s.Write(ctx, RetiredKeyPrefix+keys[index].GetID().String(), keys[index][:])
+	}
+	return err
+}
+
+// AddRetiredKeys returns a view of s that also decrypts with the retired keys. It needs no Close.
+func (s *Store) AddRetiredKeys(ctx context.Context) (*Store, error) {
+	keys, err := s.readAllKeys(ctx)
+	return &Store{s.backend, func() ([]Key, error) { return keys, nil }, s.limits}, err
+}
+
+// describeUnknownKey adds ErrRetiredKey to err if the store keeps the key with keyID.
+func (s *Store) describeUnknownKey(ctx context.Context, keyID KeyID, err error) error {
+	if _, readErr := s.readRange(ctx, RetiredKeyPrefix+keyID.String(), 0, 1); readErr != nil {
+		return err
+	}
+	return fmt.Errorf("%w: %w", err, ErrRetiredKey)
+}
