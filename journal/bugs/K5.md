@@ -7,11 +7,15 @@ Its `lost_after` was correct.
 
 **Cause.** A copy taken at time T is, byte for byte, the archive of a cluster that was destroyed at T.
 
-**Fix.** None is possible: the restore's only inputs are the backup and the archive, and it must accept the second case.
+**Fix.** None was built. The restore's only inputs are the backup and the archive. They are equal if the cluster was destroyed at T, and if it ran on
+and the archive's volume was reverted to a snapshot from T. The first case is what a restore is for, so it cannot refuse both.
 A copy that ends before the backup is refused.
 
+A copy of single files could be recognized, because its `ledger/identity` was stored after the backup. That does not show whether it is complete, and the manual
+tells operators to keep copies for a restore. Refusing them would only add a flag to each such restore.
+
 **Cost.** The operator must compare `lost_after` with the time of the loss. The payments after it are matched as any
-lost ones are.
+lost ones are. An original that still runs on the real archive never sees the restore, and keeps its lease (K1).
 
 **Test.** `TestRestoreFromAnOldCopyOfTheArchive` (e2e/restore_cut_test.go) is an expected failure, and asserts
 `lost_after`.
