@@ -51,6 +51,15 @@ func listProcedureCounterNames() []string {
 // mayHalt reports whether a partition may never serve again.
 func (n *nemesis) mayHalt() bool { return n.mode == ModeUnevenRollback && n.rollback.restoreTime != 0 }
 
+// drawMachine avoids a paused machine during a procedure, whose backlog would otherwise outlast the gateway's keys.
+func (o *operator) drawMachine() *machine {
+	running := slices.DeleteFunc(slices.Clone(o.machines), func(m *machine) bool { return m.isPaused })
+	if len(running) == 0 {
+		running = o.machines
+	}
+	return drawElement(o.random, running...)
+}
+
 func wrapOperation(partition group.ID, operation *wire.EffectOperation) *wire.Request {
 	return &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
 }
@@ -59,7 +68,7 @@ func wrapOperation(partition group.ID, operation *wire.EffectOperation) *wire.Re
 func (o *operator) applyOperation(partition group.ID, operation *wire.EffectOperation) {
 	operation.OperationId = o.generateID(0)
 	o.waitUntil(operation.Action.String(), func() bool {
-		response := o.waitForResponse(drawElement(o.random, o.machines...), wrapOperation(partition, operation.CloneVT()))
+		response := o.waitForResponse(o.drawMachine(), wrapOperation(partition, operation.CloneVT()))
 		o.logger.Info("operation", "action", operation.Action, "group", partition, "code", response.Code, "message", response.Message)
 		if response.Code == wire.Code_CODE_TOO_OLD {
 			operation.OperationId = o.generateID(0)
@@ -129,7 +138,7 @@ func (n *nemesis) pauseEffectsDuringLeaderPause(*machine) bool {
 func (n *nemesis) resolveDuringLeaderPause(*machine) bool {
 	return n.mode == ModeMinority && n.runDuringLeaderPause(func(partition group.ID) {
 		n.forcedSendStatus = http.StatusUnprocessableEntity
-		n.runFor(2 * time.Second)
+		n.runFor(time.Second)
 		n.operator.resolveIntents(partition, reviewMargin)
 	})
 }

@@ -90,7 +90,7 @@ func (o *operator) isIdle(status *wire.PartitionStatus) bool {
 
 // resolveIntents acts as the operator of docs/concepts/effects.md, who consults the gateway's records.
 func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
-	list := o.waitForResponse(drawElement(o.random, o.machines...), &wire.Request{
+	list := o.waitForResponse(o.drawMachine(), &wire.Request{
 		Group: uint32(partition), Operation: &wire.Request_ListEffects{ListEffects: &wire.ListEffectsRequest{Gateway: gatewayName}},
 	})
 	o.runFor(time.Duration(o.cluster.Gateways[0].RequestTimeout) + margin)
@@ -111,7 +111,7 @@ func (o *operator) resolveIntents(partition group.ID, margin time.Duration) {
 		if c := o.workload.findClaim(intent); c != nil {
 			c.isResolved = c.isResolved || action != wire.EffectAction_EFFECT_ACTION_RESEND
 		}
-		o.waitForResponse(drawElement(o.random, o.machines...), wrapOperation(partition, &wire.EffectOperation{
+		o.waitForResponse(o.drawMachine(), wrapOperation(partition, &wire.EffectOperation{
 			OperationId: o.generateID(0), Action: action, Gateway: gatewayName, Sequence: intent.Sequence, Key: intent.Key,
 		}))
 	}

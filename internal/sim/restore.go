@@ -121,13 +121,28 @@ func (n *nemesis) restoreAllDisks() {
 	stored := n.operator.createBackup()
 	n.injectFaultsFor(n.drawDuration(faultPeriod / 4))
 	original := n.loseAndRestoreCluster(stored)
-	if n.hasProcedures && n.drawChance(0.7) {
-		n.restoreAgain(original, stored)
+	if n.hasProcedures && n.drawChance(0.8) {
+		n.counts[counterSecondRestore]++
+		if n.drawChance(0.4) {
+			n.restoreAgainBeforeArchiving(stored)
+		} else {
+			n.restoreAgain(original, stored)
+		}
 	}
+	n.runFor(n.drawDuration(maxFaultDuration))
 	n.injectFaultsFor(faultPeriod / 2)
 }
 
-// restoreAgain loses the restored cluster: early, or after resubmissions, the return of the original or a backup of its own.
+// restoreAgainBeforeArchiving loses the restored cluster while only its marker tells where its history begins.
+func (n *nemesis) restoreAgainBeforeArchiving(stored *storedBackup) {
+	mount := n.archive.mount
+	mount.Backend = mount.mountPoint
+	n.injectFaultsFor(n.drawDuration(faultPeriod / 2))
+	n.loseAndRestoreCluster(stored)
+	mount.Backend = mount.mounted
+}
+
+// restoreAgain loses the restored cluster, sometimes after resubmissions, the return of the original or a backup of its own.
 func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) {
 	if n.drawChance(0.3) {
 		n.operator.resubmitLostClaims()
@@ -139,8 +154,7 @@ func (n *nemesis) restoreAgain(original *originalCluster, stored *storedBackup) 
 		original.startNodes()
 		n.injectFaultsFor(coldStartDuration + n.drawDuration(successorPollInterval))
 	}
-	n.injectFaultsFor(n.drawDuration(drawElement(n.random, 0, faultPeriod)))
-	n.counts[counterSecondRestore]++
+	n.injectFaultsFor(n.drawDuration(faultPeriod))
 	n.loseAndRestoreCluster(stored)
 }
 
@@ -178,7 +192,6 @@ func (n *nemesis) loseAndRestoreCluster(stored *storedBackup) *originalCluster {
 	for _, m := range n.machines {
 		n.scheduleRepair(m.startProcess)
 	}
-	n.runFor(n.drawDuration(maxFaultDuration))
 	return original
 }
 

@@ -191,6 +191,10 @@ func (s *simulation) waitUntil(description string, condition func() bool) {
 	}
 }
 
+func (s *simulation) convertToElapsed(unixNanos int64) time.Duration {
+	return s.GetElapsed() - time.Duration(s.GetUnixNanos()-unixNanos)
+}
+
 func (s *simulation) drawChance(probability float64) bool {
 	return probability > 0 && s.random.Float64() < probability
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/execution"
@@ -23,6 +22,8 @@ type verifier struct {
 	*simulation
 	// attemptCommands holds the encoded command of each attempt that was sent.
 	attemptCommands map[attemptKey][]byte
+	// coldStartUnixNanos holds the time of each cold start in the audit trees.
+	coldStartUnixNanos []int64
 }
 
 // verifyPromises requires that all faults have been repaired and the clients have stopped.
@@ -50,6 +51,7 @@ func (v *verifier) verifyPromises() {
 		v.readAuditTree(status, claimsByID)
 	}
 	v.verifyDiscardedClaims()
+	v.verifyFencedAttempts()
 	v.verifyGatewayLog(isHalted)
 	v.verifyMatching(isHalted)
 	for _, c := range v.workload.claims {
@@ -107,6 +109,9 @@ func (v *verifier) readAuditTree(status *wire.PartitionStatus, claimsByID map[st
 	for leafIndex := range status.TreeSize {
 		leaf, err := audit.ParseLeaf(v.fetchProof(status.Partition, leafIndex, status.TreeSize).GetLeaf())
 		v.require(err == nil, "P6: leaf %d of partition %d: %v", leafIndex, status.Partition, err)
+		if leaf.Kind == audit.KindEpoch && leafIndex > 0 {
+			v.coldStartUnixNanos = append(v.coldStartUnixNanos, leaf.UnixNanos)
+		}
 		if c := claimsByID[string(leaf.CommandID[:])]; c != nil && leaf.Kind == audit.KindCommand {
 			v.require(!c.isExecuted, "P2: claim %d has a second leaf, at index %d of partition %d", c.index, leafIndex, status.Partition)
 			c.isExecuted, c.logIndex = true, leaf.LogIndex
@@ -126,7 +131,7 @@ func (v *verifier) verifyGatewayLog(isHalted bool) {
 		err := json.Unmarshal(call.Body, &body)
 		v.require(err == nil && body.ClaimIndex < len(v.workload.claims), "P3: the gateway got the body %s, expected a rebate", call.Body)
 		c := v.workload.claims[body.ClaimIndex].getLastSubmission()
-		mayBeLost := v.nemesis.mayBeDiscarded(v.GetElapsed()-time.Duration(v.GetUnixNanos()-call.Time.UnixNano()), 2*maxMessageDelay)
+		mayBeLost := v.nemesis.mayBeDiscarded(v.convertToElapsed(call.Time.UnixNano()), 2*maxMessageDelay)
 		v.require(c.isExecuted || mayBeLost, "P3: the gateway got an intent of claim %d, which is not committed (halted: %t)", c.index, isHalted)
 		v.require(c.billedCents > 0 && body.AmountCents == c.rebateCents, "P3: the gateway got %s for claim %d, expected no such intent", call.Body, c.index)
 		v.require(c.effectKey == "" || c.effectKey == call.Key, "P3: claim %d has the effect keys %s and %s", c.index, c.effectKey, call.Key)

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/nivara-health/quorate/internal/clockguard"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/session"
@@ -28,10 +27,11 @@ const (
 // workload runs the clients, and records what they have sent and received.
 type workload struct {
 	*simulation
-	isStopped  bool
-	claims     []*claim
-	reads      []*read
-	codeHashes []execution.CodeHash
+	isStopped      bool
+	claims         []*claim
+	reads          []*read
+	codeHashes     []execution.CodeHash
+	fencedAttempts []fencedAttempt
 	// setupClient has created the entities. Every session begins with its positions.
 	setupClient client
 }
@@ -294,14 +294,6 @@ func (w *workload) findRollback(c *claim) *rollback {
 		}
 	}
 	return nil
-}
-
-// verifyTooOld requires that a retry which was sent at sendTime, after a receipt, gets too_old only beyond the retention.
-func (w *workload) verifyTooOld(c *claim, sendTime time.Duration) {
-	idUnixMillis := int64(binary.BigEndian.Uint64(c.command.Id) >> 16)
-	age := time.Duration(w.GetUnixNanos() - idUnixMillis*1e6)
-	w.require(c.receipt == nil || c.currentReceiptTime >= sendTime || w.mayBeLost(c) || age > dedupRetention-clockguard.MaxSkew,
-		"P1: claim %d has a receipt at %s, but got too_old at the age of %s", c.index, receiptPosition{c.receipt}, age)
 }
 
 func (w *workload) sendRead(c *client, done func(*wire.Response)) {
