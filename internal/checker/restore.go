@@ -35,7 +35,8 @@ const (
 // restoreRun holds a cluster through a series of restores. The gateway stub outlives them.
 type restoreRun struct {
 	*runner
-	directory string
+	directory    string
+	keyRetention time.Duration
 	// original owns the stub and the first nodes.
 	original *localcluster.Cluster
 	archive  config.Archive
@@ -75,18 +76,18 @@ func (r *runner) runRestores(ctx context.Context) {
 	createRound := func(round int) restoreStep {
 		return func(run *restoreRun, ctx context.Context) (string, error) { return run.loseAndRestore(ctx, round) }
 	}
-	r.runRestoreFault(ctx, faultRestore, createRound(0), createRound(1), (*restoreRun).restoreAgain)
-	r.runRestoreFault(ctx, faultRestoreBacklog, (*restoreRun).restoreWithBacklog)
+	r.runRestoreFault(ctx, faultRestore, restoreKeyRetention, createRound(0), createRound(1), (*restoreRun).restoreAgain)
+	r.runRestoreFault(ctx, faultRestoreBacklog, backlogKeyRetention, (*restoreRun).restoreWithBacklog)
 }
 
 // runRestoreFault runs steps on a new cluster, if faultName is selected.
-func (r *runner) runRestoreFault(ctx context.Context, faultName string, steps ...restoreStep) {
+func (r *runner) runRestoreFault(ctx context.Context, faultName string, keyRetention time.Duration, steps ...restoreStep) {
 	if !slices.Contains(r.Faults, faultName) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, finalStateTimeout)
 	defer cancel()
-	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName)}
+	run := &restoreRun{runner: r, directory: filepath.Join(r.cluster.Directory, faultName), keyRetention: keyRetention}
 	defer run.close()
 	err := run.setUp(ctx)
 	for index := 0; err == nil && index < len(steps); index++ {
@@ -104,7 +105,7 @@ func (r *restoreRun) getPath(name string) string { return filepath.Join(r.direct
 func (r *restoreRun) setUp(ctx context.Context) (err error) {
 	r.original, err = localcluster.Start(ctx, localcluster.Options{
 		Directory: r.getPath("original"), Executable: r.Executable,
-		Gateway: config.Gateway{KeyRetention: config.Duration(restoreKeyRetention), RequestTimeout: config.Duration(time.Second)},
+		Gateway: config.Gateway{KeyRetention: config.Duration(r.keyRetention), RequestTimeout: config.Duration(time.Second)},
 	})
 	if err != nil {
 		return err
@@ -120,7 +121,7 @@ func (r *restoreRun) setUp(ctx context.Context) (err error) {
 	if _, err := blobstore.AddKey(r.getPath("backup-keys")); err != nil {
 		return err
 	}
-	return errors.Join(r.createEntities(ctx), r.original.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": restoreKeyRetention.Milliseconds()}))
+	return errors.Join(r.createEntities(ctx), r.original.UpdateGatewaySettings(ctx, map[string]any{"key_retention_ms": r.keyRetention.Milliseconds()}))
 }
 
 func (r *restoreRun) killNodes() {
@@ -168,7 +169,7 @@ func (r *restoreRun) loseAndRestore(ctx context.Context, round int) (detail stri
 	if err != nil {
 		return "", err
 	}
-	keyExpiry, oldNode, rollsForward := time.Now().Add(restoreKeyRetention), r.nodes[0], round > 0
+	keyExpiry, oldNode, rollsForward := time.Now().Add(r.keyRetention), r.nodes[0], round > 0
 	report, err := r.restoreCluster(ctx, r.getPath(fmt.Sprintf("restored-%d", round)), rollsForward)
 	if err != nil {
 		return "", err

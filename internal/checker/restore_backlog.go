@@ -1,7 +1,7 @@
 package checker
 
-// The backup holds a paused backlog, which is then paid, as are pairs of claims whose first meets a deductible. After
-// the restore, the operator ends the reconciliation during that backlog, and clients resubmit each pair in reverse order.
+// The restore loses paid claims. Most are resubmitted during the payment hold, and the operator ends the reconciliation
+// while their intents are queued. The others are pairs whose first meets a deductible, and return in reverse order.
 
 import (
 	"context"
@@ -18,6 +18,9 @@ import (
 const (
 	faultRestoreBacklog = "restore-backlog"
 
+	// With backlogKeyRetention, the lost payments' keys expire before the queued intents are looked up for their age.
+	backlogKeyRetention = 22 * time.Second
+
 	backlogClaimCount = 200
 	claimPairCount    = 16
 	pairProviderID    = "r07/Pairs"
@@ -26,18 +29,24 @@ const (
 func formatPairMember(pair int) string { return fmt.Sprintf("r%02d/Pair%d", pair%8, pair) }
 
 func (r *restoreRun) restoreWithBacklog(ctx context.Context) (detail string, err error) {
-	if err := r.backUpPausedBacklog(ctx); err != nil {
+	if err := r.backUpWithPausedEffects(ctx); err != nil {
+		return "", err
+	}
+	if err := r.submitBacklog(ctx); err != nil {
 		return "", err
 	}
 	if err := r.payBacklogAndPairs(ctx, 0, 1); err != nil {
 		return "", err
 	}
 	r.killNodes()
-	keyExpiry := time.Now().Add(restoreKeyRetention)
+	keyExpiry := time.Now().Add(r.keyRetention)
 	if _, err := r.restoreCluster(ctx, r.getPath("restored"), false); err != nil {
 		return "", err
 	}
 	if err := r.startNodes(ctx); err != nil {
+		return "", err
+	}
+	if err := r.submitBacklog(ctx); err != nil {
 		return "", err
 	}
 	delay.SleepFor(ctx, time.Until(keyExpiry))
@@ -51,22 +60,27 @@ func (r *restoreRun) restoreWithBacklog(ctx context.Context) (detail string, err
 	return fmt.Sprintf("%d queued payouts; %d pairs of claims in reverse order", backlogClaimCount, claimPairCount), err
 }
 
-func (r *restoreRun) backUpPausedBacklog(ctx context.Context) error {
-	for index := range backlogClaimCount {
-		r.claims.list = append(r.claims.list, &restoreClaim{index: index})
-	}
+func (r *restoreRun) backUpWithPausedEffects(ctx context.Context) error {
 	err := errors.Join(
 		r.registerProvider(ctx, pairProviderID),
 		runIndexed(ctx, claimPairCount, func(ctx context.Context, pair int) error {
 			return r.enrollMember(ctx, formatPairMember(pair), restoreClaimCents)
 		}),
 		operateOutboxes(ctx, r.client, r.original.PartitionCount, client.EffectPause),
-		r.resubmitClaims(ctx),
 	)
 	if err != nil {
 		return err
 	}
 	return r.runBackupCommand(ctx, "backup", "create", "--cluster", r.clusterFilePath)
+}
+
+// submitBacklog requires that the cluster has none of those claims.
+func (r *restoreRun) submitBacklog(ctx context.Context) error {
+	r.claims.list = nil
+	for index := range backlogClaimCount {
+		r.claims.list = append(r.claims.list, &restoreClaim{index: index})
+	}
+	return r.resubmitClaims(ctx)
 }
 
 // payBacklogAndPairs submits the claims of each pair in the order of claimOffsets, and requires one payout for each pair.
