@@ -81,6 +81,9 @@ func (o *operator) scheduleNightlyCommand(number int) {
 
 // operateHold acts as the operator of docs/operating/matching.md.
 func (o *operator) operateHold(hold *wire.PaymentHold) {
+	if o.upgradeNotice.isLogged {
+		o.waitForSuccess(createUpgradeRequest())
+	}
 	hasNewCredential := slices.ContainsFunc(o.machines, func(m *machine) bool { return m.credentialIndex > 0 })
 	if hold.NeedsStatement || hasNewCredential {
 		query := url.Values{"since": {"2000-01-01T00:00:00Z"}}

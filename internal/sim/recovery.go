@@ -20,6 +20,7 @@ type operator struct {
 	*simulation
 	// areEffectsPaused is true from the return of a pause until the first request to resume.
 	areEffectsPaused bool
+	upgradeNotice    upgradeNotice
 }
 
 // waitForRecovery waits until every replica has caught up and no work is left.

@@ -217,7 +217,6 @@ func (o *operator) foundSuccessor(cut *backup.Cut) {
 	successor.ID = config.MakeSuccessorID(o.cluster.ID, time.Unix(0, o.GetUnixNanos()))
 	successor.ProtocolVersion, successor.Gateways = version.Supported.Newest, slices.Clone(successor.Gateways)
 	gateway := &successor.Gateways[0]
-	gateway.FirstProtocolScope = 0
 	gateway.LostScopes = gateway.LostScopes.AddScope(config.LostScope{Scope: simgateway.DefaultScope, CutUnixNanos: cut.LogUnixNanos})
 	for _, m := range o.machines {
 		m.signers = nil

@@ -19,6 +19,7 @@ import (
 	"github.com/nivara-health/quorate/internal/config"
 	"github.com/nivara-health/quorate/internal/executor/simgateway"
 	"github.com/nivara-health/quorate/internal/loop/simloop"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 const (
@@ -114,6 +115,10 @@ func Run(module *Module, seed uint64, logOutput io.Writer) (result Result) {
 	s.release, s.verifier = newReleaseHistory(s), &verifier{simulation: s, attemptCommands: map[attemptKey][]byte{}}
 	s.reference = &referenceWorkload{simulation: s}
 	s.logger = s.createLogger(logOutput)
+	if s.upgradePlan.initialVersion == version.Second {
+		warnings := slog.NewTextHandler(&s.operator.upgradeNotice, &slog.HandlerOptions{Level: slog.LevelWarn})
+		s.logger = slog.New(slog.NewMultiHandler(s.logger.Handler(), warnings))
+	}
 	defer func() {
 		result = Result{Seed: seed, Digest: s.digest.Sum64(), Elapsed: s.GetElapsed(), Counts: s.counts}
 		switch cause := recover().(type) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -105,4 +106,13 @@ func (o *operator) finalizeDuringFault() {
 			o.Schedule(maxThinkTime, o.finalizeDuringFault)
 		}
 	})
+}
+
+// upgradeNotice receives the nodes' warnings. Under protocol 2, a hold after a second cold start waits for the upgrade.
+type upgradeNotice struct{ isLogged bool }
+
+// Write implements io.Writer.
+func (n *upgradeNotice) Write(line []byte) (int, error) {
+	n.isLogged = n.isLogged || bytes.Contains(line, []byte("matched again only after 'quorate cluster finalize-upgrade'"))
+	return len(line), nil
 }

@@ -335,6 +335,9 @@ func (w *workload) sendReadTo(target *machine, send sendFunc, r *read, c *client
 			r.endTime, r.token = w.GetElapsed(), response.SessionToken
 			w.reads, c.reads = append(w.reads, r), append(c.reads, r)
 			w.mergeToken(c, response)
+			if w.mayHaveLostSession(r) { // The response repeats the request's token, and c may be a new session by now.
+				c.tokenTimes = append(c.tokenTimes, w.nemesis.rollback.restoreTime)
+			}
 		case wire.Code_CODE_SESSION_LOST:
 			w.require(w.mayHaveLostSession(r), "P5: a session was lost without a rollback of its history: %s", response.Message)
 			*c = client{positions: w.setupClient.positions}
