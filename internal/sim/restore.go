@@ -211,7 +211,8 @@ func (o *operator) installCut(cut *backup.Cut) {
 	o.cluster.IsRestored = true
 }
 
-// foundSuccessor gives the restored cluster its own ID and keys, and records its start in the archive, as package daemon does.
+// foundSuccessor gives the restored cluster its own ID and keys, and makes its cut final in the archive.
+// Package daemon does the latter only after the cold starts, so no simulated restore is abandoned.
 func (o *operator) foundSuccessor(cut *backup.Cut) {
 	ctx, successor := context.Background(), *o.cluster
 	successor.ID = config.MakeSuccessorID(o.cluster.ID, time.Unix(0, o.GetUnixNanos()))
@@ -229,10 +230,7 @@ func (o *operator) foundSuccessor(cut *backup.Cut) {
 	for _, end := range cut.ArchiveEnds {
 		err = errors.Join(err, o.archive.CheckEnd(ctx, end))
 	}
-	err = errors.Join(err, o.archive.RecordRestore(ctx, o.cluster, cut.Restore))
-	for _, m := range o.machines {
-		err = errors.Join(err, o.archive.RecordFounded(ctx, o.cluster, m.id))
-	}
+	err = errors.Join(err, o.archive.RecordRestore(ctx, o.cluster, cut.Restore), o.archive.RecordServing(ctx, o.cluster))
 	o.require(err == nil, "restore: continue the archive: %v", err)
 }
 
