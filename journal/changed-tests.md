@@ -394,3 +394,70 @@ the seeds that a check rejects, and in parentheses the operations.
 
 The first and last columns differ only in seed 1102159, where a majority did resume. There the check also accepts a resumed replica's reads before it has caught up, as it always
 has for a partition without a later cold start. Without a fault, that seed keeps its digest, and the fixed seeds pass.
+
+## The exemptions of the simulator and the checker
+
+A model that had written none of them read each exemption at `19a0720`. Seven were wider than their reason, and were narrowed. The narrower checks have found no product bug.
+No existing seed's faults or workload changed. The corrections for seeds 1006173 and 1102159, described above, were reverted in `01c6cad`, so those two false alarms can recur.
+
+| Simulator | Verdict |
+|---|---|
+| A claim may always get `too_old` | **Narrowed.** Within the retention it needs a cold start at that time, and no earlier receipt. A lost dedup record would have passed. |
+| Any read may get `session_lost` after any rollback | **Narrowed** to session reads with a token from the discarded period. |
+| Every rollback voids all receipts of transfers and orders, and the orders' proofs | **Narrowed** to that period. Losses before and after it had passed. |
+| An unsent intent counts as resolved once any intent was | **Narrowed** to that claim's own intent. |
+| The gateway may get an uncommitted intent at any time before a rollback | **Narrowed** to calls after the first copy. |
+| A machine that was corrupted once may diverge in every group | **Narrowed** to the corrupted partition. |
+| A restore's report is compared by log index alone | **Narrowed** to its kept epochs. |
+| A transaction may get a second receipt after a rollback | Kept: open bug `retry_returns_second_receipt`. A second leaf still fails. |
+| Partitions that kept their epoch serve before a halt; no session reads reference tables after an uneven rollback | Kept: the first is K14. The second leaves those reads untested. |
+| The operator starts a snapshot's missing witness; a lagging majority may have a cold start | Kept: K19 and K20. The second also covers the reboot of a witness, which has since been fixed. |
+| The operator wipes a replica whose divergence is undecided | Kept: K29. |
+| Protocol 1: corrupt rows are read, restarts end epochs, credentials stay, losses are not matched. Below 3, some sessions miss a loss. | Kept: K8. |
+| Without `list_url`, rollbacks run no nightly transfers | It hid `old_disks_pay_twice`, and went with that fix. |
+| After a halt, the final state and delivery are unchecked; the operator forces a recovery after an uneven rollback | Kept: both are specified. Second payments are still checked. |
+| Attempt numbers and pinned versions may repeat after a rollback; read positions are checked only without one | Kept. The last two are wider than needed, since they name no epoch. |
+| Credentials change, and refunds run, only without a loss | Kept, as gaps: the daemon records lost scopes, and those modules have no lost-payment handler. |
+| Archive calls may fail without the mount; a deployment may exceed 2 s; signatures are sampled | Right. |
+
+| Checker | Verdict |
+|---|---|
+| `too_old` for any ID before the run's last fence; always for transfers, orders and reference tables | Kept. It accepts a needless cold start, but a history has only the last fence. A receipt followed by `too_old` fails. |
+| `too_old` from 500 ms before the end of the retention | Right: that is the permitted lead of a clock. |
+| A session may find its register missing | Right: it counts as an empty read, and fails after a write or a read. |
+| An incomplete run skips the final checks | Right: `recovery` fails it. |
+| A lost claim's retry may get a receipt of the new epoch | Kept: `retry_returns_second_receipt`. It must be marked as replayed. |
+| A rejection's proof binds only its request; a failed poll of divergences is ignored | Kept, as gaps. The final poll must succeed. |
+
+The same reader finds **no weaker check** from `fc25118` to `19a0720` in these files. `internal/node/cluster_test.go` only extracts helpers and adds a query. `.ci/run` runs the models and the
+fixed seeds in the background, and still fails with their exit codes. `models/README.md` adds an invariant and three planted faults, narrows who may show half a transaction, and names three more cases as not modelled.
+
+## Planted faults for the new steps
+
+Each fault was planted with a build overlay. A seed's execution changes with the code, so these are no regression tests.
+
+| Step | Fault | Simulator's seed | `quorate check` |
+|---|---|---|---|
+| Pause of effects | No end of the send lease | 3000006 | `effects-pause`: 22 payments |
+| Resolution | The same, without the pause's check | 3000017 | |
+| End of a reconciliation | It forgets its backlog | 3000004 | `restore-backlog`: paid twice |
+| Resubmission in reverse order | `AcceptLostPayout` books nothing | The simulated claims commute | `restore-backlog`: paid twice |
+| Second restore | The first one's cut is ignored | 3000028 | |
+| Second restore | Closed records are not reopened | **Not found** in 30 seeds | |
+| Return of the original | Histories are ordered by epoch, and writers ignore markers | 3000024 | |
+| Disabled feed | An empty record is not decoded | 3000005 | |
+| Key rotation | Previous keys do not sign | 3000001 | |
+| Discard of sends | A discarded send also runs (not a former bug) | 3000006 | |
+| Protocol 2, and its upgrade | A restarted replica applies protocol 3 early (not a former bug) | 3000001, as a stall | |
+
+Four kinds of failure among seeds 3000000 to 3000699 were errors of the new steps, not of the product:
+
+- 3000120 dropped the first protocol's scope in a restore, and 3000328 and eight more lacked the record that a restored cluster serves. The daemon writes both.
+- In 3000233 a hold under protocol 2 waited for `finalize-upgrade`, as documented. The operator now finalizes if a node logs that.
+- In 3000299 a late answer gave a new session its predecessor's lost token. The check now follows that.
+- 3000432 required the end of a hold during message loss. One lost message fails a whole pass of the matching, which is safe but slow. The loss now ends after 30 s of that wait.
+
+## Tests that had not been seen to fail
+
+The tests of `K11`, `K6` and `dropped_field_lost_in_copy`, and `TestRestartedReplicaReportsItsBacklogUntilItIsApplied`, were each run without their change. All failed but
+`TestRetainedLogIsBounded`: without the sender's bound, each replica's own bound still satisfied it. It now also requires that the snapshot is abandoned, and fails.
