@@ -108,11 +108,11 @@ func (o *operator) finalizeDuringFault() {
 	})
 }
 
-// upgradeNotice receives the nodes' warnings. Under protocol 2, a hold after a second cold start waits for the upgrade.
+// upgradeNotice receives the nodes' warnings. Under protocol 2, some holds wait for the upgrade.
 type upgradeNotice struct{ isLogged bool }
 
 // Write implements io.Writer.
 func (n *upgradeNotice) Write(line []byte) (int, error) {
-	n.isLogged = n.isLogged || bytes.Contains(line, []byte("matched again only after 'quorate cluster finalize-upgrade'"))
+	n.isLogged = n.isLogged || bytes.Contains(line, []byte("only after 'quorate cluster finalize-upgrade'"))
 	return len(line), nil
 }
