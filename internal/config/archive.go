@@ -62,7 +62,7 @@ func (b *BlobStore) Validate() error {
 // These hold across releases, since a restored cluster and its original can have different builds.
 const (
 	// ArchiveLeaseDuration is how long a cluster may pay after the start of a check that found no later restore.
-	ArchiveLeaseDuration = 30 * time.Second
+	ArchiveLeaseDuration = 16 * time.Second
 	// PredecessorStopTime is how long a restored node waits between recording its restore and starting its replicas.
 	PredecessorStopTime = 11 * time.Second
 )

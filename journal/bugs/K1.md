@@ -9,13 +9,13 @@ mount point and a pause all counted as "no restore".
 
 ## Payments (fixed)
 
-A check that finds this cluster's archive without a later restore grants a lease of 30 s from its start, on a clock that includes
+A check that finds this cluster's archive without a later restore grants a lease of 16 s from its start, on a clock that includes
 suspension. Clock replies pass the remainder on, counted from the request. Without the lease no leader starts a gateway call.
 A restored cluster's hold, and the period that it matches, end after the lease and the last call's `Not-After`.
 
-**Cost.** If no node reads the archive for 30 s, intents queue until one does. An operator who can rule out a restore sets
-`archive.assume_current_until`, which expires so that it cannot be forgotten. Payments resume 14 s later after a restore; a longer
-lease would add as much. Each check also reads the archive's identity. The released builds need no lease, and a restore onto
+**Cost.** If no node reads the archive for 16 s, intents queue until one does. An operator who can rule out a restore sets
+`archive.assume_current_until`, which expires so that it cannot be forgotten. The lease first had 30 s, which
+lengthened the period that a statement must cover after a restore; 16 s fit into the existing waits. Each check also reads the archive's identity. The released builds need no lease, and a restore onto
 another copy of the archive fences nothing (K5).
 
 **Tests.** `TestOriginalWithoutItsArchivePaysNothingAfterTheMatchedPeriod` and `TestOneNodeWithTheArchiveRenewsTheLeaseOfAll` (e2e/archive_lease_test.go),
@@ -31,7 +31,7 @@ It asks again before each response. **Cost:** a command in flight across such a 
 
 Commit f3c1964 put commands, reads and readiness under the lease too, and the original then issued no receipt. It was narrowed again.
 An original that reaches its clients, but neither the archive nor the restored nodes, sees exactly what it sees in an archive outage, and
-the released runbook promises that commands continue through one. An outage of 30 s stopped the whole cluster. The restored
+the released runbook promises that commands continue through one. An outage beyond the lease stopped the whole cluster. The restored
 cluster cannot tell that original from a destroyed one, and must start.
 
 The original's later commands are lost, and a retry of one on the restored cluster runs there. Only that run pays.
