@@ -61,7 +61,8 @@ func (c *Client) ListFailedSends(ctx context.Context, partition int, cursor stri
 }
 
 // DiscardBlockedSends makes partition drop the sends to a module's handler that are blocked or have failed.
-// Sends that fail later are kept. Retries run it once. It fails with CodeNotFound if the partition has no such send.
+// Sends that fail later are kept. Retries run it once. Call it for every partition: a deployment can move a send.
+// Below protocol 3, it fails with CodeNotFound if the partition has no such send.
 // It waits for the sends that are being retried, which may commit, and fails with CodeOutcomeUnknown if they stay undecided.
 func (c *Client) DiscardBlockedSends(ctx context.Context, partition int, module, handler string) error {
 	return c.postSendDiscard(ctx, FailedSend{Partition: partition, Module: module, Handler: handler}, "")

@@ -123,3 +123,11 @@ func (l *localReads) rankOmittedHints(omittedIndexes []int) []int {
 	slices.SortStableFunc(ranked, func(a, b int) int { return distances[a] - distances[b] })
 	return ranked
 }
+
+// dropLargeHints makes room for the discovered reads, whose size the earlier partitions of the route did not know.
+func dropLargeHints(attempt *corepb.Attempt) {
+	attempt.Fetched = slices.DeleteFunc(attempt.Fetched, func(read *corepb.Read) bool {
+		return read.Limit == 0 && read.SizeVT() > maxSmallRowBytes &&
+			!slices.ContainsFunc(attempt.Discovered, func(discovered *corepb.Read) bool { return isSameRead(discovered, read) })
+	})
+}

@@ -191,7 +191,7 @@ func TestAttemptKeepsTheCalleeVersionsOfItsHome(t *testing.T) {
 	c.deliverAll()
 	require.Equal(t, "i2 -", c.formatResult(c.getFinalResult("account:a/1", pending)))
 	require.Equal(t, []audit.Hash{c.middleHash, secondHash}, c.readLastCallees(0))
-	c.requireBrokenRule("the callee exports no such handler", formatCall("inner/run1", "version:a/1"))
+	require.Contains(t, c.submit(c.newCommand(formatCall("inner/run1", "version:a/1"), "a/1")).Message, "the callee exports no such handler")
 	c.requireReplayMatches()
 }
 
@@ -292,4 +292,13 @@ func TestCandidateReplacesACallee(t *testing.T) {
 	}
 	require.Equal(t, []string{"i1", "i2"}, results)
 	require.Equal(t, c.partitions[0].GetTree().GetRoot(), machine.GetTree().GetRoot())
+}
+
+func TestCommandIsRefusedWhileItsCalleeLacksAnImportedExport(t *testing.T) {
+	c := newCallingCluster(t, 0)
+	c.deployArtifact(c.buildArtifact("without exports", func(manifest *wire.Manifest) { manifest.Module = "inner" }))
+	command := c.newCommand(formatCall("inner/run1", "add:a/1:a"), "a/1")
+	require.Equal(t, wire.Code_CODE_UNAVAILABLE, c.submit(command).Code)
+	c.deployArtifact(c.buildCaller("inner", "i2"))
+	require.Equal(t, "1", c.formatResult(c.submit(command)))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nivara-health/quorate/internal/audit"
 	"github.com/nivara-health/quorate/internal/core/corepb"
+	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/kv"
 	"github.com/nivara-health/quorate/internal/placement"
 	"github.com/nivara-health/quorate/internal/probe"
@@ -117,7 +118,15 @@ func (c *callbackRunner) tryCallback(intent *wire.Intent, failure *wire.SendFail
 	default:
 		stepRunCallback.Record()
 		leaf.codeHash, leaf.handler = callback.version.codeHash[:], callback.handler.Name
-		leaf.outcome = c.runner.runHandler(callback, nil, leaf.unixNanos, leaf.seed)
+		if err := c.modules.checkFallback(callback.version); err != nil {
+			c.scratch.workspace.consumedFuel = 0
+			leaf.outcome = &corepb.Outcome{
+				Status: corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED, UnixNanos: leaf.unixNanos,
+				Rejection: &wire.Rejection{Code: execution.RejectionHandlerError, Message: err.Error()},
+			}
+		} else {
+			leaf.outcome = c.runner.runHandler(callback, nil, leaf.unixNanos, leaf.seed)
+		}
 		if leaf.outcome.Status != corepb.OutcomeStatus_OUTCOME_STATUS_COMMITTED || leaf.outcome.Rejection != nil {
 			intent.State = wire.IntentState_INTENT_STATE_CALLBACK_FAILED
 			intent.CallbackError = leaf.outcome.Rejection.GetCode()

@@ -96,7 +96,12 @@ func (t *ModuleTable) resolveActiveCall(resolver *schema.Resolver, command *wire
 			}
 		}
 	}
-	resolved, refusal := resolveCall(resolver, command, version, t.linkActiveVersions(version))
+	linked := t.linkActiveVersions(version)
+	if err := t.checkImports(linked); err != nil {
+		return call{}, newRefusal(wire.Code_CODE_UNAVAILABLE,
+			"module %s awaits a deployment on partition %d: %v", command.Module, t.partition, err)
+	}
+	resolved, refusal := resolveCall(resolver, command, version, linked)
 	resolved.isAllLocal = refusal.Code == wire.Code_CODE_OK && t.locator.areAllLocal(resolved.declared[1:])
 	return resolved, refusal
 }

@@ -24,7 +24,9 @@ func newMachine(config Config) *Machine {
 		partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store, entry: &m.entry,
 		lineage: &m.lineage,
 	}
-	m.modules = ModuleTable{partition: config.Partition, loader: config.Loader, store: &m.store, locator: &m.locator}
+	m.modules = ModuleTable{
+		partition: config.Partition, metadata: m.metadata, loader: config.Loader, store: &m.store, locator: &m.locator,
+	}
 	m.holds = HoldTable{partition: config.Partition, metadata: m.metadata, scratch: &m.scratch, store: &m.store}
 	m.waiters = waiterTable{metadata: m.metadata, scratch: &m.scratch, store: &m.store, holds: &m.holds}
 	m.dedup = DedupTable{

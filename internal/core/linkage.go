@@ -6,11 +6,13 @@ package core
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/schema"
+	"github.com/nivara-health/quorate/internal/version"
 )
 
 const codeHashBytes = len(execution.CodeHash{})
@@ -24,6 +26,8 @@ type linkage struct {
 	callees schema.Linkage
 	// calleeCodeHashes concatenates the code hashes of versions[1:].
 	calleeCodeHashes []byte
+	// importError is that of the first import that its callee does not serve. No caller is activated without its callees.
+	importError error
 }
 
 // newLinkage takes each module's version from findVersion, which returns nil for a module that is not deployed.
@@ -43,7 +47,21 @@ func newLinkage(root *moduleVersion, findVersion func(module string) *moduleVers
 		}
 	}
 	l.callees = schema.LinkModules(modules)
+	for _, callee := range slices.Concat(l.callees...) {
+		if callee.Module != nil {
+			l.importError = cmp.Or(l.importError, callee.Err)
+		}
+	}
 	return l
+}
+
+// checkImports returns an error, from protocol 3, if a call of linked would reject a valid command for good. Deployments
+// rule that out, but a restore skips to the newest version of each module, one module at a time.
+func (t *ModuleTable) checkImports(linked *linkage) error {
+	if linked == nil || t.metadata.Version < version.Third {
+		return nil
+	}
+	return linked.importError
 }
 
 func (l *linkage) listVersions() []*moduleVersion {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/nivara-health/quorate/internal/audit"
+	"github.com/nivara-health/quorate/internal/core/corepb"
 	"github.com/nivara-health/quorate/internal/execution"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/schema"
@@ -31,8 +32,11 @@ type ModuleTable struct {
 	activeLinkages map[*moduleVersion]*linkage
 	// unknownFields caches describeUnknownField until the next version is staged.
 	unknownFields map[unknownFieldKey]error
+	// fallbackErrors caches checkFallback until the next version is staged.
+	fallbackErrors map[*moduleVersion]error
 
 	partition group.ID
+	metadata  *corepb.Metadata
 	loader    execution.Loader
 	store     *recordStore
 	locator   *locator
@@ -41,6 +45,7 @@ type ModuleTable struct {
 func (t *ModuleTable) loadModules() {
 	t.active, t.versions = map[string]*wire.ActivateModule{}, map[execution.CodeHash]*moduleVersion{}
 	t.activeLinkages, t.unknownFields = map[*moduleVersion]*linkage{}, map[unknownFieldKey]error{}
+	t.fallbackErrors = map[*moduleVersion]error{}
 	for _, active := range readAll[wire.ActivateModule](t.store, activePrefix) {
 		version := t.getVersion(active.CodeHash)
 		if version == nil {
@@ -108,6 +113,7 @@ func (t *ModuleTable) stageModule(stage *wire.StageModule) Result {
 	t.store.Set(append([]byte{manifestPrefix}, codeHash[:]...), bytes.Clone(artifact.Manifest))
 	t.store.writeRecord(makeCodeDescriptionKey(codeHash[:]), decoded.Description)
 	clear(t.unknownFields)
+	clear(t.fallbackErrors)
 	t.loader.Preload(codeHash, artifact)
 	if version := t.getVersion(codeHash[:]); version != nil {
 		version.preloaded = true

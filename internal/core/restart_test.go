@@ -161,6 +161,18 @@ func TestLargeDeclaredRowsCostFewRestarts(t *testing.T) {
 	}
 }
 
+func TestScansBeyondTheReadLimitAreRejectedBesideLargeDeclaredRows(t *testing.T) {
+	c := newTestCluster(t, 0, 1, 2)
+	for index := range 36 {
+		c.run(fmt.Sprintf("fill:a/1:%d:250000", index), "a/1")
+		c.run(fmt.Sprintf("fill:c/%d:%d:262000", index%2, index), "c/1")
+	}
+	command := c.newCommand("add:a/1:20 scan:c/0:::15 scan:c/1:::18", "a/1", "b/1")
+	command.Handler = "wide"
+	require.Contains(t, c.execute(command).Record.GetRejection().GetMessage(), "handler read more than")
+	c.requireIdle()
+}
+
 func TestStarvingCommandCommitsSendsAndIntentsOnce(t *testing.T) {
 	c := newSendingCluster(t, 0, 1, 2)
 	result := c.runBesideCounter("follow:b/1:first emit:b/1:payment send:c/1:script:add.c/1.a", "a/1", "b/1")

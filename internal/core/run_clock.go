@@ -2,6 +2,7 @@ package core
 
 // From protocol 3, no run has a time before that of a write that it reads. Runs take their time from the partition's run
 // clock, which follows the log time, and also the times in messages, whose senders' clocks may be ahead.
+// So that a wrong clock does not spread, a leader logs no message whose time is far ahead of its own. The sender repeats it.
 //
 // The reads that an attempt brings may suit only the time with which they were discovered, which has then passed. The decider
 // therefore schedules the run: it picks a time ahead, the request discovers its reads again for that time, and
@@ -17,6 +18,8 @@ import (
 )
 
 const (
+	// maxMessageLeadNanos is the difference between two clocks that agree with a third.
+	maxMessageLeadNanos = 2 * MaxClockSkewNanos
 	// A schedule allows for the duration of the last discovery, and half as much again within these bounds.
 	minScheduleMarginNanos = 2 * nanosPerMillisecond
 	maxScheduleMarginNanos = 500 * nanosPerMillisecond
@@ -35,9 +38,8 @@ func getRunTime(metadata *corepb.Metadata) int64 {
 	return metadata.RunUnixNanos
 }
 
-// advanceRunClock applies the runs that are scheduled until unixNanos. It follows no clock beyond the permitted skew.
+// advanceRunClock applies the runs that are scheduled until unixNanos.
 func (m *Machine) advanceRunClock(unixNanos int64) {
-	unixNanos = min(unixNanos, m.metadata.LogUnixNanos+MaxClockSkewNanos)
 	for m.metadata.Version >= version.Third && m.metadata.RunUnixNanos < unixNanos {
 		nextUnixNanos, isScheduled := unixNanos, false
 		for _, pending := range m.waiters.waiters {
@@ -57,6 +59,20 @@ func getWriteTime(message *corepb.ChannelMessage) int64 {
 		return outcome.UnixNanos
 	}
 	return max(message.GetPrepare().GetUnixNanos(), message.GetReferenceUpdate().GetUnixNanos())
+}
+
+// CountDueMessages returns the length of the prefix of messages that a leader whose clock reads unixNanos may log.
+func (m *Machine) CountDueMessages(messages [][]byte, unixNanos int64) int {
+	if m.metadata.Version < version.Third {
+		return len(messages)
+	}
+	maxUnixNanos := max(unixNanos, m.metadata.LogUnixNanos) + maxMessageLeadNanos
+	for index, encoded := range messages {
+		if message := (&corepb.ChannelMessage{}); message.UnmarshalVTUnsafe(encoded) == nil && getWriteTime(message) > maxUnixNanos {
+			return index
+		}
+	}
+	return len(messages)
 }
 
 // runOnSchedule is runAttempt, except that no run with a past time is final. It may replace attempt.FirstRun.

@@ -96,14 +96,17 @@ func TestScheduledRunThatLostHistoryHasDecidedDoesNotRunAgain(t *testing.T) {
 	require.Equal(t, "-", c.run("get:b/1:a", "b/1"))
 }
 
-func TestRunClockDoesNotFollowAWrongClock(t *testing.T) {
+func TestMessageFromAClockFarAheadWaitsAndThenOrdersLaterRuns(t *testing.T) {
 	c := newTestCluster(t, 0, 1)
-	c.submit(c.newCommand("add:a/1:a", "a/1", "b/1"))
+	getResult := c.startCommand(c.newCommand(stampScript, "b/1", "a/1"))
 	c.unixNanos += int64(time.Minute)
-	c.deliver(0, 1)
-	c.unixNanos -= int64(time.Minute)
 	c.deliver(1, 0)
-	require.Equal(t, c.unixNanos+MaxClockSkewNanos, getRunTime(c.partitions[0].metadata))
+	messages := c.buildBatch(0, 1).Messages
+	c.unixNanos = getRunTime(c.partitions[0].metadata) - 2*MaxClockSkewNanos
+	require.Zero(t, c.partitions[1].CountDueMessages(messages, c.unixNanos-1))
+	require.Equal(t, 1, c.partitions[1].CountDueMessages(messages, c.unixNanos))
+	c.deliver(0, 1)
+	requireAscendingTimes(t, []string{c.formatResult(getResult()), c.run(stampScript, "b/1")})
 }
 
 func TestReadsMayDependOnBothTheTimeAndABusyRow(t *testing.T) {

@@ -89,7 +89,9 @@ func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (ca
 	resolved, err := t.resolveSentCommand(send.Command, t.getActiveVersion(send.Command.Module))
 	accepting := t.getVersion(send.AcceptingCodeHash)
 	if err != nil && accepting != nil && (resolved.handler == nil || protocolVersion >= version.Third) {
-		resolved, err = t.resolveSentCommand(send.Command, accepting)
+		if err = t.checkFallback(accepting); err == nil {
+			resolved, err = t.resolveSentCommand(send.Command, accepting)
+		}
 	}
 	if err != nil {
 		return call{}, err
@@ -104,6 +106,19 @@ func (t *ModuleTable) resolveSend(send *corepb.Send, protocolVersion uint32) (ca
 	}
 	send.Command.Home = resolved.declared[0].Entity
 	return resolved, nil
+}
+
+// checkFallback returns an error, from protocol 3, if fallback is inactive and Module.Required bars a rollback to it.
+func (t *ModuleTable) checkFallback(fallback *moduleVersion) error {
+	if t.metadata.Version < version.Third || fallback == t.getActiveVersion(fallback.Manifest.Module) {
+		return nil
+	}
+	err, isCached := t.fallbackErrors[fallback]
+	if !isCached {
+		err = schema.CheckFallback(t.ListStagedVersions(), fallback.Manifest)
+		t.fallbackErrors[fallback] = err
+	}
+	return err
 }
 
 // resolveSentCommand accepts a nil receiver. After an error, the call has a handler if only its declarations failed.
@@ -127,7 +142,8 @@ func (m *Machine) deliverSend(send *corepb.Send) {
 		m.sends.blockSend(send, err)
 		return
 	}
-	if send.Failure.GetCode() == failureBlocked {
+	// From protocol 3, an unblocked send keeps its failure, so that a discard covers it until it commits.
+	if send.Failure.GetCode() == failureBlocked && m.metadata.Version < version.Third {
 		send.Failure = nil
 	}
 	if home := send.Command.Home; !m.locator.isLocal(home) {

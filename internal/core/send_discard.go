@@ -51,18 +51,20 @@ func (q *SendQueue) isDiscarded(command *wire.Command, sinceUnixNanos int64) boo
 
 // checkDiscard returns the refusal of a discard of target, or the zero Result.
 func (q *SendQueue) checkDiscard(target string) Result {
-	queue, hasRetryInFlight := q.metadata.Sends, len(q.listRetriesInFlight(target)) > 0
-	if segments := strings.Split(target, "/"); len(segments) == 3 && q.metadata.Version >= version.Third {
-		if hasRetryInFlight {
-			return newRefusal(wire.Code_CODE_UNAVAILABLE, "a retry of the send is in flight, and may commit")
+	segments := strings.Split(target, "/")
+	switch queue := q.metadata.Sends; {
+	case q.metadata.Version < version.Third:
+		if queue.GetBlockedCount()+queue.GetFailedCount() == 0 {
+			return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
 		}
+	case len(segments) < 3: // Every partition needs the mark: a deployment may be moving a failed send to it.
+	case len(q.listRetriesInFlight(target)) > 0:
+		return newRefusal(wire.Code_CODE_UNAVAILABLE, "a retry of the send is in flight, and may commit")
+	default:
 		if id, _ := hex.DecodeString(segments[2]); !q.hasFailedSend(segments[0], id, target) {
 			return newRefusal(wire.Code_CODE_NOT_FOUND,
 				"partition %d has no such blocked or failed send; a retry may have committed it", q.partition)
 		}
-	}
-	if queue.GetBlockedCount()+queue.GetFailedCount() == 0 && !hasRetryInFlight {
-		return newRefusal(wire.Code_CODE_NOT_FOUND, "partition %d has no blocked or failed send", q.partition)
 	}
 	return Result{}
 }

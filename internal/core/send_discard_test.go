@@ -64,3 +64,31 @@ func TestDiscardDropsASendWhoseRetryInFlightFails(t *testing.T) {
 	require.Equal(t, "-", c.run("get:a/1:a", "a/1"))
 	c.requireNoSends()
 }
+
+func TestDiscardWaitsForASendThatADeploymentHasUnblocked(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	c.run("send:a/1+b/1:receiver:add.a/1.a,panic.faulty", "a/1")
+	c.deployReceiver("faulty", 3)
+	c.advanceTime(time.Minute)
+	c.applyItems(0)
+	require.Equal(t, wire.Code_CODE_OUTCOME_UNKNOWN, c.discardSends("receiver/run2"))
+	c.deliverAll()
+	c.deployReceiver("correct", 4)
+	c.runSendsFor(time.Minute)
+	require.Equal(t, "-", c.run("get:a/1:a", "a/1"))
+	c.requireNoSends()
+}
+
+func TestDiscardDropsASendOnTheWayToItsHome(t *testing.T) {
+	c := newSendingCluster(t, 0, 1)
+	c.run("send:a/1:receiver:add.a/1.a", "b/1")
+	c.deployReceiver("correct", 3)
+	c.advanceTime(time.Minute)
+	c.applyItems(1)
+	require.NotEmpty(t, c.partitions[1].metadata.ForwardedSends)
+	require.Equal(t, wire.Code_CODE_OK, c.discardSends("receiver/run1"))
+	c.runSendsFor(time.Minute)
+	require.Equal(t, "-", c.run("get:a/1:a", "a/1"))
+	c.requireNoSends()
+	c.requireReplayMatches()
+}

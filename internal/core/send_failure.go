@@ -33,6 +33,9 @@ func recordFailure(send *corepb.Send, code, message string, unixNanos int64) {
 	if send.Failure == nil {
 		send.Failure = &wire.SendFailure{FirstUnixNanos: unixNanos}
 	}
+	if send.Failure.Code == failureBlocked && code != failureBlocked {
+		send.Failure.TryCount = 0 // The backoff counts only runs.
+	}
 	send.Failure.Code, send.Failure.Message = code, message
 	send.Failure.TryCount++
 }

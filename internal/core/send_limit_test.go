@@ -55,7 +55,7 @@ func TestDiscardDropsOnlyEarlierBlockedSendsToItsTarget(t *testing.T) {
 		queue := c.partitions[0].GetStatus().Sends
 		return [2]uint64{queue.BlockedCount, queue.DiscardedCount}
 	}
-	require.Equal(t, wire.Code_CODE_NOT_FOUND, discard("receiver/run1"))
+	require.Equal(t, wire.Code_CODE_OK, discard("receiver/run1"))
 	c.run("send:a/2:receiver:add.a/2.discarded", "a/1")
 	require.Equal(t, wire.Code_CODE_OK, discard("receiver/run2"))
 	require.Equal(t, [2]uint64{1, 0}, getCounts())

@@ -54,3 +54,26 @@ func TestUnacknowledgedSendsCountTowardTheirModulesLimit(t *testing.T) {
 	require.Empty(t, c.partitions[0].metadata.ForwardedSends)
 	require.NotNil(t, submitSend().Record)
 }
+
+func TestSendAndCallbackDoNotFallBackOnAVersionThatLacksARequiredName(t *testing.T) {
+	c := newSendingCluster(t, 0)
+	c.run("timer:a/1:key:1000:add.a/1.fired emit:a/1:key", "a/1")
+	requireTable := func(manifest *wire.Manifest) {
+		account := manifest.EntityTypes[0]
+		table := account.Tables[0].CloneVT()
+		table.Name = "reservations"
+		account.Tables, manifest.Required = append(account.Tables, table), []string{"table account/reservations"}
+	}
+	c.deployChanged("v3", 3, func(manifest *wire.Manifest) {
+		requireTable(manifest)
+		manifest.Handlers[2].Name, manifest.Effects[0].Callback = "renamed", ""
+	})
+	c.reportResult(0, c.listIntents(0, true)[0], wire.EffectOutcome_EFFECT_OUTCOME_APPLIED)
+	c.runSendsFor(time.Second)
+	require.Equal(t, "- -", c.run("get:a/1:fired get:a/1:applied", "a/1", "a/2"))
+	require.Contains(t, c.listFailedSends()[0].Failure.Message, "Module.Required")
+	c.deployChanged("v4", 4, requireTable)
+	c.runSendsFor(time.Second)
+	require.Equal(t, "1 1", c.run("get:a/1:fired get:a/1:applied", "a/1"))
+	c.requireReplayMatches()
+}

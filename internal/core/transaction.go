@@ -103,6 +103,10 @@ func (m *Machine) passAttempt(
 		attempt.FullPartitions = append(attempt.FullPartitions, uint32(m.partition))
 	}
 	byteCount := attempt.SizeVT()
+	if byteCount > maxAttemptBytes && m.metadata.Version >= version.Third {
+		dropLargeHints(attempt)
+		byteCount = attempt.SizeVT()
+	}
 	if m.entry.budget.chargeBytes(m.entry.budget.class, byteCount); byteCount > maxAttemptBytes {
 		attempt.Fetched = nil
 		return false, ""

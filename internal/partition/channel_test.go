@@ -168,3 +168,15 @@ func TestMismatchIsProposedAgainAfterApplyHasDismissedOne(t *testing.T) {
 	receiveBatch(&corepb.ChannelBatch{SenderEpoch: 1, AcknowledgedSequence: 2})
 	require.True(t, decider.machine.GetChannels().IsHalted())
 }
+
+func TestLeaderLogsNoMessageFromAClockFarAhead(t *testing.T) {
+	c := newTestCluster(t, 1, 2, 3)
+	for _, replica := range c.groups[1].replicas {
+		replica.config.ReadTrustedClock = func() (int64, bool) { return c.GetUnixNanos() + int64(time.Second), true }
+	}
+	call := c.start(c.newCommand("add:a/1:a", "a/1", "b/1"))
+	c.RunFor(450 * time.Millisecond)
+	require.Equal(t, uint64(1), c.groups[0].getLeader().machine.GetStatus().LockCount)
+	c.RunFor(time.Second)
+	require.Equal(t, wire.Code_CODE_OK, call.Response.Code)
+}

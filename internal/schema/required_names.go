@@ -23,16 +23,36 @@ func validateRequired(manifest *wire.Manifest) error {
 
 // checkRequiredNames compares the target of a rollback with every version, since data outlives the version that wrote it.
 func checkRequiredNames(deployed *wire.CatalogModule, target *wire.Manifest) error {
-	set := newNameSet(target)
-	for _, version := range deployed.Versions {
-		required := slices.Sorted(slices.Values(version.Manifest.GetRequired()))
-		if missing := set.findMissingNames(listStoredNames(version.Manifest), required); len(missing) > 0 {
-			return fmt.Errorf("module %s cannot roll back to a version that lacks %s: version %.6x lists that in Module.Required, "+
-				"because its data is unsafe without it; deploy a corrected version instead",
-				deployed.Name, formatNames(missing), version.CodeHash)
-		}
+	if version, missing := findUnmetRequirement(deployed.Versions, target); version != nil {
+		return fmt.Errorf("module %s cannot roll back to a version that lacks %s: version %.6x lists that in Module.Required, "+
+			"because its data is unsafe without it; deploy a corrected version instead",
+			deployed.Name, formatNames(missing), version.CodeHash)
 	}
 	return nil
+}
+
+// CheckFallback returns an error if a send or callback must not run under the inactive version fallback. versions may be of any module.
+func CheckFallback(versions []*wire.ModuleVersion, fallback *wire.Manifest) error {
+	if version, missing := findUnmetRequirement(versions, fallback); version != nil {
+		return fmt.Errorf("the active version cannot run it, and its original version lacks %s, which version %.6x lists in Module.Required",
+			formatNames(missing), version.CodeHash)
+	}
+	return nil
+}
+
+// findUnmetRequirement returns the first version of target's module that requires names that target lacks, or nil.
+func findUnmetRequirement(versions []*wire.ModuleVersion, target *wire.Manifest) (requiring *wire.ModuleVersion, missing []string) {
+	set := newNameSet(target)
+	for _, version := range versions {
+		if version.Manifest.GetModule() != target.Module {
+			continue
+		}
+		required := slices.Sorted(slices.Values(version.Manifest.GetRequired()))
+		if missing = set.findMissingNames(listStoredNames(version.Manifest), required); len(missing) > 0 {
+			return version, missing
+		}
+	}
+	return nil, nil
 }
 
 // findMissingNames returns those of names, at any depth, that are in sortedRequired, and that the version neither has nor drops.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/nivara-health/quorate/internal/wire"
 )
 
@@ -130,22 +132,33 @@ func checkOrphans(deployed *wire.CatalogModule, candidate *wire.Manifest) error 
 
 // checkRevertedRename allows a rollback that only hides names, which undoes an addition. One that also
 // revives a name undoes a rename: it would answer from stale data while the current data is hidden.
+// Every later version counts besides the active one: a rollback to one that has both names leaves the old name stale.
 func checkRevertedRename(deployed *wire.CatalogModule, target *wire.Manifest) error {
-	index := slices.IndexFunc(deployed.Versions, func(version *wire.ModuleVersion) bool {
-		return bytes.Equal(version.CodeHash, deployed.ActiveCodeHash)
-	})
-	if index < 0 {
-		return nil
+	isLater := false
+	var err error
+	for _, version := range deployed.Versions {
+		isActive, isTarget := bytes.Equal(version.CodeHash, deployed.ActiveCodeHash), proto.Equal(version.Manifest, target)
+		switch {
+		case isActive && isTarget:
+			return nil
+		case isTarget:
+			isLater = true
+		case err == nil && (isActive || isLater):
+			err = checkRevivedNames(version.Manifest, target)
+		}
 	}
-	active := deployed.Versions[index].Manifest
-	hidden := ListHiddenNames(active, target)
-	revived := nameSet{stored: newNameSet(active).stored}.findOrphans(listStoredNames(target))
+	return err
+}
+
+func checkRevivedNames(later, target *wire.Manifest) error {
+	hidden := ListHiddenNames(later, target)
+	revived := nameSet{stored: newNameSet(later).stored}.findOrphans(listStoredNames(target))
 	if len(hidden) == 0 || len(revived) == 0 {
 		return nil
 	}
 	return fmt.Errorf("rolling back module %s would hide the data under %s and read stale data under %s; "+
 		"to accept that, deploy the earlier sources with the hidden names in Module.Dropped",
-		deployed.Name, formatNames(hidden), formatNames(revived))
+		target.Module, formatNames(hidden), formatNames(revived))
 }
 
 // checkRowAddresses refuses a change that keeps a name but moves its data. Manifests of the first release

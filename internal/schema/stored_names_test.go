@@ -76,3 +76,15 @@ func TestRollbackUndoesAnAdditionButNotARename(t *testing.T) {
 		`hide the data under "table account/funds" and read stale data under "table account/balances"`)
 	require.NoError(t, CheckRollback(schematest.NewCatalog(renamed, added), renamed), "the drop is declared")
 }
+
+func TestTwoRollbacksDoNotUndoARename(t *testing.T) {
+	original, migrating, renamed := newStoringManifest(), newStoringManifest(), newStoringManifest()
+	renamed.EntityTypes[2].Tables[0].Name, renamed.Dropped = "funds", []string{"table account/balances"}
+	migrating.EntityTypes[2].Tables = append(migrating.EntityTypes[2].Tables, renamed.EntityTypes[2].Tables[0])
+	require.NoError(t, CheckRollback(schematest.NewCatalog(original, migrating), original))
+
+	catalog := schematest.NewCatalog(original, migrating, renamed)
+	require.NoError(t, CheckRollback(catalog, migrating))
+	catalog.Modules[0].ActiveCodeHash = catalog.Modules[0].Versions[1].CodeHash
+	require.ErrorContains(t, CheckRollback(catalog, original), `read stale data under "table account/balances"`)
+}

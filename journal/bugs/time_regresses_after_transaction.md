@@ -9,4 +9,4 @@ It is separate from the log time, and at most 250 ms ahead of it, so that one pa
 
 **Cost.** Eleven bytes in each partition's metadata. A send is due at its run's time, so it can wait for as long as the skew.
 
-**Tests.** `TestTimesOfAnEntityAscendWithSkewedClocksAndReadsThatDependOnTheTime` in `internal/core` fails without the fix, and `TestRunClockDoesNotFollowAWrongClock` checks the bound. The script passes.
+**Tests.** `TestTimesOfAnEntityAscendWithSkewedClocksAndReadsThatDependOnTheTime` in `internal/core` fails without the fix. The script passes. The bound of 250 ms caused `time_regresses_with_opposite_offsets`, and has been replaced.

@@ -90,6 +90,8 @@ type Config struct {
 	CountProposed func() int
 	// AcceptsMessages is false while no further message may be logged. Peers resend them.
 	AcceptsMessages func() bool
+	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
+	ReadTrustedClock func() (unixNanos int64, isTrusted bool)
 	// OnLaterEpoch reports a batch for an epoch that this partition has not reached, or has lost.
 	OnLaterEpoch func(epoch uint64)
 	// ArmTick asks for a call of Tick.
@@ -311,9 +313,16 @@ func (t *Table) ReceiveBatch(from group.NodeID, message *corepb.PeerMessage) {
 func (t *Table) acceptChannelBatch(channel *peerChannel, batch *corepb.ChannelBatch) {
 	state := t.machine.GetChannels().GetChannel(channel.peer)
 	received := max(channel.proposedSequence, state.GetReceived().GetSequence())
+	mismatch := t.machine.GetChannels().IsMismatch(batch)
+	if !mismatch && len(batch.Messages) > 0 {
+		unixNanos, isTrusted := t.config.ReadTrustedClock()
+		if !isTrusted {
+			unixNanos = 0
+		}
+		batch.Messages = batch.Messages[:t.machine.CountDueMessages(batch.Messages, unixNanos)]
+	}
 	start := batch.Start.GetSequence()
 	end := start + uint64(len(batch.Messages))
-	mismatch := t.machine.GetChannels().IsMismatch(batch)
 	if !t.config.CheckMachine() {
 		return
 	}
