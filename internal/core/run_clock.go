@@ -26,6 +26,8 @@ const (
 	// The first allows for at most roundTripNanos a restart. A discovery may have waited for the locks of
 	// another scheduled run, and each would otherwise hold its own for longer than the one before.
 	roundTripNanos = 10 * nanosPerMillisecond
+	// A query must be answered within one request timeout, which leaves no time for a second schedule.
+	queryRoundTripNanos = 50 * nanosPerMillisecond
 	// An attempt that arrives more than maxScheduleWaitNanos early is scheduled again.
 	maxScheduleWaitNanos = 1000 * nanosPerMillisecond
 )
@@ -97,8 +99,12 @@ func (r *handlerRunner) runOnSchedule(attempt *corepb.Attempt, c *call, seed *au
 		return outcome
 	}
 	discoveryNanos, earlierFuel := max(now-(first.UnixNanos-first.LeadNanos), 0), r.scratch.workspace.consumedFuel
+	restartNanos := int64(roundTripNanos)
+	if c.isQuery() {
+		restartNanos = queryRoundTripNanos
+	}
 	leadNanos := min(discoveryNanos+min(max(discoveryNanos/2, minScheduleMarginNanos), maxScheduleMarginNanos),
-		max(int64(attempt.RestartCount+1)*roundTripNanos, 2*first.LeadNanos))
+		max(int64(attempt.RestartCount+1)*restartNanos, 2*first.LeadNanos))
 	attempt.FirstRun = &corepb.RunInputs{UnixNanos: now + leadNanos, Seed: bytes.Clone(first.Seed), LeadNanos: leadNanos}
 	outcome = runScheduled()
 	outcome.IsRescheduled = outcome.MissingRead != nil

@@ -178,5 +178,5 @@ func TestLeaderLogsNoMessageFromAClockFarAhead(t *testing.T) {
 	c.RunFor(450 * time.Millisecond)
 	require.Equal(t, uint64(1), c.groups[0].getLeader().machine.GetStatus().LockCount)
 	c.RunFor(time.Second)
-	require.Equal(t, wire.Code_CODE_OK, call.Response.Code)
+	require.Equal(t, wire.Code_CODE_OK, call.Code)
 }
