@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -205,6 +206,7 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	require.NoError(t, connection.OperateEffects(t.Context(), client.EffectOperation{
 		Partition: 1, Gateway: "bank", Sequence: reviewed.Sequence, Key: reviewed.Key, Action: client.EffectResolveDeclined,
 	}))
+	f.supplyStatement(connection) // The fixture has no restart markers, so its start is a cold start.
 	// The 9,200 cents of n1 are recovered from the 50,000 of the reversed claim.
 	f.waitForLedgers(connection, [2]model.Ledger{
 		{ClaimCount: 3, PayableCents: 2350, PayoutIssuedCents: 2350, PayoutSettledCents: 2350},
@@ -226,6 +228,22 @@ func verifyClusterOpensAndContinues(t *testing.T, source release) {
 	require.ElementsMatch(t, []string{"aB1", source.largeClaimID, "R1", "LOST_REPLY", "UNSENT", "N2"}, paidClaimIDs)
 	f.verifyReceipts(connection, receipts)
 	f.waitForArchive(connection)
+}
+
+// supplyStatement lists what the gateway has applied. It is refused unless payments are held.
+func (f fixtureCluster) supplyStatement(connection *client.Client) {
+	payments := []map[string]any{}
+	require.NoError(f, gatewaystub.ReadCallLog(filepath.Join(f.getPath("gateway"), gatewaystub.CallLogName), func(call *gatewaystub.Call) error {
+		if call.Outcome == gatewaystub.OutcomeApplied {
+			payments = append(payments, map[string]any{"idempotency_key": call.Key, "body": json.RawMessage(bytes.Clone(call.Body))})
+		}
+		return nil
+	}))
+	waitUntil(f.T, func() error {
+		statement, err := json.Marshal(map[string]any{"since": time.Unix(0, 0), "until": time.Now(), "payment_count": len(payments), "payments": payments})
+		require.NoError(f, err)
+		return connection.SupplyStatement(f.Context(), "bank", statement)
+	})
 }
 
 func TestReleasedBackupRestores(t *testing.T) {

@@ -11,4 +11,5 @@ A restored cluster keeps the old rule, since its config is the backup's and may 
 
 **Cost.** `quorate status` shows a configured but unused gateway as reconciling.
 
-**Test.** `TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt` fails without the fix. The script now has 10 payments.
+**Test.** `TestGatewayThatIsAddedAfterAReconciliationDoesNotInheritIt` fails without the fix. Since [every cold start holds payments](old_disks_pay_twice.md), the script's
+`end-reconciliation` is refused, which defeats its set-up. With an `effects match` before that step, it has 10 payments.
