@@ -9,7 +9,8 @@ import (
 
 const placementValueName = "placement/1"
 
-var errPlacementEdited = errors.New("cluster.placement differs from that of the data directory; it is fixed when the cluster is created, so undo the edit")
+var errPlacementEdited = errors.New("cluster.placement differs from that of the data directory; it is fixed when the cluster is created, so undo the edit. " +
+	"If the directory was created under the wrong one, which the peers refused, delete it instead")
 
 // checkPlacement refuses a table other than the one under which the store's rows and dedup records were written.
 func (i *instance) checkPlacement() error {

@@ -28,7 +28,9 @@ func TestRefusesAnEditedPlacement(t *testing.T) {
 	node.stop()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	require.ErrorContains(t, node.run(ctx), "cluster.placement differs")
+	err = node.run(ctx)
+	require.ErrorContains(t, err, "cluster.placement differs")
+	require.ErrorContains(t, err, "created under the wrong one")
 	writeGroups(originalGroups)
 	startNodes(node)
 }

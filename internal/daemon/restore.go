@@ -180,6 +180,7 @@ func installNode(ctx context.Context, configPath string, cut *backup.Cut, origin
 		return err
 	}
 	err = useOfflineStore(node.DataDirectory, func(store *storage.Store) error {
+		store.SetNodeValue(placementValueName, []byte(node.Cluster.Placement.ComputeDigest()), nil)
 		return cut.Install(ctx, store, node.Cluster.ListHostedGroups(node.ID))
 	})
 	if err == nil {
