@@ -31,7 +31,12 @@ func (g gatewayMatching) markIntents(step *wire.IntentMarkList) Result {
 	}
 	marks := state.Marks
 	marks.LastSequence = o.outboxes.findOutbox(g.gateway).LastSequence
-	marks.UnknownUntilUnixNanos = max(marks.UnknownUntilUnixNanos, step.UnknownUntilUnixNanos)
+	if step.UnknownUntilUnixNanos != 0 {
+		// A hold that spans several cold starts begins at the first loss, but the last one may have settled
+		// any intent that precedes it.
+		coldStartUnixNanos := min(getFenceBase(o.metadata), o.metadata.LogUnixNanos)
+		marks.UnknownUntilUnixNanos = max(marks.UnknownUntilUnixNanos, step.UnknownUntilUnixNanos, coldStartUnixNanos)
+	}
 	for _, subject := range step.Subjects {
 		if !slices.ContainsFunc(marks.Subjects, subject.IsEqual) {
 			_ = extendList(&marks.Subjects).UnmarshalVT(wire.Marshal(subject)) // Its strings may alias the log entry.

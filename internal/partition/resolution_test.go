@@ -20,6 +20,7 @@ import (
 	"github.com/nivara-health/quorate/internal/gatewaystub"
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/knownbug"
+	"github.com/nivara-health/quorate/internal/ledger"
 	"github.com/nivara-health/quorate/internal/matching"
 	"github.com/nivara-health/quorate/internal/wire"
 )
@@ -157,6 +158,36 @@ func TestIntentDeclinedInHistoryThatTheArchiveHasLostTooIsNotSent(t *testing.T) 
 	knownbug.ExpectFailure(t, "K2", func() error {
 		if c.countPayments() > 0 {
 			return errors.New("the declined intent was sent")
+		}
+		return nil
+	})
+}
+
+func TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold(t *testing.T) {
+	c := matchedCluster{newArchivedCluster(t)}
+	c.config.Gateways[0].LookupURL = "simulated"
+	matcher := c.startMatcher()
+	c.call(c.newCommand("add:a/1:a", "a/1"))
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:held", "a/1"))
+	c.RunFor(time.Second)
+	require.NoError(t, c.archive.Client.RecordResolution(t.Context(), c.config, ledger.Resolution{}, c.GetUnixNanos(), nil))
+	c.loseHistory(len(c.group.log))
+	c.call(c.newCommand("emit:a/1:new", "a/1"))
+	c.supplyStatement(matcher, coretest.Gateway)
+	require.Equal(t, 1, c.countPayments())
+	require.EqualValues(t, 1, c.getOutbox().NeedsReviewCount)
+}
+
+func TestAppliedResolutionOfALostCommandKeepsPaymentsHeld(t *testing.T) {
+	c := newMatchedCluster(t)
+	initialCount := len(c.group.log)
+	c.emitRefusedIntent()
+	require.Equal(t, wire.Code_CODE_OK, c.resolveFirstIntent(wire.EffectAction_EFFECT_ACTION_RESOLVE_APPLIED))
+	c.loseHistory(initialCount)
+	knownbug.ExpectFailure(t, "lost_applied_resolution", func() error {
+		if !c.group.getLeader().IsHoldingPayments() {
+			return errors.New("the hold ended, although no module or operator has booked the payment")
 		}
 		return nil
 	})
