@@ -55,9 +55,10 @@ func TestSendsAndTimersSurviveARestoreAndReplay(t *testing.T) {
 	// The receiver is not deployed, so each send is blocked. The first is discarded.
 	submitAccepted(t, old, "transfers", "open_account", `{"account_id": "r00/X", "amount_cents": 7}`)
 	waitForSendQueues(t, old, client.SendQueue{QueuedCount: 1, BlockedCount: 1})
+	require.Contains(t, runCommand(t, 1, "sends", "discard", "statements", "record_entries", clusterFlag).stderr, "statements/record_entries")
 	runCommand(t, 0, "sends", "discard", "statements", "record_entry", clusterFlag)
 	waitForSendQueues(t, old, client.SendQueue{DiscardedCount: 1})
-	runCommand(t, 0, "sends", "discard", "statements", "record_entry", clusterFlag) // It must drop none of the later sends.
+	runCommand(t, 1, "sends", "discard", "statements", "record_entry", clusterFlag) // It must drop none of the later sends.
 
 	// The backup has two blocked sends and two timers. The archive adds two sends, a cancellation and a timer that has fired.
 	const holdDuration = 15 * time.Second

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -109,11 +110,34 @@ func (c *sendsDiscardCommand) discardOneSend(ctx context.Context, clusterClient 
 	return fmt.Errorf("no failed or blocked send to %s/%s has ID %s", c.Module, c.Handler, c.ID)
 }
 
+// checkReceiver returns an error unless a deployed version or a failed send has the handler, whose name may be misspelled.
+func (c *sendsDiscardCommand) checkReceiver(ctx context.Context, clusterClient *client.Client) error {
+	modules, err := clusterClient.ListModules(ctx)
+	if err != nil {
+		return err
+	}
+	for _, module := range modules {
+		for _, deployed := range module.Versions {
+			if module.Name == c.Module && slices.Contains(deployed.Commands, c.Handler) {
+				return nil
+			}
+		}
+	}
+	for send, err := range iterateFailedSends(ctx, clusterClient) {
+		if err != nil || send.Module == c.Module && send.Handler == c.Handler {
+			return err
+		}
+	}
+	return fmt.Errorf("no failed or blocked send to %s/%s is listed, and no deployed version has that command", c.Module, c.Handler)
+}
+
 func (c *sendsDiscardCommand) discardAllSends(ctx context.Context, clusterClient *client.Client) error {
 	status, err := clusterClient.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
+	// The discard is recorded even for an unknown receiver, because a send may be on the way to its home.
+	receiverErr := c.checkReceiver(ctx, clusterClient)
 	var failures []error
 	partitionCount := 0
 	for _, partition := range status.Partitions {
@@ -122,6 +146,9 @@ func (c *sendsDiscardCommand) discardAllSends(ctx context.Context, clusterClient
 		} else if client.GetCode(err) != client.CodeNotFound {
 			failures = append(failures, fmt.Errorf("partition %d: %w", partition.ID, err))
 		}
+	}
+	if receiverErr != nil {
+		return errors.Join(append(failures, receiverErr)...)
 	}
 	if partitionCount > 0 {
 		fmt.Printf("%d partitions will discard their failed and blocked sends to %s/%s.\n",
