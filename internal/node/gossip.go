@@ -71,6 +71,10 @@ type gossiper struct {
 	// These are uptimes. Any goroutine may read them.
 	getOwnArchiveLeaseExpiry func() time.Duration
 	peerArchiveLeaseExpiry   atomic.Int64
+	// ownRetention is the dedup retention of this node's config.
+	ownRetention time.Duration
+	// maxPeerRetentionNanos is the longest dedup retention among peers. Any goroutine may read it.
+	maxPeerRetentionNanos atomic.Int64
 }
 
 type peerState struct {
@@ -78,6 +82,8 @@ type peerState struct {
 	// heartbeat is nil if the peer is silent or has disconnected.
 	heartbeat  *nodepb.Heartbeat
 	receivedAt time.Duration
+	// retentionNanos is the dedup retention in its last clock reply, however old.
+	retentionNanos int64
 }
 
 func (g *gossiper) start() {
@@ -163,6 +169,7 @@ func (g *gossiper) handleHeartbeat(from group.NodeID, heartbeat *nodepb.Heartbea
 	reply := &nodepb.ClockReply{
 		ProcessId: heartbeat.ProcessId, UptimeNanos: heartbeat.UptimeNanos, UnixNanos: reading.UnixNanos, Stepped: reading.IsStepped,
 		IsUntrusted: reading.IsUntrusted, IsRestarting: g.restartCount > 0, ArchiveLeaseNanos: int64(g.getRemainingArchiveLease()),
+		DedupRetentionNanos: int64(g.ownRetention),
 	}
 	if peer := g.findPeer(from); peer != nil {
 		peer.heartbeat, peer.receivedAt = heartbeat, g.loop.GetElapsed()
@@ -192,6 +199,7 @@ func (g *gossiper) handleClockReply(from group.NodeID, reply *nodepb.ClockReply)
 	}
 	g.catalogs.fetchIfNewer(from, reply.Catalog)
 	g.recordRestartReply(from, reply)
+	g.recordPeerRetention(from, reply.DedupRetentionNanos)
 	g.adoptArchiveLease(time.Duration(reply.UptimeNanos), time.Duration(reply.ArchiveLeaseNanos))
 	g.guard.RecordReading(from, time.Duration(reply.UptimeNanos), clockguard.Reading{
 		UnixNanos: reply.UnixNanos, IsStepped: reply.Stepped, IsUntrusted: reply.IsUntrusted,

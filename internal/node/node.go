@@ -165,7 +165,7 @@ func (n *Node) createGossiper() {
 	n.gossiper = &gossiper{
 		nodeID: n.config.ID, loop: gossipLoop, network: n.config.Network, directory: n.directory, guard: n.guard, catalogs: n.catalogs,
 		getUptime: n.config.GetUptime, onLeaderChange: n.router.notifyLeaderChange, onReport: n.handleReport,
-		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry,
+		getOwnArchiveLeaseExpiry: n.config.GetArchiveLeaseExpiry, ownRetention: time.Duration(n.config.Cluster.DedupRetention),
 	}
 	n.gossiper.onStalling = func() {
 		n.config.Logger.Warn("the process stalls repeatedly; it declines leadership while its peers do not stall")

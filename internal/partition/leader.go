@@ -168,6 +168,14 @@ func (l *leader) proposeEntries() {
 	}
 }
 
+func (l *leader) getDedupRetentionNanos() int64 {
+	retention := time.Duration(l.config.Cluster.DedupRetention)
+	if l.config.GetPeerDedupRetention != nil {
+		retention = max(retention, l.config.GetPeerDedupRetention())
+	}
+	return int64(retention)
+}
+
 // proposeEntry proposes whatever waits, if the clock permits it.
 func (l *leader) proposeEntry() bool {
 	l.refuseQueuedIfUnavailable() // An entry for housekeeping or for due sends takes queued requests too.
@@ -179,7 +187,7 @@ func (l *leader) proposeEntry() bool {
 	entry := &corepb.Entry{
 		Version:             l.getProtocolVersion(),
 		UnixNanos:           unixNanos,
-		DedupRetentionNanos: int64(l.config.Cluster.DedupRetention),
+		DedupRetentionNanos: l.getDedupRetentionNanos(),
 		Seed:                seed[:],
 		Term:                l.getEntryTerm(),
 		CreatedUnixNanos:    l.getEntryCreationTime(),
@@ -266,7 +274,7 @@ func (l *leader) proposeHousekeeping() {
 	}
 	l.deferral.deferItems(len(l.internalItems)-itemCount, l.loop.GetElapsed())
 	l.proposeDueSends()
-	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(int64(l.config.Cluster.DedupRetention)))
+	collectionInterval := time.Duration(core.GetCollectionIntervalNanos(l.getDedupRetentionNanos()))
 	isCollectionDue := l.machine.GetDedup().HasDedupRecords() &&
 		l.loop.GetElapsed()-l.lastEntryTime > collectionInterval
 	// The partition's protocol version rises only with an entry.

@@ -44,6 +44,8 @@ type Config struct {
 	Loader                execution.Loader
 	// ReadTrustedClock returns the wall clock, and whether entries may be stamped with it.
 	ReadTrustedClock func() (unixNanos int64, trusted bool)
+	// GetPeerDedupRetention, if set, returns the longest dedup retention in the configs of other nodes.
+	GetPeerDedupRetention func() time.Duration
 	// GetLeader returns the node that leads a partition, or 0 if it is unknown.
 	// GetProtocolVersion returns the cluster's version. If it is nil, that is version.First.
 	GetProtocolVersion func() uint32

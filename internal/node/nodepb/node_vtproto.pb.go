@@ -340,6 +340,7 @@ func (m *ClockReply) CloneVT() *ClockReply {
 	r.IsUntrusted = m.IsUntrusted
 	r.IsRestarting = m.IsRestarting
 	r.ArchiveLeaseNanos = m.ArchiveLeaseNanos
+	r.DedupRetentionNanos = m.DedupRetentionNanos
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1232,6 +1233,13 @@ func (m *ClockReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.DedupRetentionNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DedupRetentionNanos))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ArchiveLeaseNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchiveLeaseNanos))
 		i--
@@ -1787,6 +1795,9 @@ func (m *ClockReply) SizeVT() (n int) {
 	}
 	if m.ArchiveLeaseNanos != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ArchiveLeaseNanos))
+	}
+	if m.DedupRetentionNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DedupRetentionNanos))
 	}
 	if m.IsRestarting {
 		n += 3
@@ -3750,6 +3761,25 @@ func (m *ClockReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchiveLeaseNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
+			}
+			m.DedupRetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DedupRetentionNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6028,6 +6058,25 @@ func (m *ClockReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ArchiveLeaseNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DedupRetentionNanos", wireType)
+			}
+			m.DedupRetentionNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DedupRetentionNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

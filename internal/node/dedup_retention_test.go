@@ -1,0 +1,31 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/nivara-health/quorate/internal/config"
+	"github.com/nivara-health/quorate/internal/wire"
+)
+
+func TestLowerDedupRetentionAppliesOnlyOnceEveryNodeHasIt(t *testing.T) {
+	c := startThirdProtocolCluster(t)
+	command := c.newCommand()
+	c.machines[1].requireSuccess(command.CloneVT())
+	c.scheduler.RunFor(time.Minute)
+
+	lowered := *c.config
+	lowered.DedupRetention = config.Duration(10 * time.Second)
+	c.config = &lowered
+	// Nodes 1 to 3 host the command's partition, so its leader has the lower value before nodes 4 and 5 do.
+	for _, m := range c.machines[1:] {
+		c.machines[1].requireSuccess(command.CloneVT())
+		m.killProcess()
+		m.startProcess()
+		c.scheduler.RunFor(30 * time.Second)
+		c.machines[1].requireSuccess(c.newCommand())
+	}
+	require.Equal(t, wire.Code_CODE_TOO_OLD, c.machines[1].sendRequest(command).Code)
+}
