@@ -13,13 +13,14 @@ var errPlacementEdited = errors.New("cluster.placement differs from that of the 
 	"If the directory was created under the wrong one, which the peers refused, delete it instead")
 
 // checkPlacement refuses a table other than the one under which the store's rows and dedup records were written.
+// A store without entries has none, as after a start in which every peer refused the node's table.
 func (i *instance) checkPlacement() error {
 	stored, err := i.store.GetNodeValue(placementValueName)
 	if err != nil {
 		return fmt.Errorf("read the placement's digest: %w", err)
 	}
 	digest := i.config.Cluster.Placement.ComputeDigest()
-	if len(stored) == 0 {
+	if len(stored) == 0 || !i.store.HasEntries() {
 		i.store.SetNodeValue(placementValueName, []byte(digest), nil)
 	} else if string(stored) != digest {
 		return errPlacementEdited

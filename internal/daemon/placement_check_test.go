@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,5 +33,25 @@ func TestRefusesAnEditedPlacement(t *testing.T) {
 	require.ErrorContains(t, err, "cluster.placement differs")
 	require.ErrorContains(t, err, "created under the wrong one")
 	writeGroups(originalGroups)
+	startNodes(node)
+}
+
+func TestEmptyNodeAcceptsThePlacementAfterARefusedEdit(t *testing.T) {
+	nodes := createNodes(t, 3, nil)
+	startNodes(nodes...)
+	node := nodes[2]
+	node.stop()
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	originalContent, err := os.ReadFile(node.ConfigPath)
+	require.NoError(t, err)
+	nodeConfig, err := config.ReadNode(node.ConfigPath)
+	require.NoError(t, err)
+	nodeConfig.Cluster.Placement.NamedGroups = map[string]group.ID{"edited": 1}
+	require.NoError(t, config.WriteJSONFile(node.ConfigPath, nodeConfig))
+	node.start()
+	node.waitForMetric("quorate_ready 0")
+	node.stop()
+
+	require.NoError(t, os.WriteFile(node.ConfigPath, originalContent, 0o600))
 	startNodes(node)
 }

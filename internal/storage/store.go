@@ -126,6 +126,16 @@ func (s *Store) GetGroups() []group.ID {
 	return ids
 }
 
+// HasEntries reports whether any group has logged or applied an entry. It must precede OpenGroup.
+func (s *Store) HasEntries() bool {
+	for _, g := range s.listGroups() {
+		if g.log.GetLastPosition().Index > 0 || g.state.GetApplied().Index > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // GetWriteDelay returns how long the oldest unsynced log write has waited.
 func (s *Store) GetWriteDelay() time.Duration { return s.wal.GetWriteDelay() }
 

@@ -1,4 +1,4 @@
-# The placement's error named the wrong remedy
+# An undone placement edit kept an empty node down
 
 `backup/undone_placement_edit_blocks_node`. **Found by** a model tester of the fix in edited_placement_runs_retry_twice.md.
 
@@ -6,7 +6,7 @@
 
 **Cause:** The store keeps the digest of its first start.
 
-**Fix:** The error also names the remedy for this case, which is to delete that data directory. The node still exits, so the script, which expects
-a ready node, still fails: the store does not record which of the two tables its peers have.
+**Fix:** A store in which no group has logged or applied an entry takes the config's digest, as an empty directory does. Peers refuse a node with
+another table, so it receives no entry. For a store that has entries, the error names the remedy, which is to delete that data directory.
 
-**Test:** `TestRefusesAnEditedPlacement` in `internal/daemon`.
+**Test:** `TestEmptyNodeAcceptsThePlacementAfterARefusedEdit` in `internal/daemon`.
