@@ -58,3 +58,18 @@ func TestLoadRefusesAppendedBytes(t *testing.T) {
 	_, err = store.LoadObject(t.Context(), "object")
 	require.ErrorIs(t, err, blobstore.ErrDamaged)
 }
+
+func TestSaveRetiredKeysReplacesADamagedObject(t *testing.T) {
+	backend, keys := blobstore.NewBucketBackend(memblob.OpenBucket(nil)), []blobstore.Key{{2}, {1}}
+	store := blobstore.NewWithBackend(backend, func() ([]blobstore.Key, error) { return keys, nil })
+	require.NoError(t, store.SaveRetiredKeys(t.Context()))
+	name := blobstore.RetiredKeyPrefix + keys[1].GetID().String()
+	content, err := backend.ReadRange(t.Context(), name, 0, -1)
+	require.NoError(t, err)
+	require.NoError(t, backend.Write(t.Context(), name, content[:len(content)-1]))
+
+	require.NoError(t, store.SaveRetiredKeys(t.Context()))
+	content, err = store.Read(t.Context(), name)
+	require.NoError(t, err)
+	require.Equal(t, keys[1][:], content)
+}

@@ -30,7 +30,8 @@ func (s *Store) readAllKeys(ctx context.Context) ([]Key, error) {
 		previousCount = len(keys)
 		for _, name := range names {
 			content, err := extended.Read(ctx, name)
-			if err != nil && !errors.Is(err, ErrUnknownKey) {
+			// A damaged object yields no key. An object that needs that key still fails with ErrUnknownKey.
+			if err != nil && !errors.Is(err, ErrUnknownKey) && !errors.Is(err, ErrDamaged) {
 				return nil, err
 			}
 			if len(content) == len(Key{}) && !slices.Contains(keys, Key(content)) {

@@ -22,13 +22,13 @@ const keyScopePrefix = "ledger/scopes/"
 // KeyScopes maps the names of gateways to their key scopes. It is nil for a record that cannot be decrypted.
 type KeyScopes map[string]uint64
 
-// IsLostKeyScopes reports whether name is a record that cannot be decrypted. Older releases skip them in a rekey.
+// IsLostKeyScopes reports whether name is a record that no current or retired key decrypts. Older releases skip them in a rekey.
 func (a *Archive) IsLostKeyScopes(ctx context.Context, name string) bool {
 	if !strings.HasPrefix(name, keyScopePrefix) || name == keyScopePrefix {
 		return false
 	}
 	_, err := a.store.Read(ctx, name)
-	return isUndecryptable(err)
+	return isUndecryptable(err) && !errors.Is(err, blobstore.ErrRetiredKey)
 }
 
 func isUndecryptable(err error) bool {
