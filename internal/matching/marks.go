@@ -62,7 +62,7 @@ func (p *pass) listKeyMarks(partition int, paidKeys []string) *wire.IntentMarkLi
 		case int(resolution.Partition) != partition:
 		case resolution.Key == "":
 			list.UnknownUntilUnixNanos = sinceUnixNanos
-		case resolution.Gateway == p.gateway.Name:
+		default: // The key's effect may have another gateway than in the lost history.
 			list.Marks = append(list.Marks, &wire.IntentMark{Key: resolution.Key, Kind: wire.IntentMarkKind_INTENT_MARK_KIND_RESOLVED})
 		}
 	}
