@@ -15,6 +15,7 @@ import (
 const (
 	formatVersion = 1
 	fileMode      = 0o600
+	maxLinkCount  = 40
 )
 
 // cursorFile is a consumer's progress. Without a path, it is never stored.
@@ -31,7 +32,7 @@ type cursorFile struct {
 	// Tables is the filter of the last run that wrote to OutputPath.
 	Tables []string `json:"tables,omitempty"`
 
-	// path is absolute.
+	// path is absolute, and no symbolic link, which a save would replace.
 	path string
 	// lock is a second file, because each save replaces the first.
 	lock, output *os.File
@@ -43,10 +44,10 @@ func openCursorFile(path string) (_ *cursorFile, err error) {
 	if path == "" {
 		return f, nil
 	}
-	if f.path, err = filepath.Abs(path); err != nil {
+	if f.path, err = resolveLinkTarget(path); err != nil {
 		return nil, err
 	}
-	if f.lock, err = os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, fileMode); err != nil {
+	if f.lock, err = os.OpenFile(f.path+".lock", os.O_CREATE|os.O_RDWR, fileMode); err != nil {
 		return nil, err
 	}
 	if err = syscall.Flock(int(f.lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
@@ -59,6 +60,26 @@ func openCursorFile(path string) (_ *cursorFile, err error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// resolveLinkTarget returns the absolute path of the file that path names, which need not exist.
+func resolveLinkTarget(path string) (string, error) {
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			return filepath.Abs(path)
+		}
+		if !filepath.IsAbs(target) {
+			absolutePath, absoluteErr := filepath.Abs(path)
+			directory, err := filepath.EvalSymlinks(filepath.Dir(absolutePath))
+			if err := errors.Join(absoluteErr, err); err != nil {
+				return "", err
+			}
+			target = filepath.Join(directory, target)
+		}
+		path = target
+	}
+	return "", fmt.Errorf("resolve the cursor file %s: %w", path, syscall.ELOOP)
 }
 
 func (f *cursorFile) loadFields() error { return jsonfile.Load(f.path, f, f.validateFields) }

@@ -73,3 +73,21 @@ func TestCopyOfACursorFileLeavesTheOriginalOutputUnchanged(t *testing.T) {
 	require.NoError(t, runKilledConsumer(t, copied, "../second", "2\n"))
 	requireOutput(t, "1\n2\nunsaved", directory, "first")
 }
+
+func TestCursorsAreSavedInTheTargetOfALink(t *testing.T) {
+	directory := t.TempDir()
+	linkPath, targetPath := filepath.Join(directory, "link.json"), filepath.Join(directory, "target.json")
+	require.NoError(t, os.Symlink("target.json", linkPath))
+	linked, err := openCursorFile(linkPath)
+	require.NoError(t, err)
+	linked.Cursors[0] = "saved"
+	require.NoError(t, linked.saveCursors())
+	_, err = openCursorFile(targetPath)
+	require.ErrorContains(t, err, "another process")
+	linked.closeFiles()
+
+	target, err := openCursorFile(targetPath)
+	require.NoError(t, err)
+	defer target.closeFiles()
+	require.Equal(t, "saved", target.Cursors[0])
+}
