@@ -455,8 +455,8 @@ Seeds 3000000 to 3000699 had four kinds of failure. All but that of 3000432 were
 - 3000120 dropped the first protocol's scope in a restore, and 3000328 and eight more lacked the record that a restored cluster serves. The daemon writes both.
 - In 3000233 and 3000009 a hold under protocol 2 waited for `finalize-upgrade`, as documented. The operator now finalizes if a node logs that.
 - In 3000299 a late answer gave a new session its predecessor's lost token. The check now follows that.
-- 3000432 required the end of a hold during message loss. One lost message fails a whole pass of the matching, which is safe but slow. The loss now ends after 30 s of that wait.
-  A second reader rejected that, because it hides a stall of the product: [lost_message_repeats_matching](bugs/lost_message_repeats_matching.md) is open, and its fix must remove this limit.
+- 3000432 required the end of a hold during message loss. One lost message failed a whole pass of the matching, which was safe but slow. The loss was made to end after 30 s of that wait.
+  A second reader rejected that, because it hides a stall of the product: [lost_message_repeats_matching](bugs/lost_message_repeats_matching.md) has since been fixed, and that limit removed.
 
 ## Tests that had not been seen to fail
 

@@ -17,6 +17,7 @@ package matching
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -42,6 +43,8 @@ const (
 	maxConcurrency = 32
 	// maxPageRetryCount lets a long scan outlast a change of leader. The release checks that the epochs are the same.
 	maxPageRetryCount = 20
+	// maxRequestRetryCount lets a pass outlast lost messages, and still end with a warning if a partition is down.
+	maxRequestRetryCount = 5
 )
 
 // Cluster is the part of a node that a Matcher uses. It must be safe for concurrent use.
@@ -185,11 +188,28 @@ func (g *gatewayMatcher) sendRequest(request *wire.Request, fail func(error), ac
 				accept(response)
 			case wire.Code_CODE_OVERLOADED:
 				fail(fmt.Errorf("partition %d %w: %s", partition, errBusy, response.Message))
+			case wire.Code_CODE_UNAVAILABLE, wire.Code_CODE_OUTCOME_UNKNOWN:
+				fail(fmt.Errorf("partition %d %w: %s", partition, errUnanswered, response.Message))
 			default:
 				fail(fmt.Errorf("partition %d answered %s: %s", partition, response.Code, response.Message))
 			}
 		})
 	})
+}
+
+// sendWithRetries is sendRequest for an idempotent request. It calls createRequest for each attempt.
+func (g *gatewayMatcher) sendWithRetries(createRequest func() *wire.Request, fail func(error), accept func(*wire.Response)) {
+	var sendAttempt func(retryCount int)
+	sendAttempt = func(retryCount int) {
+		g.sendRequest(createRequest(), func(err error) {
+			if errors.Is(err, errUnanswered) && retryCount < maxRequestRetryCount {
+				g.Loop.PostAfter(tickPeriod, func() { sendAttempt(retryCount + 1) })
+			} else {
+				fail(err)
+			}
+		}, accept)
+	}
+	sendAttempt(0)
 }
 
 func (g *gatewayMatcher) commitStep(partition int, step *wire.MatchingStep, fail func(error), accept func(*wire.Response)) {
@@ -203,17 +223,16 @@ func (g *gatewayMatcher) commitOutboxStep(
 	fail func(error),
 	accept func(*wire.Response),
 ) {
-	random := g.Loop.GetRandom()
-	id := binary.BigEndian.AppendUint64(nil, uint64(g.Loop.GetUnixNanos()/1e6)<<16|0x7000|random.Uint64N(1<<12))
-	operation := &wire.EffectOperation{
-		OperationId: binary.BigEndian.AppendUint64(id, 1<<63|random.Uint64()>>2),
-		Action:      wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gateway, Matching: step,
-	}
-	g.sendRequest(
-		&wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}},
-		fail,
-		accept,
-	)
+	// Each attempt has its own ID, as in another pass, so the partition checks the step against its current state.
+	g.sendWithRetries(func() *wire.Request {
+		random := g.Loop.GetRandom()
+		id := binary.BigEndian.AppendUint64(nil, uint64(g.Loop.GetUnixNanos()/1e6)<<16|0x7000|random.Uint64N(1<<12))
+		operation := &wire.EffectOperation{
+			OperationId: binary.BigEndian.AppendUint64(id, 1<<63|random.Uint64()>>2),
+			Action:      wire.EffectAction_EFFECT_ACTION_MATCH, Gateway: gateway, Matching: step,
+		}
+		return &wire.Request{Group: uint32(partition), Operation: &wire.Request_EffectOperation{EffectOperation: operation}}
+	}, fail, accept)
 }
 
 // scanPartition visits every page of one kind.

@@ -26,6 +26,9 @@ var errNothingToDo = errors.New("nothing to do")
 // errBusy is a refusal for load, or because an entity is locked.
 var errBusy = errors.New("is busy")
 
+// errUnanswered is the failure of a request that found no leader, or got no response in time.
+var errUnanswered = errors.New("did not answer")
+
 // pass is one attempt to release a gateway's holds.
 type pass struct {
 	*gatewayMatcher
@@ -61,9 +64,11 @@ func (p *pass) readHolds(done func(error)) {
 	partitionCount := p.ClusterConfig.Placement.PartitionCount
 	p.epochs, p.holds = make([]uint64, partitionCount), make([]*wire.PaymentHold, partitionCount)
 	p.runForEach(partitionCount, func(partition int, done func(error)) {
-		operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
-		p.sendRequest(
-			&wire.Request{Group: uint32(partition), Operation: operation},
+		p.sendWithRetries(
+			func() *wire.Request {
+				operation := &wire.Request_PartitionStatus{PartitionStatus: &wire.PartitionStatusRequest{}}
+				return &wire.Request{Group: uint32(partition), Operation: operation}
+			},
 			done,
 			func(response *wire.Response) {
 				status := response.GetPartitionStatus()

@@ -5,7 +5,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	"github.com/nivara-health/quorate/internal/group"
 	"github.com/nivara-health/quorate/internal/wire"
@@ -13,7 +12,6 @@ import (
 
 const (
 	maxResubmissionCount = 12
-	maxLossyHoldDuration = 30 * time.Second
 
 	counterClaimResubmitted    = "outcome.claim_resubmitted"
 	counterReconciliationEnded = "outcome.reconciliation_ended"
@@ -49,15 +47,9 @@ func (w *workload) isLostByLastRollback(c *claim) bool {
 		(c.startTime > last.lastBackupTime || c.discardTime != 0 && !w.isCrossPartition(c.member))
 }
 
-// releaseHolds ends the loss of messages after maxLossyHoldDuration: one lost message fails a whole pass of the matching.
 func (o *operator) releaseHolds() {
-	faultRate, deadline := o.links.faultRate, o.GetElapsed()+maxLossyHoldDuration
-	defer func() { o.links.faultRate = faultRate }()
 	for partition := range o.cluster.Placement.PartitionCount {
 		o.waitUntil("the end of the payment hold", func() bool {
-			if o.GetElapsed() > deadline {
-				o.links.faultRate = 0
-			}
 			return !slices.ContainsFunc(o.getPartitionStatus(partition).Outboxes, func(outbox *wire.OutboxState) bool {
 				if outbox.Hold != nil {
 					o.operateHold(outbox.Hold)

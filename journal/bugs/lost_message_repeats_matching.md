@@ -1,12 +1,13 @@
-# One lost message repeats a whole pass of the matching (open)
+# One lost message repeats a whole pass of the matching
 
 Simulator seed 3000432. **Found by** a model that reread the changed tests.
 
 **How it showed:** A payment hold lasted over 3 minutes while messages were lost, and ended once the loss stopped. The simulator's new step was then changed to end the
 loss after 30 s, which hid the stall.
 
-**Cause:** `commitOutboxStep` has no retry, unlike the pages of a scan. One failure ends the pass, and the next begins up to 30 s later.
+**Cause:** `commitOutboxStep` and `readHolds` had no retry, unlike the pages of a scan. One failure ended the pass, and the next began up to 30 s later.
 
-**Fix:** None was tried. Retry the idempotent steps, and delete `maxLossyHoldDuration` from `internal/sim`.
+**Fix:** Both repeat a request up to five times after `unavailable` or `outcome_unknown`. Each attempt has a new ID, so a partition cannot tell it from a step of
+another pass. A refusal still ends the pass. The simulator's limit on the loss of messages is deleted.
 
-**Test:** `TestKnownBugOneFailedStepRepeatsTheWholePass` in `internal/matching` is the expected failure.
+**Test:** `TestHoldEndsAlthoughEverySecondRequestFails` in `internal/matching`.
