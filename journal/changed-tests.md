@@ -462,3 +462,14 @@ Seeds 3000000 to 3000699 had four kinds of failure. All but that of 3000432 were
 
 The tests of `K11`, `K6` and `dropped_field_lost_in_copy`, and `TestRestartedReplicaReportsItsBacklogUntilItIsApplied`, were each run without their change. All failed but
 `TestRetainedLogIsBounded`: without the sender's bound, each replica's own bound still satisfied it. It now also requires that the snapshot is abandoned, and fails.
+
+## The tests of `81f1aa0` and `12f780f`
+
+A model that wrote neither commit read their edits, and finds **no weaker check**. It did not run them without their fixes.
+
+| Change | Verdict |
+|---|---|
+| `TestRefusesAnEditedPlacement`, the only existing test that changed | Stricter: it keeps its assertion, and also requires the second remedy in the message. |
+| `TestRestoredNodeRefusesAPlacementThatWasEditedBeforeItsFirstStart` | Right, but it ignores the exit code: a node that printed the error and served would pass after a minute. |
+| `TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold` | Right. It requires one payment and one review, but not which intent gets which. |
+| `TestAppliedResolutionOfALostCommandKeepsPaymentsHeld` | Right: its set-up was asserted outside the expected failure. |
