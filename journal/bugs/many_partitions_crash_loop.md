@@ -21,3 +21,5 @@ keep their charge, and 128 MiB of that stops the node's other large entries.
 **Tests.** `TestOnlyLargeEntriesWaitForAPermit`, `TestUncommittedEntryStaysChargedUntilItEnds`, `TestBuffersThatWaitForTheCommitLoopAreBounded`,
 `TestWaitForMemoryKeepsNoWritesAndChangesNoResult` and `TestEntriesBehindALargeUncommittedOneWaitForTheirCommit` fail without their part of the fix. The script now peaks at 1,239 MiB.
 Three nodes with 64 partitions, one of them restarted during the burst, peaked at 1,055 MiB, and none diverged. The simulator has one thread, and runs without permits.
+
+`TestLargeTimersOfManyPartitionsStayWithinTheMemoryLimit` in `e2e` replaces the script: its node peaked at 1,441 MiB, and at 3,300 MiB without the limit on permits.
