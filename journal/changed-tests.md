@@ -473,3 +473,8 @@ A model that wrote neither commit read their edits, and finds **no weaker check*
 | `TestRestoredNodeRefusesAPlacementThatWasEditedBeforeItsFirstStart` | Right, but it ignores the exit code: a node that printed the error and served would pass after a minute. |
 | `TestUnknownResolutionsCoverAnIntentCreatedDuringAnEarlierHold` | Right. It requires one payment and one review, but not which intent gets which. |
 | `TestAppliedResolutionOfALostCommandKeepsPaymentsHeld` | Right: its set-up was asserted outside the expected failure. |
+
+## The console's `followReceipt`
+
+`TestConsole` timed out once beside other load. The helper clicked the link to the page and filled the form at once, but the browser delivers `hashchange` later, which replaced the filled form.
+With that event delayed by 200 ms, the same test failed, and no other. The helper now waits until the previous page is gone, and the suite passes with that delay. No assertion or limit changed.

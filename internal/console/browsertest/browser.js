@@ -70,7 +70,12 @@ export async function performAction(page, buttonName) {
 
 /** @param {Page} page @param {object | string} receipt */
 export async function followReceipt(page, receipt) {
+  const previous = await page.locator("main > .page").elementHandle();
+  const isOpen = await page.evaluate(() => location.hash === "#command");
   await openPage(page, "Command");
+  if (!isOpen) {
+    await previous?.waitForElementState("hidden"); // The click can return before hashchange has replaced the form.
+  }
   await page.getByLabel("Receipt, or the whole response").fill(typeof receipt === "string" ? receipt : JSON.stringify(receipt));
   await page.getByRole("button", { name: "Follow receipt" }).click();
 }
