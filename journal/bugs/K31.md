@@ -23,4 +23,31 @@
 | C15 | One half of a lost transaction | **Gap:** [K14](K14.md), on a partition without a cold start. |
 | C16 | A gateway's outage | **Gap:** without a look-up, a long one needs a review. |
 
-Where there is a gap, the promise stands, and its page names the exception. The tester also listed 20 places in which the documents promise less than the requirements; this change does not address those.
+Where there is a gap, the promise stands, and its page names the exception.
+
+## Where the documents promise less than the requirements
+
+The tester listed 20 such places. A limit is one that the design has, and the README or the guarantees state it; it was not removed.
+
+| | Subject | State |
+|---|---|---|
+| W1 | Old disks, memory snapshots | An old disk has lost what it confirmed, so it counts as failed. Snapshots: [K6](K6.md). |
+| W2 | A restore loses what was not archived | Limit. The promise covers a minority of failures; the report names the range. |
+| W3 | A majority does not suffice for a cold start | Limit: a rebooted majority cannot tell its disks from old copies. One partition blocks others: [K21](K21.md). |
+| W4 | Dedup by home, clocks, early `too_old` | Clocks: [K4](K4.md). Clients renew refused IDs: [K9](K9.md), [K10](K10.md). Limit: an ID is checked at its home, so a retry must have the same request. |
+| W5 | What at most once needs from the gateway | Limit: no caller can tell a lost request from a lost answer, or verify an operator's resolution. |
+| W6 | An intent may wait for review | Limit, for the same reason: the alternative is a second payment. |
+| W7 | Payments after a loss | Fixed: [old disks](old_disks_pay_twice.md), [the old cluster's payments](K1.md). See also [K2](K2.md). Limit: 2 million lost or pending payments. |
+| W8 | Key scopes, protocol 1 | [A second restore keeps the scope](second_restore_forgets_scope.md). Old protocols: [K8](K8.md). |
+| W9 | Sends run again after a restore | Limit: once in the remaining history, with the same keys. The key of a lost payment [stays under reconciliation](end_reconciliation_with_backlog.md). |
+| W10 | Half of a lost transaction | [K14](K14.md) |
+| W11 | A query on one replica; sessions and feeds | Fixed: [K13](K13.md). Limits: `session_lost` after a restore, and a feed's order within a partition only. |
+| W12 | Old proofs need the archive | Limit |
+| W13 | A proof does not show correct computation | Limit: a replay does. Former keys: [K16](K16.md). |
+| W14 | Idle partitions are not scrubbed | Fixed: [K13](K13.md) compares each one every 6 hours. Limit: a majority signs, so that a minority may fail. |
+| W15 | `outcome_unknown` in a minority | Limit: a leader cannot know whether its last entries arrived. Starved cores: [K26](K26.md). |
+| W16 | Clients wait under overload | Limit: nodes refuse, and the clients retry. No receipt is given meanwhile. |
+| W17 | Locks of stranded transactions | Limit: a timeout would break atomicity. [Their number is bounded](dead_partition_blocks_home.md). |
+| W18 | A long outage without a look-up | [Fixed for calls that never left](long_outage_reviews_backlog.md). Limit: a call that may have arrived needs review after the key's retention. |
+| W19 | Modules are restricted Go | Limit |
+| W20 | Fixed counts, hot partitions, a lost zone | Limit |
